@@ -65,7 +65,7 @@ final class CountsFiles {
     try {
       switch (mark) {
         case CountsMark.Paged paged ->
-            CountsMap.checkSizes(
+            CountsMap.checkOpens(
                 new CountsMap.Files(directory, NAME, CountsMap.SEGMENT_BYTES), paged);
         case CountsMark.Journal journal -> OldJournal.check(directory, journal);
       }

@@ -46,7 +46,7 @@ public final class Ordinals {
   }
 
   private CompletableFuture<?> fetch(List<Hash> tags, Executor disk, boolean awaitsRepair) {
-    return accounts.absent(tags).isEmpty()
+    return accounts.fetchFromMemory(tags).isEmpty()
         ? CompletableFuture.completedFuture(null)
         : reader.read(() -> accounts.fetch(tags), disk, awaitsRepair);
   }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +58,29 @@ class CountsRepairTest {
 
     assertThat(seal.getNow(null).countsRoot()).isEqualTo(log.countsRoot());
     log.board.accept(seal.join());
+    assertWhole();
+  }
+
+  /** Only a map of some thousand accounts keeps a log of its changes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loggedChangesAreReadBackOrElseBorrowed(boolean damaged) {
+    for (TestLane lane : List.of(log, watch)) {
+      lane.append(IntStream.range(0, 8000).mapToObj(TestLane::tag).toList());
+      lane.seal();
+      sealWindows(lane, 2);
+    }
+    log.archive.persist(MARKER).join();
+    if (damaged) {
+      directory.open("counts-changes-0000000000000000.seg").damage(100);
+    }
+
+    log.archive = open();
+
+    assertThat(log.archive.repair().isNeeded()).isEqualTo(damaged);
+    while (log.archive.repair().isNeeded()) {
+      assertThat(step(lender(watch.archive))).isEqualTo(CountsRepair.Progress.BORROWED);
+    }
     assertWhole();
   }
 

@@ -2,6 +2,8 @@ package org.tallyway.archive.counts;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.counts.CountsTree;
@@ -9,17 +11,19 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 
-/** A tile in memory. One thread at a time changes it; any may read its children. */
+/**
+ * A tile in memory. It begins <i>unread</i>, with only what the {@link ChangeLog} says of it. One
+ * thread at a time changes it, and any may read it under its lock.
+ */
 final class Branch {
-  /**
-   * One child at one moment.
-   *
-   * @param grown how many rows a bucket has gained since the map was opened
-   */
-  record Child(Hash hash, Place place, int grown) {}
+  private static final int PLACE_LONGS = 5;
+  private static final int ROWS = 4;
 
-  private static final int PLACE_LONGS = 4;
+  /** The hashes of a tile with nothing below it, by its level. */
+  private static final long[][] BLANK =
+      IntStream.rangeClosed(1, Page.TOP + 1).mapToObj(Branch::blank).toArray(long[][]::new);
 
   final Page page;
 
@@ -27,98 +31,169 @@ final class Branch {
    * In heap order: the root is at 1, and the children follow from {@link Tile#WIDTH} on. The inner
    * nodes are kept so that one change costs 5 hashes, not 31.
    */
-  private final long[] hashes = new long[2 * Tile.WIDTH * Rows.HASH_LONGS];
+  private final long[] hashes;
 
-  /** Packed, since a million objects for each lane would slow every collection. */
-  private final long[] places = new long[Tile.WIDTH * PLACE_LONGS];
-
-  private final int[] grown;
-  private final @Nullable Branch[] loaded;
+  private final @Nullable TileRows rows;
+  private final long[] places;
+  private final AtomicReferenceArray<@Nullable Branch> below;
   private int incompleteSlots;
+
+  /** While it is unread, the children that the log has given. Later, those that it must be told. */
+  private int loggedSlots;
+
   private long staleNodes;
   private long savedAt = Place.NONE;
   private boolean unsaved;
+  private volatile boolean read;
 
-  /** A tile with nothing below it. */
   Branch(Page page) {
     this.page = page;
-    grown = new int[page.level() == 1 ? Tile.WIDTH : 0];
-    loaded = new Branch[page.level() == 1 ? 0 : Tile.WIDTH];
-    for (int node = 1; node < 2 * Tile.WIDTH; node++) {
-      int depth = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(node);
-      int height = Math.min(CountsTree.DEPTH, page.level() * Tile.HEIGHT - depth);
-      Rows.putTag(hashes, node * Rows.HASH_LONGS, CountsTree.emptySubtree(height));
-    }
-    for (int slot = 0; slot < Tile.WIDTH; slot++) {
-      setPlace(slot, Place.EMPTY);
+    boolean lowest = page.level() == 1;
+    hashes = BLANK[page.level() - 1].clone();
+    rows = lowest ? new TileRows() : null;
+    places = lowest ? Rows.NONE : new long[Tile.WIDTH * PLACE_LONGS];
+    below = new AtomicReferenceArray<>(lowest ? 0 : Tile.WIDTH);
+    for (int slot = 0; slot < below.length(); slot++) {
+      putPlace(slot, Place.EMPTY);
     }
   }
 
-  /** Reads what {@link #toRecord} wrote. */
-  static Branch parse(Page page, byte[] record, long position) {
-    var branch = new Branch(page);
-    for (var in = new Decoder(record); in.remaining() > 0; ) {
-      branch.set(in.number(Tile.WIDTH - 1), Hash.decode(in), Place.decode(in));
+  private static long[] blank(int level) {
+    long[] hashes = new long[2 * Tile.WIDTH * Rows.HASH_LONGS];
+    for (int node = 1; node < 2 * Tile.WIDTH; node++) {
+      int depth = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(node);
+      int height = Math.min(CountsTree.DEPTH, level * Tile.HEIGHT - depth);
+      Rows.putTag(hashes, node * Rows.HASH_LONGS, CountsTree.emptySubtree(height));
     }
-    branch.noteSaved(position);
-    return branch;
+    return hashes;
+  }
+
+  /** Only for a lowest tile. */
+  TileRows rows() {
+    return Objects.requireNonNull(rows);
+  }
+
+  boolean isRead() {
+    return read;
+  }
+
+  /**
+   * Lays what {@link #toRecord} wrote under what the log has given, unless that is done already.
+   *
+   * @throws InvalidException unless the result has the hash that the parent holds
+   */
+  synchronized void read(byte[] record, long position, Hash expected) {
+    if (read) {
+      return;
+    }
+    for (var in = new Decoder(record); in.remaining() > 0; ) {
+      int slot = in.number(Tile.WIDTH - 1);
+      Hash hash = Hash.decode(in);
+      boolean changedSince = (loggedSlots >>> slot & 1) != 0;
+      if (!changedSince) {
+        putHash(slot, hash);
+      }
+      if (rows != null) {
+        rows.decode(slot, in, changedSince);
+      } else {
+        long logged = rowsBelow(slot);
+        putPlace(slot, Place.decode(in));
+        places[slot * PLACE_LONGS + ROWS] = changedSince ? logged : rowsBelow(slot);
+      }
+    }
+    InvalidException.require(hash().equals(expected), "it is another tile");
+    savedAt = position;
+    loggedSlots = 0;
+    read = true;
+  }
+
+  /** For a tile that is made in memory. */
+  void skipReading() {
+    read = true;
   }
 
   byte[] toRecord() {
     var out = new Encoder(Tile.WIDTH * 2 * Hash.BYTES);
     for (int slot = 0; slot < Tile.WIDTH; slot++) {
-      Child child = child(slot);
-      if (!child.place().isEmpty()) {
-        out.number(slot).put(child.hash()).put(child.place());
+      Place place = place(slot);
+      if (!place.isEmpty()) {
+        out.number(slot).put(childHash(slot));
+        if (rows != null) {
+          rows.encode(slot, out);
+        } else {
+          out.put(place);
+        }
       }
     }
     return out.toArray();
   }
 
-  synchronized Child child(int slot) {
-    return new Child(node(Tile.WIDTH + slot), place(slot), grown.length == 0 ? 0 : grown[slot]);
+  Hash childHash(int slot) {
+    return node(Tile.WIDTH + slot);
   }
 
-  synchronized Place place(int slot) {
+  Place place(int slot) {
     int at = slot * PLACE_LONGS;
     boolean incomplete = (incompleteSlots >>> slot & 1) != 0;
-    return new Place(places[at], places[at + 1], places[at + 2], places[at + 3], incomplete);
+    return rows != null
+        ? rows.place(slot)
+        : new Place(
+            places[at],
+            places[at + 1],
+            places[at + 2],
+            places[at + 3],
+            places[at + ROWS],
+            incomplete);
+  }
+
+  long rowsBelow(int slot) {
+    return rows != null ? rows.rows(slot) : places[slot * PLACE_LONGS + ROWS];
   }
 
   synchronized long[] content() {
     return Arrays.copyOfRange(hashes, Tile.WIDTH * Rows.HASH_LONGS, hashes.length);
   }
 
-  synchronized @Nullable Branch loaded(int slot) {
-    return loaded.length == 0 ? null : loaded[slot];
+  /** A child tile, if it is in memory. It may be unread. */
+  @Nullable Branch ifHeld(int slot) {
+    return rows != null ? null : below.get(slot);
   }
 
-  /** Keeps a child tile in memory, unless another thread was first, and returns the one kept. */
-  synchronized Branch keep(Branch child) {
-    int slot = child.page.slot();
-    Branch kept = Objects.requireNonNullElse(loaded[slot], child);
-    loaded[slot] = kept;
-    return kept;
-  }
-
-  /** Changes a child, and returns the hash that it had. */
-  synchronized Hash set(int slot, Hash hash, Place place) {
-    Hash old = node(Tile.WIDTH + slot);
-    if (!old.equals(hash)) {
-      Rows.putTag(hashes, (Tile.WIDTH + slot) * Rows.HASH_LONGS, hash);
-      staleNodes |= 1L << ((Tile.WIDTH + slot) / 2);
+  /** A child tile, which may be unread. */
+  Branch child(int slot) {
+    if (below.get(slot) == null) {
+      below.compareAndSet(slot, null, new Branch(page.child(slot)));
     }
-    setPlace(slot, place);
+    return Objects.requireNonNull(below.get(slot));
+  }
+
+  void replace(Branch child) {
+    below.set(child.page.slot(), child);
+  }
+
+  /** Changes what the log carries of a child: its hash, and how many rows it has. */
+  synchronized void set(int slot, Hash hash, long rowsBelow) {
+    putHash(slot, hash);
+    loggedSlots |= 1 << slot;
+    if (rows != null) {
+      rows.setRows(slot, (int) rowsBelow, 0);
+    } else {
+      places[slot * PLACE_LONGS + ROWS] = rowsBelow;
+    }
+  }
+
+  /** Says where a child tile is stored, which takes a new record of this one. */
+  synchronized void setPlace(int slot, Place place) {
+    loggedSlots |= place.rows() == rowsBelow(slot) ? 0 : 1 << slot;
+    putPlace(slot, place);
     unsaved = true;
-    return old;
   }
 
-  /** The same, for a bucket that has gained some rows. */
-  synchronized Hash set(int slot, Hash hash, Place place, int newRows) {
-    if (newRows > 0) {
-      grown[slot] += newRows;
-    }
-    return set(slot, hash, place);
+  /** A bit for each child that has been {@link #set} since the last call. */
+  int takeChangedSlots() {
+    int changed = loggedSlots;
+    loggedSlots = 0;
+    return changed;
   }
 
   /** The tile's own hash, which is worked out again if children have changed. */
@@ -133,19 +208,29 @@ final class Branch {
 
   /** What its parent must hold for it. */
   Place summary() {
-    long oldestRows = Place.NONE;
+    long oldestBase = Place.NONE;
+    long oldestPatch = Place.NONE;
     long oldestTile = savedAt;
-    long rows = 0;
-    for (int at = 0; at < places.length; at += PLACE_LONGS) {
-      oldestRows = Math.min(oldestRows, places[at + 1]);
-      oldestTile = Math.min(oldestTile, places[at + 2]);
-      rows += places[at + 3];
+    long total = 0;
+    boolean incomplete = false;
+    for (int slot = 0; slot < Tile.WIDTH; slot++) {
+      Place child = place(slot);
+      oldestBase = Math.min(oldestBase, child.oldestBase());
+      oldestPatch = Math.min(oldestPatch, child.oldestPatch());
+      oldestTile = Math.min(oldestTile, child.oldestTile());
+      total += child.rows();
+      incomplete |= child.incomplete();
     }
-    return new Place(savedAt, oldestRows, oldestTile, rows, incompleteSlots != 0);
+    return new Place(savedAt, oldestBase, oldestPatch, oldestTile, total, incomplete);
   }
 
+  /** Whether it has changed in ways that the log does not carry. */
   boolean isUnsaved() {
     return unsaved;
+  }
+
+  void noteUnsaved() {
+    unsaved = true;
   }
 
   void noteSaved(long position) {
@@ -157,12 +242,18 @@ final class Branch {
     return Rows.tag(hashes, node * Rows.HASH_LONGS);
   }
 
-  private void setPlace(int slot, Place place) {
+  private void putHash(int slot, Hash hash) {
+    Rows.putTag(hashes, (Tile.WIDTH + slot) * Rows.HASH_LONGS, hash);
+    staleNodes |= 1L << ((Tile.WIDTH + slot) / 2);
+  }
+
+  private void putPlace(int slot, Place place) {
     int at = slot * PLACE_LONGS;
     places[at] = place.at();
-    places[at + 1] = place.oldestRows();
-    places[at + 2] = place.oldestTile();
-    places[at + 3] = place.rows();
+    places[at + 1] = place.oldestBase();
+    places[at + 2] = place.oldestPatch();
+    places[at + 3] = place.oldestTile();
+    places[at + ROWS] = place.rows();
     incompleteSlots = (incompleteSlots & ~(1 << slot)) | (place.incomplete() ? 1 << slot : 0);
   }
 }

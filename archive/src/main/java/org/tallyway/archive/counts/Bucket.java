@@ -1,99 +1,109 @@
 package org.tallyway.archive.counts;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
-import java.util.List;
-import org.tallyway.archive.store.SegmentedFile;
+import java.nio.ByteOrder;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.runtime.store.DamagedException;
 
 /**
- * A bucket as it is stored: a <i>base</i> record with all of its rows, and perhaps one later
- * <i>patch</i> with every row that has changed since. So a bucket takes two reads at most, and a
- * change seldom writes all of it. At 200 million accounts a base is 9 KB.
+ * A bucket's rows. At 200 million accounts they take 9 KB, so they stay in the bytes that were
+ * read.
  *
- * <p>A record begins with the first word of the bucket's hash, and a patch with its base's too. A
- * sound record of another copy or time is thus told apart without hashing it.
- *
- * @param rows the base with the patch laid over it
+ * @param base the stored rows, in tag order
+ * @param later the {@link Rows} that have changed since, in tag order
  */
-record Bucket(long[] rows, long[] patch, long baseAt, long baseStamp, int baseLongs) {
-  /** A bucket's next record, which has no position yet. */
-  record Draft(Hash hash, byte[] record, int rows, long baseAt) {
-    Place placedAt(long position) {
-      return new Place(position, Math.min(baseAt, position), Place.NONE, rows, false);
+record Bucket(byte[] base, long[] later) {
+  static final byte[] NO_ROWS = {};
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  static long[] parse(byte[] record) {
+    if (record.length == 0) {
+      return Rows.NONE;
     }
-  }
-
-  private static final Bucket EMPTY = new Bucket(Rows.NONE, Rows.NONE, Place.NONE, 0, 0);
-
-  /** It throws {@link MissingPages} unless the records are sound, and are this bucket's. */
-  static Bucket read(SegmentedFile file, Page page, Branch.Child child) {
-    Place place = child.place();
-    try {
-      if (place.isEmpty()) {
-        return EMPTY;
-      }
-      if (place.incomplete()) {
-        throw new DamagedException("A bucket of the counts is not held.");
-      }
-      long stamp = child.hash().w0();
-      if (place.at() == place.oldestRows()) {
-        long[] rows = base(file, place.at(), stamp, (int) place.rows() * Rows.LONGS);
-        return new Bucket(rows, Rows.NONE, place.at(), stamp, rows.length);
-      }
-      LongBuffer in = stamped(file.read(place.at()), stamp);
-      long baseStamp = in.get();
-      int baseLongs = (int) in.get();
-      long[] patch = rest(in);
-      long[] base = base(file, place.oldestRows(), baseStamp, baseLongs);
-      return new Bucket(Rows.merge(base, patch), patch, place.oldestRows(), baseStamp, baseLongs);
-    } catch (DamagedException damage) {
-      throw new MissingPages(List.of(page), damage);
-    }
-  }
-
-  static Draft asBase(Hash hash, long[] rows) {
-    return new Draft(hash, record(rows, hash.w0()), rows.length / Rows.LONGS, Place.NONE);
-  }
-
-  /** The record that lays rows over this bucket. They are in tag order. */
-  Draft with(Page page, long[] changes) {
-    long[] merged = Rows.merge(rows, changes);
-    long[] patched = Rows.merge(patch, changes);
-    Hash hash = page.hashOf(merged);
-    long patchRows = patched.length / Rows.LONGS;
-    // By then the patches have cost as much as a base, which keeps their sum least.
-    return patchRows * (patchRows + 1) / 2 >= baseLongs / Rows.LONGS
-        ? asBase(hash, merged)
-        : new Draft(
-            hash,
-            record(patched, hash.w0(), baseStamp, baseLongs),
-            merged.length / Rows.LONGS,
-            baseAt);
-  }
-
-  private static long[] base(SegmentedFile file, long position, long stamp, int longs) {
-    return rest(stamped(file.read(position, (1 + longs) * Long.BYTES), stamp));
-  }
-
-  private static LongBuffer stamped(byte[] record, long stamp) {
-    LongBuffer in = ByteBuffer.wrap(record).asLongBuffer();
-    if (!in.hasRemaining() || in.get() != stamp) {
-      throw new DamagedException("A record of the counts is not the one that its tile names.");
-    }
-    return in;
-  }
-
-  private static long[] rest(LongBuffer in) {
-    long[] rows = new long[in.remaining()];
-    in.get(rows);
+    long[] rows = new long[record.length / Long.BYTES];
+    ByteBuffer.wrap(record).asLongBuffer().get(rows);
     return rows;
   }
 
-  private static byte[] record(long[] rows, long... header) {
-    var record = ByteBuffer.allocate((header.length + rows.length) * Long.BYTES);
-    record.asLongBuffer().put(header).put(rows);
-    return record.array();
+  /** Where the tag of another row stands. */
+  Latest latest(long[] wanted, int wantedAt) {
+    int at = Rows.search(later, later.length, wanted, wantedAt);
+    int row = at >= 0 ? -1 : search(base, Rows.BYTES, wanted, wantedAt);
+    return row < 0
+        ? Latest.at(later, at)
+        : new Latest(
+            word(base, row * Rows.BYTES, Rows.COUNT), word(base, row * Rows.BYTES, Rows.LINK));
+  }
+
+  Bucket with(long[] changes) {
+    return new Bucket(base, Rows.merge(later, changes));
+  }
+
+  long[] rows() {
+    return parse(toRecord());
+  }
+
+  byte[] toRecord() {
+    return later.length == 0 ? base : merged(Rows.BYTES);
+  }
+
+  /** What the counts tree hashes: each tag and its count. */
+  byte[] encoded() {
+    return merged(CountsTree.ROW_BYTES);
+  }
+
+  Hash hash() {
+    byte[] encoded = encoded();
+    return CountsTree.bucketHash(encoded, 0, encoded.length);
+  }
+
+  /** Which of some rows of a given width has a tag, or the complement of where it would go. */
+  static int search(byte[] rows, int width, long[] wanted, int wantedAt) {
+    int low = 0;
+    int high = rows.length / width - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int order = 0;
+      for (int word = 0; order == 0 && word < Rows.HASH_LONGS; word++) {
+        order = Long.compareUnsigned(word(rows, middle * width, word), wanted[wantedAt + word]);
+      }
+      if (order == 0) {
+        return middle;
+      }
+      low = order < 0 ? middle + 1 : low;
+      high = order < 0 ? high : middle - 1;
+    }
+    return ~low;
+  }
+
+  /** The first {@code width} bytes of every row. */
+  private byte[] merged(int width) {
+    int baseRows = base.length / Rows.BYTES;
+    int[] places = new int[later.length / Rows.LONGS];
+    int rows = baseRows;
+    for (int i = 0; i < places.length; i++) {
+      places[i] = search(base, Rows.BYTES, later, i * Rows.LONGS);
+      rows += places[i] < 0 ? 1 : 0;
+    }
+    byte[] out = new byte[rows * width];
+    for (int write = 0, read = 0, next = 0; write < out.length; write += width) {
+      if (next < places.length && (places[next] == read || ~places[next] == read)) {
+        for (int word = 0; word < width / Long.BYTES; word++) {
+          LONGS.set(out, write + word * Long.BYTES, later[next * Rows.LONGS + word]);
+        }
+        read += places[next++] < 0 ? 0 : 1;
+      } else {
+        System.arraycopy(base, read++ * Rows.BYTES, out, write, width);
+      }
+    }
+    return out;
+  }
+
+  private static long word(byte[] rows, int rowAt, int word) {
+    return (long) LONGS.get(rows, rowAt + word * Long.BYTES);
   }
 }

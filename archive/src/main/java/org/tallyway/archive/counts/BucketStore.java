@@ -2,173 +2,199 @@ package org.tallyway.archive.counts;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
-import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.store.DamagedException;
 
 /**
- * The newest version of every page, in two streams that only grow at the back and are dropped from
+ * The newest version of every page, in four streams that only grow at the back and are dropped from
  * the front. Nothing is overwritten, so a crash leaves the last saved tree whole, and a copy is a
- * set of hard links.
+ * set of hard links. A change goes to memory and to the {@link ChangeLog}, and the {@link Sweep}
+ * later stores it in its bucket.
  *
  * <p>One thread at a time changes it; any may read. Whatever needs a page that is damaged or not
  * held throws {@link MissingPages}, and changes nothing.
  */
 final class BucketStore implements Stored {
-  /** A bucket's change, which is written and not yet in the tree. */
-  record Written(TileTree.Update update, byte[] undo) {}
+  /** Where a tag stands, and how many rows its bucket had when the store was opened. */
+  record Found(Latest stored, int rowsAtOpen) {}
 
-  /** A bucket's rows, and how many it had when the store was opened. */
-  record Found(long[] rows, int rowsAtOpen) {}
-
-  private record Drafted(Page page, Bucket.Draft draft, int newRows, byte[] undo) {}
-
-  /** Bounds the records in memory to about 40 MB. */
-  private static final int BUCKETS_AT_ONCE = 4096;
-
-  private static final int BASE_OVERHEAD = SegmentedFile.span(Long.BYTES);
-
-  /** The stream of rows is kept near this many times the size of the map. */
-  private static final double ROOM = 1.5;
-
-  /** While it is longer, its front moves this many times as fast as changes are written. */
-  private static final int CLEANING_PACE = 4;
+  /**
+   * A bucket at one moment. {@code unchecked} is its hash, if its rows must still be shown to have
+   * it.
+   */
+  private record View(
+      TileRows.Records records, long[] unswept, int rowsAtOpen, @Nullable Hash unchecked) {}
 
   final TileTree tree;
-  private final SegmentedFile rows;
-  private final long slackBytes;
+  final ChangeLog log;
+  final Sweep sweep;
+  final long roundBytes;
+  private final List<SegmentedFile> streams = new ArrayList<>();
+  private final SegmentedFile bases;
+  private final SegmentedFile patches;
 
   /** Held from finding a record's position until it is read, so that its file is not dropped. */
-  private final ReadWriteLock reading = new ReentrantReadWriteLock();
+  private final ReadWriteLock reading = new StampedLock().asReadWriteLock();
 
-  private long cleanedAtSize;
-
+  /** It throws {@link DamagedException} if a stream is shorter than the mark, or the log is bad. */
   BucketStore(CountsMap.Files files, CountsMark.Paged mark, Hash root) {
-    slackBytes = files.segmentBytes() / 4;
-    rows = files.open("rows", mark.rowsSize());
+    roundBytes = files.segmentBytes();
     try {
-      tree = new TileTree(files.open("tiles", mark.tilesSize()), slackBytes, root, mark.root());
+      bases = open(files, "rows", mark.rowsSize());
+      patches = open(files, "patches", mark.patchesSize());
+      tree = new TileTree(open(files, "tiles", mark.tilesSize()), root, mark.root());
+      log = new ChangeLog(open(files, "changes", mark.changesSize()), mark.sweptTiles());
+      log.readBack(mark.changesFrom(), tree::readBack);
     } catch (DamagedException damage) {
-      rows.close();
+      streams.forEach(SegmentedFile::close);
       throw damage;
     }
-    cleanedAtSize = rows.size();
+    sweep = new Sweep(tree, log, bases, patches, roundBytes);
   }
 
-  Found bucket(Page page) {
+  private SegmentedFile open(CountsMap.Files files, String name, long size) {
+    streams.add(files.open(name, size));
+    return streams.getLast();
+  }
+
+  Found find(Hash tag) {
     return whileHeld(
         () -> {
-          Branch.Child child = tree.child(page);
-          long[] found = Bucket.read(rows, page, child).rows();
-          return new Found(found, found.length / Rows.LONGS - child.grown());
+          Page page = Page.of(tag);
+          Branch tile = tree.parentOf(page);
+          View view = view(tile, page);
+          Found found = inMemory(view, tag);
+          return found != null
+              ? found
+              : new Found(read(tile, page, view).latest(Rows.key(tag), 0), view.rowsAtOpen());
         });
   }
 
-  long[] content(Page page) {
-    return page.isBucket() ? bucket(page).rows() : whileHeld(() -> tree.branch(page).content());
+  /** The same, or null if that would take a read. It never waits. */
+  @Nullable Found findInMemory(Hash tag) {
+    Page page = Page.of(tag);
+    try {
+      Branch tile = tree.ifInMemory(page.parent());
+      return tile == null ? null : inMemory(view(tile, page), tag);
+    } catch (MissingPages leftToFind) {
+      return null;
+    }
   }
 
-  /** Writes the records that lay sorted rows over their buckets. */
-  List<Written> write(long[] sorted) {
-    List<long[]> buckets = Rows.byBucket(sorted);
-    var written = new ArrayList<Written>(buckets.size());
-    try (var out = new Appender(rows)) {
-      for (int from = 0; from < buckets.size(); from += BUCKETS_AT_ONCE) {
-        List<long[]> some = buckets.subList(from, Math.min(buckets.size(), from + BUCKETS_AT_ONCE));
-        for (Drafted next : Reads.each(some.size(), i -> draft(some.get(i)))) {
-          Place place = next.draft().placedAt(out.add(next.draft().record()));
-          var update = new TileTree.Update(next.page(), next.draft().hash(), place, next.newRows());
-          written.add(new Written(update, next.undo()));
+  private static @Nullable Found inMemory(View view, Hash tag) {
+    int at =
+        view.unswept().length == 0
+            ? -1
+            : Rows.search(view.unswept(), view.unswept().length, Rows.key(tag), 0);
+    return at >= 0 || view.records().baseRows() + view.records().patchRows() == 0
+        ? new Found(Latest.at(view.unswept(), at), view.rowsAtOpen())
+        : null;
+  }
+
+  long[] content(Page page) {
+    return whileHeld(() -> page.isBucket() ? bucket(page).rows() : tree.branch(page).content());
+  }
+
+  /** For the thread that changes the store, and those that it waits for. */
+  Bucket bucket(Page page) {
+    Branch tile = tree.parentOf(page);
+    return read(tile, page, view(tile, page));
+  }
+
+  private static View view(Branch tile, Page page) {
+    int slot = page.slot();
+    synchronized (tile) {
+      TileRows rows = tile.rows();
+      if (rows.isMissing(slot)) {
+        throw new MissingPages(List.of(page), null);
+      }
+      return new View(
+          rows.records(slot),
+          rows.unswept(slot),
+          rows.rows(slot) - rows.grown(slot),
+          rows.isUnchecked(slot) ? tile.childHash(slot) : null);
+    }
+  }
+
+  /** A sound record may be of another copy or time, so each bucket is hashed when first read. */
+  private Bucket read(Branch tile, Page page, View view) {
+    TileRows.Records at = view.records();
+    try {
+      long[] patch = Bucket.parse(read(patches, at.patchAt(), at.patchRows()));
+      Bucket bucket =
+          new Bucket(read(bases, at.baseAt(), at.baseRows()), patch).with(view.unswept());
+      if (view.unchecked() != null) {
+        if (!bucket.hash().equals(view.unchecked())) {
+          throw new DamagedException("A record of the counts is not the one that its tile names.");
+        }
+        synchronized (tile) {
+          tile.rows().setChecked(page.slot());
         }
       }
+      return bucket;
+    } catch (DamagedException damage) {
+      throw new MissingPages(List.of(page), damage);
     }
-    return written;
   }
 
-  private Drafted draft(long[] changes) {
-    Page page = Page.bucket(Rows.bucket(changes, 0));
-    Bucket old = Bucket.read(rows, page, tree.child(page));
-    Bucket.Draft draft = old.with(page, changes);
-    int newRows = draft.rows() - old.rows().length / Rows.LONGS;
-    return new Drafted(page, draft, newRows, UndoLog.ofBucket(old.rows(), changes));
+  private static byte[] read(SegmentedFile file, long position, int rows) {
+    return rows == 0 ? Bucket.NO_ROWS : file.read(position, rows * Rows.BYTES);
   }
 
   /** Stores a page whose content has the hash that the tree holds for it. */
   void install(Page page, long[] content) {
-    if (tree.child(page).place().isEmpty()) {
+    if (tree.place(page).isEmpty()) {
       return;
     }
     if (page.isBucket()) {
-      Bucket.Draft draft = Bucket.asBase(tree.child(page).hash(), content);
-      tree.move(page, draft.placedAt(rows.append(List.of(draft.record()))));
+      long at = bases.append(List.of(new Bucket(Bucket.NO_ROWS, content).toRecord()));
+      int rows = content.length / Rows.LONGS;
+      Branch tile = tree.parentOf(page);
+      synchronized (tile) {
+        tile.rows().setRecords(page.slot(), new TileRows.Records(at, rows, Place.NONE, 0));
+        tile.rows().setRows(page.slot(), rows, 0);
+      }
+      tree.moved(List.of(tile));
     } else if (tree.ifReadable(page).isEmpty()) {
       tree.install(page, content);
     }
   }
 
-  /** Moves the oldest buckets to the back. One that cannot be read is from then on missing. */
-  void clean() {
-    Place root = tree.root().place();
-    long mapBytes =
-        root.rows() * Rows.BYTES + Math.min(root.rows(), CountsTree.BUCKETS) * BASE_OVERHEAD;
-    long front = Math.min(root.oldestRows(), rows.size());
-    long keepFrom =
-        Math.min(
-            rows.size() - (long) (ROOM * mapBytes) - slackBytes,
-            front + CLEANING_PACE * (rows.size() - cleanedAtSize));
-    List<Page> old;
-    do {
-      old = tree.find(place -> place.oldestRows() < keepFrom, BUCKETS_AT_ONCE);
-      rewrite(old);
-    } while (old.size() == BUCKETS_AT_ONCE);
-    cleanedAtSize = rows.size();
-  }
-
-  private void rewrite(List<Page> pages) {
-    List<Optional<Bucket.Draft>> drafts = Reads.each(pages.size(), i -> copyOf(pages.get(i)));
-    var moved = new ArrayList<TileTree.Update>();
-    try (var out = new Appender(rows)) {
-      for (int i = 0; i < pages.size(); i++) {
-        if (drafts.get(i).isPresent()) {
-          Bucket.Draft draft = drafts.get(i).get();
-          Place place = draft.placedAt(out.add(draft.record()));
-          moved.add(new TileTree.Update(pages.get(i), draft.hash(), place, 0));
-        } else {
-          tree.move(pages.get(i), Place.MISSING);
-        }
-      }
-    }
-    tree.apply(moved, (_, _) -> {});
-  }
-
-  private Optional<Bucket.Draft> copyOf(Page page) {
-    try {
-      Branch.Child child = tree.child(page);
-      return page.isBucket()
-          ? Optional.of(Bucket.asBase(child.hash(), Bucket.read(rows, page, child).rows()))
-          : Optional.empty();
-    } catch (MissingPages missing) {
-      return Optional.empty();
-    }
-  }
-
   CountsMark.Paged save(boolean orderly) {
-    long tilesSize = tree.save();
-    return new CountsMark.Paged(rows.size(), tilesSize, tree.root().place(), orderly);
+    boolean logged = !log.isEmpty();
+    long tilesSize =
+        tree.save(
+            (page, hash, rowsBelow, rows) -> {
+              if (logged) {
+                log.add(page, hash, rowsBelow, rows, 0, 0);
+              }
+            });
+    log.write();
+    return new CountsMark.Paged(
+        bases.size(),
+        patches.size(),
+        tilesSize,
+        log.start(),
+        log.file.size(),
+        log.sweptTiles(),
+        tree.rootPlace(),
+        orderly);
   }
 
   /** Frees what a mark does not need, once no earlier mark can be opened again. Any thread. */
   void dropBefore(CountsMark.Paged durable) {
     awaitReaders();
-    rows.dropBefore(Math.min(durable.root().oldestRows(), durable.rowsSize()));
+    bases.dropBefore(Math.min(durable.root().oldestBase(), durable.rowsSize()));
+    patches.dropBefore(Math.min(durable.root().oldestPatch(), durable.patchesSize()));
     tree.file.dropBefore(Math.min(durable.root().oldestTile(), durable.tilesSize()));
+    log.file.dropBefore(durable.changesFrom());
   }
 
   /** Those who read from then on find positions that are no older than the last mark's. */
@@ -184,7 +210,7 @@ final class BucketStore implements Stored {
 
   @Override
   public List<SegmentedFile> files() {
-    return List.of(rows, tree.file);
+    return streams;
   }
 
   private <T> T whileHeld(Supplier<T> read) {

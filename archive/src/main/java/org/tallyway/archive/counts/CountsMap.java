@@ -10,7 +10,6 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
@@ -28,7 +27,7 @@ import org.tallyway.runtime.store.Directory;
 
 /**
  * The counts as of the newest sealed window, on disk, with proofs as of that window or an earlier
- * one. Opening reads nothing.
+ * one. Opening reads only the {@link ChangeLog}.
  *
  * <p>One thread at a time seals, and any may read. Whatever needs a page that is damaged or not
  * held throws {@link MissingPages}, and has it {@link #wanted}.
@@ -41,19 +40,22 @@ public final class CountsMap implements Stored {
    */
   public record Changes(long window, long[] rows) {}
 
-  /** The heap that a map of any size takes: its tiles, their next records, and recent accounts. */
+  /** The heap that a map of any size takes: its tiles, its unswept rows, and recent accounts. */
   public static final long MOST_HEAP_BYTES = 200L << 20;
 
   /** Until then, each account may need a tile of its own. */
   public static final long MOST_HEAP_BYTES_FOR_ACCOUNT = 5 << 10;
 
-  /** Starting a file takes syncs, which a seal waits for, and space comes back a file at a time. */
+  /**
+   * Space comes back a file at a time. It is also how much is logged in one round of the sweep:
+   * more would write less, and take more heap and a longer start.
+   */
   public static final long SEGMENT_BYTES = 128L << 20;
-
-  private static final int TILES = CountsTree.BUCKETS / Tile.WIDTH;
 
   /** Keeps a request cheap. A borrower that is further behind copies a peer. */
   private static final int MAX_LENT_WINDOWS_BACK = 256;
+
+  private static final System.Logger LOG = System.getLogger(CountsMap.class.getName());
 
   private final BucketStore store;
   private final UndoLog undo;
@@ -89,18 +91,18 @@ public final class CountsMap implements Stored {
     this.links = links;
   }
 
-  /** It throws {@link DamagedException} if the files are shorter than the mark. */
-  public static void checkSizes(Files files, CountsMark.Paged mark) {
+  /** It throws {@link DamagedException} if the map could not be opened at the mark. */
+  public static void checkOpens(Files files, CountsMark.Paged mark) {
     new BucketStore(files, mark, CountsTree.EMPTY_ROOT).close();
   }
 
   /** The number of tags with a sealed entry. It is too low while pages are missing. */
   public long subjects() {
-    return store.tree.root().place().rows();
+    return store.tree.rootPlace().rows();
   }
 
   public Hash root() {
-    return store.tree.root().hash();
+    return store.tree.hash(Page.ROOT);
   }
 
   public long sealedWindows() {
@@ -113,12 +115,12 @@ public final class CountsMap implements Stored {
    */
   public synchronized Hash seal(Changes changes) {
     Halt.check(changes.window() >= sealedWindows, "counts are sealed in window order");
-    List<BucketStore.Written> written = noting(() -> store.write(Rows.sorted(changes.rows())));
+    Sealing sealing = noting(() -> new Sealing(store, changes.rows()));
+    boolean logged = sealing.needsLog();
     UndoLog.Writer replaced = undo.writer(changes.window());
-    written.forEach(bucket -> replaced.replacedRows(bucket.update().page(), bucket.undo()));
     version.writeLock().lock();
     try {
-      store.tree.apply(updatesOf(written), replaced::replacedHash);
+      sealing.apply(replaced, logged);
       sealedWindows = changes.window() + 1;
       replaced.write();
     } catch (DamagedException refused) {
@@ -126,19 +128,18 @@ public final class CountsMap implements Stored {
     } finally {
       version.writeLock().unlock();
     }
+    if (!logged) {
+      sealing.store();
+    }
     return root();
   }
 
   /** Adds rows that earlier windows have sealed, before the map is in use. */
   synchronized void fill(long[] rows) {
-    Stream<TileTree.Update> written = updatesOf(store.write(Rows.sorted(rows))).stream();
-    store.tree.apply(
-        written.map(its -> new TileTree.Update(its.page(), its.hash(), its.place(), 0)).toList(),
-        (_, _) -> {});
-  }
-
-  private static List<TileTree.Update> updatesOf(List<BucketStore.Written> written) {
-    return written.stream().map(BucketStore.Written::update).toList();
+    var sealing = new Sealing(store, rows);
+    sealing.apply(undo.writer(-1), false);
+    sealing.store();
+    sealing.forgetGrowth();
   }
 
   /** Set once the index has refused a seal's undo records. Seals need none. */
@@ -146,9 +147,9 @@ public final class CountsMap implements Stored {
     return Optional.ofNullable(lostUndo);
   }
 
-  /** Keeps the files in proportion to the map. Call it after each seal. */
+  /** Writes what the seals have changed, and sweeps on. Call it after each seal. */
   public synchronized void clean() {
-    store.clean();
+    store.sweep.step();
   }
 
   /** A mark that holds after the next {@link #sync}. Call it on the thread that seals. */
@@ -174,15 +175,19 @@ public final class CountsMap implements Stored {
 
   /** A tag's count and link as of the newest seal. */
   public Latest latest(Hash tag) {
-    return checked(tag, bucketOf(tag));
+    return checked(tag, find(tag).stored());
   }
 
-  BucketStore.Found bucketOf(Hash tag) {
-    return noting(() -> store.bucket(Page.of(tag)));
+  BucketStore.Found find(Hash tag) {
+    return noting(() -> store.find(tag));
   }
 
-  Latest checked(Hash tag, BucketStore.Found bucket) {
-    Latest stored = Latest.at(bucket.rows(), Rows.find(bucket.rows(), tag));
+  /** The same, or null if that would take a read. Its link needs no check. */
+  BucketStore.@Nullable Found findInMemory(Hash tag) {
+    return store.findInMemory(tag);
+  }
+
+  Latest checked(Hash tag, Latest stored) {
     long link = Links.plain(stored.link());
     if (Links.isUnchecked(stored.link()) && !links.leadsTo(link, tag, stored.count())) {
       falseLinks.incrementAndGet();
@@ -205,7 +210,7 @@ public final class CountsMap implements Stored {
                       });
               return new CountProof(
                   tag,
-                  Bytes.wrap(Rows.encode(past.content(bucket))),
+                  Bytes.wrap(new Bucket(Bucket.NO_ROWS, past.content(bucket)).encoded()),
                   Merkle.inclusionPath(bucket.index(), CountsTree.BUCKETS, tiles));
             })
         .filter(proof -> leadsTo(proof, countsRoot));
@@ -254,7 +259,7 @@ public final class CountsMap implements Stored {
 
   /** Whether any page is known to be missing. It reads nothing. */
   public boolean isIncomplete() {
-    return !wants.isEmpty() || store.tree.root().place().incomplete();
+    return !wants.isEmpty() || store.tree.rootPlace().incomplete();
   }
 
   /** How often a borrowed link has failed its check. */
@@ -287,8 +292,7 @@ public final class CountsMap implements Stored {
   boolean install(Page page, long[] content) {
     Hash hash = page.hashOf(content);
     synchronized (this) {
-      if (store.tree.ifReadable(page.parent()).isEmpty()
-          || !store.tree.child(page).hash().equals(hash)) {
+      if (store.tree.ifReadable(page.parent()).isEmpty() || !store.tree.hash(page).equals(hash)) {
         return false;
       }
       store.install(page, page.isBucket() ? withUncheckedLinks(content) : content);
@@ -310,14 +314,29 @@ public final class CountsMap implements Stored {
    * them. It skips those that are already known to be missing. For one thread at a time.
    */
   public boolean scrub(long bytes) {
-    for (long left = bytes; scrubbedTiles < TILES; ) {
+    for (long left = bytes; scrubbedTiles < Page.LOWEST_TILES; ) {
       if (left <= 0) {
         return false;
       }
       left -= noting(this::scrubTile);
     }
-    scrubbedTiles = 0;
-    return true;
+    boolean ended = scrubLog(bytes);
+    scrubbedTiles = ended ? 0 : scrubbedTiles;
+    return ended;
+  }
+
+  /** What the log holds is in memory too, so a round of the sweep makes a bad record needless. */
+  private synchronized boolean scrubLog(long bytes) {
+    try {
+      return store.log.scrub(bytes);
+    } catch (DamagedException onDiskOnly) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "Recent changes to the counts will be stored again",
+          onDiskOnly);
+      store.sweep.hurry();
+      return true;
+    }
   }
 
   private synchronized long scrubTile() {
@@ -327,7 +346,7 @@ public final class CountsMap implements Stored {
       int span = 1 << ((level - 1) * Tile.HEIGHT);
       // Should it throw, the next call goes on after this tile.
       scrubbedTiles = (tile.index() + 1) * span;
-      Place place = store.tree.child(tile).place();
+      Place place = store.tree.place(tile);
       if (place.isEmpty() || place.equals(Place.MISSING)) {
         return 0;
       }
@@ -337,7 +356,7 @@ public final class CountsMap implements Stored {
     }
     long bytes = 0;
     for (int slot = 0; slot < Tile.WIDTH; slot++) {
-      if (!store.tree.child(lowest.child(slot)).place().incomplete()) {
+      if (!store.tree.place(lowest.child(slot)).incomplete()) {
         bytes += (long) store.content(lowest.child(slot)).length * Long.BYTES;
       }
     }

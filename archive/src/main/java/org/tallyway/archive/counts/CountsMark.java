@@ -6,17 +6,27 @@ import org.tallyway.protocol.wire.Wire;
 
 /** The state of the counts' files at one moment. */
 public sealed interface CountsMark extends Wire {
-  Paged EMPTY = new Paged(0, 0, Place.EMPTY, false);
+  Paged EMPTY = new Paged(0, 0, 0, 0, 0, 0, Place.EMPTY, false);
 
   /**
    * @param orderly whether each entry of the open window carries its tag's next ordinal, so that
    *     opening can count them without reading their buckets
    */
-  record Paged(long rowsSize, long tilesSize, Place root, boolean orderly) implements CountsMark {
+  record Paged(
+      long rowsSize,
+      long patchesSize,
+      long tilesSize,
+      long changesFrom,
+      long changesSize,
+      long sweptTiles,
+      Place root,
+      boolean orderly)
+      implements CountsMark {
     /** It begins as no {@link Journal} can: with a replay that starts past the end. */
     @Override
     public void encode(Encoder out) {
-      out.number(0).number(1).number(rowsSize).number(tilesSize).put(root).bool(orderly);
+      out.number(0).number(1).number(rowsSize).number(patchesSize).number(tilesSize);
+      out.number(changesFrom).number(changesSize).number(sweptTiles).put(root).bool(orderly);
     }
   }
 
@@ -30,14 +40,22 @@ public sealed interface CountsMark extends Wire {
 
   /** No files at all, so every page must be borrowed. */
   static Paged lost(boolean orderly) {
-    return new Paged(0, 0, Place.MISSING, orderly);
+    return new Paged(0, 0, 0, 0, 0, 0, Place.MISSING, orderly);
   }
 
   static CountsMark decode(Decoder in) {
     long size = in.number();
     long replayFrom = in.number();
     if (replayFrom > size) {
-      return new Paged(in.number(), in.number(), Place.decode(in), in.bool());
+      return new Paged(
+          in.number(),
+          in.number(),
+          in.number(),
+          in.number(),
+          in.number(),
+          in.number(),
+          Place.decode(in),
+          in.bool());
     }
     // These two said how far the journal's compaction had come.
     var _ = in.number();

@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
 
 /**

@@ -1,11 +1,13 @@
 package org.tallyway.archive.counts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.Hash;
 
 /**
@@ -90,11 +92,28 @@ public final class OpenAccounts {
     return tags.stream().filter(tag -> held(tag).isEmpty()).toList();
   }
 
+  /** Opens accounts up to the first that needs a read, and returns those left. It never waits. */
+  public List<Hash> fetchFromMemory(List<Hash> tags) {
+    var others = new ArrayList<Hash>();
+    boolean hasRoom = accounts.size() < dropAtSize;
+    for (Hash tag : tags) {
+      if (held(tag).isEmpty()) {
+        int began = generation;
+        BucketStore.Found found = hasRoom && others.isEmpty() ? sealed.findInMemory(tag) : null;
+        if (found == null
+            || add(new Account(tag, found.stored(), found.rowsAtOpen(), began), began) == null) {
+          others.add(tag);
+        }
+      }
+    }
+    return others;
+  }
+
   /** Reads all of the accounts that it can, and throws {@link MissingPages} for any others. */
   public void fetch(List<Hash> tags) {
     dropUnused();
     List<Hash> absent = absent(tags);
-    var _ = Reads.each(absent.size(), i -> read(absent.get(i)));
+    var _ = Reads.each(absent.size(), 1, i -> read(absent.get(i)));
   }
 
   /** The account, which then stays until this window is sealed. */
@@ -118,11 +137,17 @@ public final class OpenAccounts {
     Account account = accounts.get(tag);
     while (account == null) {
       int began = generation;
-      BucketStore.Found bucket = sealed.bucketOf(tag);
-      var fresh = new Account(tag, sealed.checked(tag, bucket), bucket.rowsAtOpen(), began);
-      account = accounts.computeIfAbsent(tag, _ -> began == generation ? fresh : null);
+      BucketStore.Found found = sealed.find(tag);
+      account =
+          add(
+              new Account(tag, sealed.checked(tag, found.stored()), found.rowsAtOpen(), began),
+              began);
     }
     return account;
+  }
+
+  private @Nullable Account add(Account fresh, int began) {
+    return accounts.computeIfAbsent(fresh.tag, _ -> began == generation ? fresh : null);
   }
 
   void dropUnused() {

@@ -15,6 +15,7 @@ import org.tallyway.protocol.wire.Wire;
  */
 public record Page(int level, int index) implements Wire, Comparable<Page> {
   static final int TOP = CountsTree.DEPTH / Tile.HEIGHT;
+  static final int LOWEST_TILES = CountsTree.BUCKETS / Tile.WIDTH;
   static final Page ROOT = new Page(TOP, 0);
 
   static Page bucket(int index) {
@@ -70,8 +71,7 @@ public record Page(int level, int index) implements Wire, Comparable<Page> {
 
   Hash hashOf(long[] content) {
     if (isBucket()) {
-      byte[] rows = Rows.encode(content);
-      return CountsTree.bucketHash(rows, 0, rows.length);
+      return new Bucket(Bucket.NO_ROWS, content).hash();
     }
     return asTile(content).root();
   }

@@ -14,16 +14,16 @@ final class Reads {
   /** Enough to keep a solid-state disk busy. Idle threads end by themselves. */
   private static final ForkJoinPool THREADS = new ForkJoinPool(16);
 
-  /** So many steps are worth sharing out even if none waits. */
-  private static final int ALWAYS_ON_THREADS = 4096;
+  /** So many pages are worth sharing out even if none waits. */
+  private static final int ALWAYS_ON_THREADS = 1 << 14;
 
   /**
    * Waking threads costs more than reading from the page cache. So the caller works alone until it
-   * has lost this long against steps that take {@link #QUICK_STEP_NANOS}.
+   * has lost this long against pages that take {@link #QUICK_PAGE_NANOS}.
    */
   private static final long PATIENCE_NANOS = 500_000;
 
-  private static final long QUICK_STEP_NANOS = 20_000;
+  private static final long QUICK_PAGE_NANOS = 20_000;
 
   private Reads() {}
 
@@ -32,7 +32,7 @@ final class Reads {
    *
    * @throws MissingPages with all that any step lacked, once every step has run
    */
-  static <T> List<T> each(int count, IntFunction<T> step) {
+  static <T> List<T> each(int count, int pagesInStep, IntFunction<T> step) {
     Set<Page> missing = new ConcurrentSkipListSet<>();
     IntFunction<Optional<T>> attempt =
         i -> {
@@ -46,8 +46,9 @@ final class Reads {
     var results = new ArrayList<Optional<T>>(count);
     long began = System.nanoTime();
     while (results.size() < count
-        && count < ALWAYS_ON_THREADS
-        && System.nanoTime() - began < PATIENCE_NANOS + results.size() * QUICK_STEP_NANOS) {
+        && (long) count * pagesInStep < ALWAYS_ON_THREADS
+        && System.nanoTime() - began
+            < PATIENCE_NANOS + QUICK_PAGE_NANOS * results.size() * pagesInStep) {
       results.add(attempt.apply(results.size()));
     }
     if (results.size() < count) {

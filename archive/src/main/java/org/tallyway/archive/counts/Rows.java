@@ -1,6 +1,5 @@
 package org.tallyway.archive.counts;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,13 +52,20 @@ final class Rows {
     long[] keys = new long[rows.length / LONGS];
     Arrays.setAll(
         keys, row -> (rows[row * LONGS] ^ Long.MIN_VALUE) >> numberBits << numberBits | row);
-    Arrays.sort(keys);
+    keys = sortedKeys(keys);
     long[] sorted = new long[rows.length];
     int end = 0;
     var alike = new ArrayList<Integer>();
     for (int i = 0; i < keys.length; i++) {
-      alike.add((int) (keys[i] & ((1L << numberBits) - 1)) * LONGS);
-      if (i + 1 == keys.length || keys[i + 1] >> numberBits != keys[i] >> numberBits) {
+      int from = (int) (keys[i] & ((1L << numberBits) - 1)) * LONGS;
+      boolean last = i + 1 == keys.length || keys[i + 1] >> numberBits != keys[i] >> numberBits;
+      if (last && alike.isEmpty()) {
+        System.arraycopy(rows, from, sorted, end, LONGS);
+        end += LONGS;
+        continue;
+      }
+      alike.add(from);
+      if (last) {
         alike.sort((left, right) -> compare(rows, left, rows, right));
         for (int at : alike) {
           end -= end > 0 && compare(sorted, end - LONGS, rows, at) == 0 ? LONGS : 0;
@@ -70,6 +76,28 @@ final class Rows {
       }
     }
     return end == sorted.length ? sorted : Arrays.copyOf(sorted, end);
+  }
+
+  /** Honest tags are random, so dealing them out by their first bits leaves little to sort. */
+  private static long[] sortedKeys(long[] keys) {
+    int shift = Math.min(Long.SIZE - 1, Long.numberOfLeadingZeros(keys.length));
+    int[] ends = new int[(1 << (Long.SIZE - shift)) + 1];
+    for (long key : keys) {
+      ends[(int) ((key ^ Long.MIN_VALUE) >>> shift) + 1]++;
+    }
+    for (int pile = 1; pile < ends.length; pile++) {
+      ends[pile] += ends[pile - 1];
+    }
+    long[] sorted = new long[keys.length];
+    for (long key : keys) {
+      sorted[ends[(int) ((key ^ Long.MIN_VALUE) >>> shift)]++] = key;
+    }
+    for (int pile = 0, from = 0; pile < ends.length; from = ends[pile++]) {
+      if (ends[pile] - from > 1) {
+        Arrays.sort(sorted, from, ends[pile]);
+      }
+    }
+    return sorted;
   }
 
   /** Sorted rows, cut into those of each bucket. */
@@ -86,10 +114,13 @@ final class Rows {
 
   /** Two sorted runs as one, in which the second's rows replace the first's. */
   static long[] merge(long[] older, long[] newer) {
+    if (older.length == 0 || newer.length == 0) {
+      return older.length == 0 ? newer : older;
+    }
     int added = 0;
     int[] places = new int[newer.length / LONGS];
     for (int row = 0; row < places.length; row++) {
-      places[row] = search(older, newer, row * LONGS);
+      places[row] = search(older, older.length, newer, row * LONGS);
       added += places[row] < 0 ? LONGS : 0;
     }
     long[] merged = new long[older.length + added];
@@ -123,9 +154,9 @@ final class Rows {
   }
 
   /** Where sorted rows hold the tag of another row, or the complement of where it would go. */
-  static int search(long[] sorted, long[] wanted, int wantedAt) {
+  static int search(long[] sorted, int end, long[] wanted, int wantedAt) {
     int low = 0;
-    int high = sorted.length / LONGS - 1;
+    int high = end / LONGS - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
       int order = compare(sorted, middle * LONGS, wanted, wantedAt);
@@ -141,21 +172,8 @@ final class Rows {
     return ~(low * LONGS);
   }
 
-  /** Where sorted rows hold a tag, or a negative number. */
-  static int find(long[] sorted, Hash tag) {
-    long[] wanted = new long[HASH_LONGS];
-    putTag(wanted, 0, tag);
-    return search(sorted, wanted, 0);
-  }
-
-  /** The rows as a bucket of the counts tree: each tag and its count. */
-  static byte[] encode(long[] rows) {
-    var out = ByteBuffer.allocate(rows.length / LONGS * CountsTree.ROW_BYTES);
-    for (int at = 0; at < rows.length; at += LONGS) {
-      for (int word = 0; word <= COUNT; word++) {
-        out.putLong(rows[at + word]);
-      }
-    }
-    return out.array();
+  /** A tag as the start of a row. */
+  static long[] key(Hash tag) {
+    return new long[] {tag.w0(), tag.w1(), tag.w2(), tag.w3()};
   }
 }

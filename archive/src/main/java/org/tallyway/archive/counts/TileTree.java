@@ -1,16 +1,18 @@
 package org.tallyway.archive.counts;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
-import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.store.DamagedException;
@@ -21,46 +23,61 @@ import org.tallyway.runtime.store.DamagedException;
  * changes the tree; any may read.
  */
 final class TileTree {
-  /** A page's new state. */
-  record Update(Page page, Hash hash, Place place, int newRows) {}
-
-  /** A full tile's record, and roughly what a lone account adds to the four above it. */
-  private static final int TILE_BYTES = 1600;
-
-  private static final int PATH_BYTES = 256;
-
-  /** The stream is kept within this many times the size of the tiles. */
-  private static final int ROOM = 3;
-
   final SegmentedFile file;
-  private final long slackBytes;
 
   /** Holds the root as its only child, so that every page has a parent. */
-  private final Branch holder = new Branch(Page.ROOT.parent());
+  final Branch holder = new Branch(Page.ROOT.parent());
 
   /** Records that have their positions, and wait for {@link #write}. */
   private final Queue<byte[]> unwritten = new ConcurrentLinkedQueue<>();
 
   private long size;
 
-  TileTree(SegmentedFile file, long slackBytes, Hash root, Place place) {
+  TileTree(SegmentedFile file, Hash root, Place place) {
     this.file = file;
-    this.slackBytes = slackBytes;
     size = file.size();
-    holder.set(0, root, place);
+    holder.set(0, root, place.rows());
+    holder.setPlace(0, place);
+    holder.skipReading();
   }
 
-  Branch.Child root() {
-    return holder.child(0);
+  /** Takes a change from the log, before any tile is read. */
+  void readBack(Page page, Hash hash, long rowsBelow, long[] rows) {
+    Branch parent = holder;
+    for (int level = Page.TOP; level > page.level(); level--) {
+      parent = parent.child(page.above(level).slot());
+    }
+    parent.set(page.slot(), hash, rowsBelow);
+    for (int at = 0; at < rows.length; at += Rows.LONGS) {
+      parent.rows().put(rows, at);
+    }
+  }
+
+  Place rootPlace() {
+    return place(Page.ROOT);
+  }
+
+  Place place(Page page) {
+    Branch parent = parentOf(page);
+    synchronized (parent) {
+      return parent.place(page.slot());
+    }
+  }
+
+  Hash hash(Page page) {
+    Branch parent = parentOf(page);
+    synchronized (parent) {
+      return parent.childHash(page.slot());
+    }
   }
 
   /**
    * If a tile on the way is missing, it throws {@link MissingPages} for all from there down to this
    * page, so that one loan brings them.
    */
-  Branch.Child child(Page page) {
+  Branch parentOf(Page page) {
     try {
-      return branch(page.parent()).child(page.slot());
+      return branch(page.parent());
     } catch (MissingPages above) {
       int top = above.pages().getFirst().level();
       throw new MissingPages(
@@ -73,47 +90,63 @@ final class TileTree {
 
   /** It throws {@link MissingPages} for this tile or one on the way. */
   Branch branch(Page tile) {
-    if (tile.level() > Page.TOP) {
-      return holder;
+    return Objects.requireNonNull(descend(tile, true));
+  }
+
+  /** A tile, unless that would take a read. */
+  @Nullable Branch ifInMemory(Page tile) {
+    return descend(tile, false);
+  }
+
+  private @Nullable Branch descend(Page tile, boolean mayRead) {
+    Branch parent = holder;
+    for (int level = Page.TOP; level >= tile.level(); level--) {
+      Branch child = parent.child(tile.above(level).slot());
+      if (!child.isRead() && !read(child, parent, mayRead)) {
+        return null;
+      }
+      parent = child;
     }
-    Branch parent = branch(tile.parent());
-    Branch loaded = parent.loaded(tile.slot());
-    if (loaded != null) {
-      return loaded;
-    }
-    Branch.Child child = parent.child(tile.slot());
-    return parent.keep(child.place().isEmpty() ? new Branch(tile) : read(tile, child));
+    return parent;
   }
 
   /**
-   * Changes pages of one level, given in order, and the tiles above them.
-   *
-   * @param replaced told of each page whose hash has changed, in order, with the hash that it had
+   * Gives the sweep a lowest tile, unless it is empty or missing, and returns how many it may pass.
+   * A tile that cannot be read is from then on missing, since its changes will leave the log.
    */
-  void apply(List<Update> pages, BiConsumer<Page, Hash> replaced) {
-    for (List<Update> updates = pages; !updates.isEmpty(); ) {
-      var above = new ArrayList<Update>();
-      for (int i = 0; i < updates.size(); ) {
-        Branch parent = branch(updates.get(i).page().parent());
-        for (; i < updates.size() && updates.get(i).page().parent().equals(parent.page); i++) {
-          Update update = updates.get(i);
-          Hash old =
-              parent.set(update.page().slot(), update.hash(), update.place(), update.newRows());
-          if (!old.equals(update.hash())) {
-            replaced.accept(update.page(), old);
-          }
-        }
-        if (parent.page.level() <= Page.TOP) {
-          above.add(new Update(parent.page, parent.hash(), parent.summary(), 0));
-        }
+  int visit(int index, Consumer<Branch> sweep) {
+    var lowest = new Page(1, index);
+    for (int level = Page.TOP; level >= 1; level--) {
+      Page tile = lowest.above(level);
+      Place place = place(tile);
+      boolean passed = place.isEmpty() || place.equals(Place.MISSING);
+      if (!passed && ifReadable(tile).isEmpty()) {
+        parentOf(tile).setPlace(tile.slot(), Place.MISSING);
+        moved(List.of(parentOf(tile)));
+        passed = true;
       }
-      updates = above;
+      if (passed) {
+        return ((tile.index() + 1) << ((level - 1) * Tile.HEIGHT)) - index;
+      }
     }
+    sweep.accept(branch(lowest));
+    return 1;
   }
 
-  /** Says where a page is now stored. */
-  void move(Page page, Place place) {
-    apply(List.of(new Update(page, child(page).hash(), place, 0)), (_, _) -> {});
+  /** Has tiles of one level saved again, with all above them, since their children have moved. */
+  void moved(List<Branch> tiles) {
+    var parents = new LinkedHashSet<Branch>();
+    for (Branch tile : tiles) {
+      if (tile.page.level() <= Page.TOP) {
+        tile.noteUnsaved();
+        Branch parent = parentOf(tile.page);
+        parent.setPlace(tile.page.slot(), tile.summary());
+        parents.add(parent);
+      }
+    }
+    if (!parents.isEmpty()) {
+      moved(List.copyOf(parents));
+    }
   }
 
   /** Takes a checked tile in place of a missing one. The pages below it are missing in turn. */
@@ -122,10 +155,17 @@ final class TileTree {
     for (int slot = 0; slot < Tile.WIDTH; slot++) {
       Hash hash = Rows.tag(content, slot * Rows.HASH_LONGS);
       if (!hash.equals(tile.child(slot).emptyHash())) {
-        branch.set(slot, hash, Place.MISSING);
+        branch.set(slot, hash, Place.MISSING.rows());
+        if (tile.level() == 1) {
+          branch.rows().setMissing(slot);
+        } else {
+          branch.setPlace(slot, Place.MISSING);
+        }
       }
     }
-    move(tile, branch(tile.parent()).keep(branch).summary());
+    branch.skipReading();
+    parentOf(tile).replace(branch);
+    moved(List.of(branch));
   }
 
   /**
@@ -134,7 +174,7 @@ final class TileTree {
    */
   List<Page> find(Predicate<Place> test, int limit) {
     var found = new ArrayList<Page>();
-    if (test.test(root().place())) {
+    if (test.test(rootPlace())) {
       find(Page.ROOT, test, limit, found);
     }
     return found;
@@ -154,15 +194,11 @@ final class TileTree {
   }
 
   /**
-   * Makes new records for the tiles that have changed, and for those that hold the stream's front
-   * up. It returns the stream's size with them.
+   * Makes new records for the tiles whose children have moved, and gives the log every tile's hash
+   * that has changed. It returns the stream's size with those records.
    */
-  long save() {
-    long tileBytes =
-        Math.min(
-            root().place().rows() * PATH_BYTES,
-            (long) CountsTree.BUCKETS / Tile.WIDTH * TILE_BYTES);
-    saveChild(holder, 0, size - ROOM * tileBytes - slackBytes);
+  long save(ChangeLog.Reader log) {
+    saveChild(holder, 0, log);
     return size;
   }
 
@@ -178,36 +214,38 @@ final class TileTree {
     }
   }
 
-  private void saveChild(Branch parent, int slot, long keepFrom) {
-    Branch loaded = parent.loaded(slot);
-    if ((loaded == null || !loaded.isUnsaved()) && parent.place(slot).oldestTile() >= keepFrom) {
+  private void saveChild(Branch parent, int slot, ChangeLog.Reader log) {
+    Branch tile = parent.ifHeld(slot);
+    if (tile == null || !tile.isRead()) {
       return;
     }
-    Place place = Place.MISSING;
-    Optional<Branch> readable = ifReadable(parent.page.child(slot));
-    if (readable.isPresent()) {
-      Branch tile = readable.get();
-      for (int below = 0; tile.page.level() > 1 && below < Tile.WIDTH; below++) {
-        saveChild(tile, below, keepFrom);
+    if (tile.page.level() > 1) {
+      for (int below = 0;
+          below < Tile.WIDTH && (tile.page.level() > 2 || tile.isUnsaved());
+          below++) {
+        saveChild(tile, below, log);
       }
+      for (int left = tile.takeChangedSlots(); left != 0; left &= left - 1) {
+        int below = Integer.numberOfTrailingZeros(left);
+        log.changed(
+            tile.page.child(below), tile.childHash(below), tile.rowsBelow(below), Rows.NONE);
+      }
+    }
+    if (tile.isUnsaved()) {
       byte[] record = tile.toRecord();
       unwritten.add(record);
       tile.noteSaved(size);
       size += SegmentedFile.span(record.length);
-      place = tile.summary();
+      parent.setPlace(slot, tile.summary());
     }
-    parent.set(slot, parent.child(slot).hash(), place);
   }
 
   /** Reads a tile's record though it may be in memory, and has a bad one written again. */
   void check(Page tile) {
     Branch branch = branch(tile);
-    if (!branch.isUnsaved() && child(tile).place().at() < file.size()) {
-      try {
-        var _ = read(tile, child(tile));
-      } catch (MissingPages onDiskOnly) {
-        move(tile.child(0), branch.place(0));
-      }
+    long at = place(tile).at();
+    if (!branch.isUnsaved() && at < file.size() && file.soundRecord(at).isEmpty()) {
+      moved(List.of(branch));
     }
   }
 
@@ -219,14 +257,30 @@ final class TileTree {
     }
   }
 
-  private Branch read(Page tile, Branch.Child expected) {
-    long position = expected.place().at();
+  /** Returns false if the tile has a record, and may not read it. */
+  private boolean read(Branch tile, Branch parent, boolean mayRead) {
+    Place place;
+    Hash expected;
+    synchronized (parent) {
+      place = parent.place(tile.page.slot());
+      expected = parent.childHash(tile.page.slot());
+    }
+    if (!mayRead && place.at() != Place.NONE) {
+      return false;
+    }
+    if (place.equals(Place.MISSING)) {
+      throw new MissingPages(List.of(tile.page), null);
+    }
     try {
-      Branch branch = Branch.parse(tile, file.read(position), position);
-      InvalidException.require(branch.hash().equals(expected.hash()), "it is another tile");
-      return branch;
+      tile.read(
+          place.at() == Place.NONE ? new byte[0] : file.read(place.at()), place.at(), expected);
+      return true;
     } catch (DamagedException | InvalidException unusable) {
-      throw new MissingPages(List.of(tile), unusable);
+      // Another thread may have read it, and had it saved anew, since this one looked.
+      if (tile.isRead()) {
+        return true;
+      }
+      throw new MissingPages(List.of(tile.page), unusable);
     }
   }
 }

@@ -6,21 +6,24 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * What each seal replaced, so that a page can be given as it was at an earlier one. There is one
- * record for each tile and window, keyed in that order, so that a tile's past is one scan.
+ * What each seal replaced, so that a page can be given as it was at an earlier one. A page's
+ * changes lie in its grandparent's record of the window, so a window of any size makes about a
+ * thousand. They are keyed by tile and then window, so that a page's past is one scan.
  *
  * <p>Keys begin with an <i>epoch</i>, which is named by its first window and is dropped whole. Each
  * opening begins one. The store may have outlived a crash with records of windows that were then
@@ -29,15 +32,15 @@ import org.tallyway.runtime.store.KeyValue;
 public final class UndoLog {
   public static final int EPOCH_WINDOWS = 256;
 
+  private static final int GRANDCHILDREN = Tile.WIDTH * Tile.WIDTH;
   private static final int EPOCH = 'e';
   private static final int RECORD = 'u';
 
-  /** Gathers one window's records. Pages must come level by level, in order. */
+  /** Gathers one window's records. */
   final class Writer {
     private final Batch batch = new Batch();
     private final long window;
-    private @Nullable Page tile;
-    private Encoder record = new Encoder();
+    private final Map<Page, Encoder> hashes = new TreeMap<>();
 
     private Writer(long window) {
       this.window = window;
@@ -50,43 +53,31 @@ public final class UndoLog {
       }
     }
 
-    /** Takes what {@link #ofBucket} made. */
+    /** Takes what {@link #addBucket} made for all the buckets that share this one's grandparent. */
     void replacedRows(Page bucket, byte[] undo) {
-      recordFor(bucket).raw(undo);
+      if (isRecorded()) {
+        batch.put(key(epoch, bucket.above(2), window), undo);
+      }
     }
 
     /** A bucket's hash is left out, since its rows give it for a third of the space. */
-    void replacedHash(Page page, Hash old) {
-      if (!page.isBucket() && page.level() < Page.TOP) {
-        recordFor(page).put(old);
+    void replacedHash(Page tile, Hash old) {
+      if (tile.level() < Page.TOP && isRecorded()) {
+        Encoder record = hashes.computeIfAbsent(tile.above(tile.level() + 2), _ -> new Encoder());
+        old.encode(record.number(tile.index() % GRANDCHILDREN));
       }
     }
 
     /** It throws {@link DamagedException} if the store takes no more writes. */
     void write() {
-      endRecord();
+      hashes.forEach((tile, record) -> batch.put(key(epoch, tile, window), record.toArray()));
       if (!batch.changes().isEmpty()) {
         index.write(batch);
       }
     }
 
-    private Encoder recordFor(Page child) {
-      if (!child.parent().equals(tile)) {
-        endRecord();
-        tile = child.parent();
-      }
-      return record.number(child.slot());
-    }
-
     private boolean isRecorded() {
       return window >= firstWindow && window < endWindow;
-    }
-
-    private void endRecord() {
-      if (tile != null && isRecorded()) {
-        batch.put(key(epoch, tile, window), record.toArray());
-      }
-      record = new Encoder();
     }
   }
 
@@ -122,29 +113,29 @@ public final class UndoLog {
   }
 
   /** Each changed row's place in the new bucket, and its old count and link. */
-  static byte[] ofBucket(long[] old, long[] changes) {
-    var out = new Encoder().number(changes.length / Rows.LONGS);
-    int added = 0;
+  static void addBucket(Encoder out, Page page, Bucket old, long[] changes, byte[] encodedAfter) {
     for (int at = 0; at < changes.length; at += Rows.LONGS) {
-      int found = Rows.search(old, changes, at);
-      Latest before = Latest.at(old, found);
-      out.number((found < 0 ? ~found : found) / Rows.LONGS + added);
+      Latest before = old.latest(changes, at);
+      out.number(page.index() % GRANDCHILDREN);
+      out.number(Bucket.search(encodedAfter, CountsTree.ROW_BYTES, changes, at));
       out.number(before.count()).number(Links.plain(before.link()));
-      added += found < 0 ? 1 : 0;
     }
-    return out.toArray();
   }
 
   /** The hashes that a tile's children had after a window, for those that have changed since. */
   Map<Integer, Hash> hashesAt(Page tile, long window, long sealedWindows) {
     var hashes = new HashMap<Integer, Hash>();
     scan(
-        tile,
+        tile.parent(),
         window,
         sealedWindows,
         record -> {
           while (record.remaining() > 0) {
-            hashes.putIfAbsent(record.number(Tile.WIDTH - 1), Hash.decode(record));
+            int child = record.number(GRANDCHILDREN - 1);
+            Hash old = Hash.decode(record);
+            if (child / Tile.WIDTH == tile.slot()) {
+              hashes.putIfAbsent(child % Tile.WIDTH, old);
+            }
           }
           return hashes.size() < Tile.WIDTH;
         });
@@ -155,16 +146,19 @@ public final class UndoLog {
   Map<Integer, UnaryOperator<long[]>> rowsAt(Page tile, long window, long sealedWindows) {
     Map<Integer, List<Replaced>> oldestFirst = new HashMap<>();
     scan(
-        tile,
+        tile.parent(),
         window,
         sealedWindows,
         record -> {
           while (record.remaining() > 0) {
-            List<Replaced> rows =
-                oldestFirst.computeIfAbsent(record.number(Tile.WIDTH - 1), _ -> new ArrayList<>());
-            for (long left = record.number(); left > 0; left--) {
-              rows.add(
-                  new Replaced(record.number(Windows.SIZE << 8), record.number(), record.number()));
+            int child = record.number(GRANDCHILDREN - 1);
+            if (child / Tile.WIDTH > tile.slot()) {
+              break;
+            }
+            var row =
+                new Replaced(record.number(Windows.SIZE << 8), record.number(), record.number());
+            if (child / Tile.WIDTH == tile.slot()) {
+              oldestFirst.computeIfAbsent(child % Tile.WIDTH, _ -> new ArrayList<>()).add(row);
             }
           }
           return true;

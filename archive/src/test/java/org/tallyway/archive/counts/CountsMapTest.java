@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,8 @@ import org.tallyway.archive.TestLane;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.testkit.MemoryAppendFile;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
 
@@ -75,6 +79,81 @@ class CountsMapTest {
     assertThat(bytesOf("counts-tiles")).isLessThan(4 * map.subjects() * 256);
     map = open(save());
     assertThat(map.scrub(Long.MAX_VALUE)).isTrue();
+  }
+
+  /** Records of every stream are damaged while it runs, and it crashes in the midst of repairs. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void damageAndCrashesInAnyOrderChangeNoCount(long seed) {
+    var random = new SplittableRandom(seed);
+    var lender = new CountsMapTest();
+    var sealed = new ArrayList<Map<Hash, Long>>();
+    CountsMark.Paged mark = CountsMark.EMPTY;
+    int saved = 0;
+    for (int step = 0; step < 500; step++) {
+      if (roots.size() == sealed.size()) {
+        sealed.add(lender.someChanges(random));
+        lender.seal(sealed.getLast());
+      }
+      try {
+        seal(sealed.get(roots.size()));
+        assertThat(roots.getLast()).isEqualTo(lender.roots.get(roots.size() - 1));
+        Hash tag = tag(random);
+        long count = countsAfter.getLast().getOrDefault(tag, 0L);
+        assertThat(map.latest(tag)).isEqualTo(new Latest(count, count));
+      } catch (MissingPages missing) {
+        assertThat(borrowFrom(lender.map)).isTrue();
+      }
+      if (random.nextInt(4) == 0) {
+        mark = save();
+        saved = roots.size();
+      }
+      List<String> names = directory.names();
+      if (random.nextInt(8) == 0 && !names.isEmpty()) {
+        MemoryAppendFile file = directory.open(names.get(random.nextInt(names.size())));
+        file.damage(random.nextLong(file.size()));
+      }
+      if (random.nextInt(12) == 0) {
+        directory = directory.afterCrash(random);
+        roots.subList(saved, roots.size()).clear();
+        countsAfter.subList(saved, countsAfter.size()).clear();
+        try {
+          map = open(mark);
+        } catch (DamagedException inTheLog) {
+          mark = saved == 0 ? CountsMark.EMPTY : CountsMark.lost(true);
+          map = open(mark);
+        }
+      }
+    }
+    assertThat(roots).hasSizeGreaterThan(150);
+  }
+
+  @Test
+  void aBadRecordOfTheLogIsMadeNeedlessOnceAScrubHasMetIt() {
+    seal(Map.of(new Hash(1, 2, 3, 4), 7L));
+    CountsMark.Paged mark = save();
+    directory.open("counts-changes-0000000000000000.seg").damage(20);
+    assertThatThrownBy(
+            () ->
+                CountsMap.checkOpens(
+                    new CountsMap.Files(directory.copy(), "counts", SEGMENT_BYTES), mark))
+        .isInstanceOf(DamagedException.class);
+
+    assertThat(map.scrub(Long.MAX_VALUE)).isTrue();
+    for (int window = 0; window < 256; window++) {
+      seal(Map.of());
+    }
+
+    assertThat(open(save()).latest(new Hash(1, 2, 3, 4)).count()).isEqualTo(7);
+  }
+
+  private boolean borrowFrom(CountsMap lender) {
+    return Borrowing.run(
+            map,
+            request -> CompletableFuture.completedFuture(lender.lend(request)),
+            (_, _) -> Optional.of(Map.of()),
+            Runnable::run)
+        .join();
   }
 
   @Test
@@ -142,22 +221,26 @@ class CountsMapTest {
 
   private void sealSome(RandomGenerator random, int windows) {
     for (int window = 0; window < windows; window++) {
-      var changes = new HashMap<Hash, Long>();
-      for (int i = random.nextInt(12); i > 0; i--) {
-        Hash tag = tag(random);
-        changes.put(tag, map.latest(tag).count() + 1 + random.nextInt(3));
-      }
-      seal(changes);
+      seal(someChanges(random));
     }
+  }
+
+  private Map<Hash, Long> someChanges(RandomGenerator random) {
+    var changes = new HashMap<Hash, Long>();
+    for (int i = random.nextInt(12); i > 0; i--) {
+      Hash tag = tag(random);
+      changes.put(tag, map.latest(tag).count() + 1 + random.nextInt(3));
+    }
+    return changes;
   }
 
   private void seal(Map<Hash, Long> changes) {
     var counts = new HashMap<>(countsAfter.isEmpty() ? Map.of() : countsAfter.getLast());
     counts.putAll(changes);
-    countsAfter.add(counts);
     var rows = new HashMap<Hash, Latest>();
     changes.forEach((tag, count) -> rows.put(tag, new Latest(count, count)));
     roots.add(map.seal(new CountsMap.Changes(roots.size(), Rows.of(rows))));
+    countsAfter.add(counts);
     map.clean();
   }
 

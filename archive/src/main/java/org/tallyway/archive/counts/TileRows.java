@@ -1,0 +1,173 @@
+package org.tallyway.archive.counts;
+
+import java.util.Arrays;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+
+/**
+ * The rows below a lowest tile: where each bucket's are stored, and the <i>unswept</i> ones, which
+ * have changed since and are only in the {@link ChangeLog}. Its {@link Branch}'s lock guards it.
+ */
+final class TileRows {
+  /** A bucket's stored rows: a base, and a patch with those that changed after it. */
+  record Records(long baseAt, int baseRows, long patchAt, int patchRows) {
+    static final Records NONE = new Records(Place.NONE, 0, Place.NONE, 0);
+  }
+
+  private static final int SPARE_LONGS = 12 * Rows.LONGS;
+  private static final int SLOT_LONGS = 4;
+
+  /** Packed, since a million objects for each lane would slow every collection. */
+  private final long[] slots = new long[Tile.WIDTH * SLOT_LONGS];
+
+  private long[] unswept = Rows.NONE;
+  private int unsweptEnd;
+  private int unsweptSlots;
+  private int missingSlots;
+  private int uncheckedSlots;
+
+  Records records(int slot) {
+    int at = slot * SLOT_LONGS;
+    int baseRows = (int) (slots[at + 2] >>> Integer.SIZE);
+    int patchRows = (int) slots[at + 2];
+    return new Records(
+        baseRows == 0 ? Place.NONE : slots[at],
+        baseRows,
+        patchRows == 0 ? Place.NONE : slots[at + 1],
+        patchRows);
+  }
+
+  void setRecords(int slot, Records records) {
+    int at = slot * SLOT_LONGS;
+    slots[at] = records.baseAt();
+    slots[at + 1] = records.patchAt();
+    slots[at + 2] = (long) records.baseRows() << Integer.SIZE | records.patchRows();
+    missingSlots &= ~(1 << slot);
+  }
+
+  int rows(int slot) {
+    return (int) slots[slot * SLOT_LONGS + 3];
+  }
+
+  /** How many rows a bucket has gained since the map was opened. */
+  int grown(int slot) {
+    return (int) (slots[slot * SLOT_LONGS + 3] >>> Integer.SIZE);
+  }
+
+  void setRows(int slot, int rows, int gained) {
+    slots[slot * SLOT_LONGS + 3] = (long) (grown(slot) + gained) << Integer.SIZE | rows;
+  }
+
+  void forgetGrowth() {
+    for (int slot = 0; slot < Tile.WIDTH; slot++) {
+      setRows(slot, rows(slot), -grown(slot));
+    }
+  }
+
+  /** A bit for each bucket that has unswept rows. */
+  int unsweptSlots() {
+    return unsweptSlots;
+  }
+
+  boolean isMissing(int slot) {
+    return (missingSlots >>> slot & 1) != 0;
+  }
+
+  void setMissing(int slot) {
+    setRecords(slot, Records.NONE);
+    missingSlots |= 1 << slot;
+  }
+
+  /** Whether a bucket's rows are from before the map was opened, and have not been hashed since. */
+  boolean isUnchecked(int slot) {
+    return (uncheckedSlots >>> slot & 1) != 0;
+  }
+
+  void setChecked(int slot) {
+    uncheckedSlots &= ~(1 << slot);
+  }
+
+  Place place(int slot) {
+    Records records = records(slot);
+    return isMissing(slot)
+        ? Place.MISSING
+        : new Place(Place.NONE, records.baseAt(), records.patchAt(), Place.NONE, rows(slot), false);
+  }
+
+  long[] unswept(int slot) {
+    if ((unsweptSlots >>> slot & 1) == 0) {
+      return Rows.NONE;
+    }
+    int from = firstOf(slot);
+    int to = from;
+    while (to < unsweptEnd && slotAt(to) == slot) {
+      to += Rows.LONGS;
+    }
+    return Arrays.copyOfRange(unswept, from, to);
+  }
+
+  void put(long[] rows, int rowAt) {
+    int at = Rows.search(unswept, unsweptEnd, rows, rowAt);
+    if (at < 0) {
+      at = ~at;
+      if (unsweptEnd == unswept.length) {
+        int eighth = unsweptEnd / Rows.LONGS / 8 * Rows.LONGS;
+        unswept = Arrays.copyOf(unswept, unsweptEnd + Math.max(SPARE_LONGS, eighth));
+      }
+      System.arraycopy(unswept, at, unswept, at + Rows.LONGS, unsweptEnd - at);
+      unsweptEnd += Rows.LONGS;
+    }
+    System.arraycopy(rows, rowAt, unswept, at, Rows.LONGS);
+    unsweptSlots |= 1 << slotAt(at);
+  }
+
+  void dropUnswept() {
+    unswept = Rows.NONE;
+    unsweptEnd = 0;
+    unsweptSlots = 0;
+  }
+
+  void encode(int slot, Encoder out) {
+    Records records = records(slot);
+    out.number(Place.code(records.baseAt())).number(records.baseRows());
+    out.number(Place.code(records.patchAt())).number(records.patchRows());
+    out.number(isMissing(slot) ? 0 : rows(slot));
+  }
+
+  /** {@code changedSince} says that the change log has given the bucket's size. */
+  void decode(int slot, Decoder in, boolean changedSince) {
+    int most = Integer.MAX_VALUE / Rows.BYTES;
+    setRecords(
+        slot,
+        new Records(Place.position(in), in.number(most), Place.position(in), in.number(most)));
+    int rows = in.number(most);
+    uncheckedSlots |= 1 << slot;
+    if (rows == 0) {
+      setMissing(slot);
+    } else if (!changedSince) {
+      setRows(slot, rows, 0);
+    }
+  }
+
+  /** Tags are random, so it begins near the answer, and seldom touches a third cache line. */
+  private int firstOf(int slot) {
+    int at =
+        unsweptEnd
+            / Rows.LONGS
+            * Integer.bitCount(unsweptSlots & ~(-1 << slot))
+            / Integer.bitCount(unsweptSlots)
+            * Rows.LONGS;
+    while (at > 0 && slotAt(at - Rows.LONGS) >= slot) {
+      at -= Rows.LONGS;
+    }
+    while (slotAt(at) < slot) {
+      at += Rows.LONGS;
+    }
+    return at;
+  }
+
+  private int slotAt(int at) {
+    return Rows.bucket(unswept, at) % Tile.WIDTH;
+  }
+}

@@ -642,7 +642,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/objects:
     get:
-      tags: [log]
+      tags: [log, watch]
       summary: Up to 1 MiB of an immutable object, for a node that lacks it
       description: The answer is 404, with the reason `no_copy`, if this node has none. The caller checks the bytes.
       parameters:

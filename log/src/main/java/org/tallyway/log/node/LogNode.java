@@ -140,7 +140,7 @@ public final class LogNode {
                         () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList(),
                         Role.LOG,
                         config.group())),
-                stores(context, parts),
+                stores(context, parts, objects),
                 RECENT_IDS,
                 parts.board(
                     BoardClient.overPeerPort(context::trust, threads.board(), context.rpc())),
@@ -267,7 +267,8 @@ public final class LogNode {
     LaneStore.checkJournal(marker, new DiskDirectory(copy.resolve(LaneStore.JOURNAL)));
   }
 
-  private static Function<Path, LaneStore> stores(NodeContext context, Parts parts) {
+  private static Function<Path, LaneStore> stores(
+      NodeContext context, Parts parts, StoredObjects objects) {
     var writers =
         new LaneStore.Writers(
             context.newWorker("log-ids"),
@@ -276,11 +277,14 @@ public final class LogNode {
             context.newWorkers("log-counts", COUNTS_FETCHERS),
             context.newWorker("log-rebuild"));
     int lane = context.config().group();
+    Executor packer = context.newWorker("log-pack");
     return directory ->
         new LaneStore(
             Salvage.IndexPlace.onDisk(directory.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE),
             DiskDirectory.mendingHeaders(directory.resolve(LaneStore.JOURNAL)),
-            sealers -> Salvage.openOnDisk(lane, directory.resolve(LaneStore.ARCHIVE), sealers),
+            sealers ->
+                Salvage.openOnDisk(lane, directory.resolve(LaneStore.ARCHIVE), sealers)
+                    .keepHistoryIn(objects, packer),
             parts::bookkeeper,
             writers);
   }

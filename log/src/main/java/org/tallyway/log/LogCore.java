@@ -23,9 +23,11 @@ import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.issue.BulkAllowance;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.Intake;
 import org.tallyway.log.issue.Issuer;
+import org.tallyway.log.issue.PlainIssuer;
 import org.tallyway.log.issue.Purpose;
 import org.tallyway.log.issue.Router;
 import org.tallyway.log.issue.Screening;
@@ -39,6 +41,7 @@ import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.payout.LaneCalendar;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.payout.Payouts;
+import org.tallyway.log.payout.PlainPath;
 import org.tallyway.log.recovery.Helpers;
 import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Lane;
@@ -189,14 +192,23 @@ public final class LogCore {
                     threads.forwarding(),
                     world.rpc(),
                     () -> peers(world)));
+    var allowance = new BulkAllowance(loop::nanoTime, lane.replica()::quorumDistance);
     var issuer =
-        new Issuer(lane, operator, keeper, working, paying.rules(), loop, threads.readers());
+        new Issuer(
+            lane, operator, keeper, working, allowance, paying.rules(), loop, threads.readers());
     var screening = new Screening(lane, operator, issuer, this::loggedAmong);
     terms = new TermsExchange(lane, operator, leaders, loop);
     terms.start();
     logMetrics = new LogMetrics(world.metrics(), lane, keeper, loop, world.accountLimit());
-    var intake = new Intake(threads.workers(), loop::nanoTime, lane.replica()::quorumDistance);
-    var forwarded = new Intake(threads.workers(), loop::nanoTime, lane.replica()::quorumDistance);
+    Supplier<Intake> intakes = () -> new Intake(threads.workers(), loop::nanoTime, allowance);
+    Intake intake = intakes.get();
+    Intake forwarded = intakes.get();
+    var plain =
+        new PlainPath(
+            new PlainIssuer(lane, operator, working, earlier, issuer),
+            intakes.get(),
+            allowance,
+            logMetrics::countIssued);
     Function<Purpose, Function<Urgency, Decisions>> doors =
         purpose -> {
           Map<Priority, Decisions> routers = new EnumMap<>(Priority.class);
@@ -225,6 +237,7 @@ public final class LogCore {
             earlier,
             new Barring(lane, keeper, recovery, loop),
             doors.apply(Purpose.PAYOUT),
+            Optional.of(plain).filter(_ -> wrapsNothing(wrapper)),
             world.metrics());
 
     control = new Control(world.name(), working, lane, keeper, leaders, loop);
@@ -232,6 +245,12 @@ public final class LogCore {
     recovery.start();
     CountsMending.start(world, lane);
     keeper.start();
+  }
+
+  /** The plain path would go round a wrapper. */
+  private static boolean wrapsNothing(UnaryOperator<Decisions> wrapper) {
+    Decisions any = (_, _, _) -> {};
+    return wrapper.apply(any).equals(any);
   }
 
   /** Takes decisions for any lane. */

@@ -71,6 +71,11 @@ final class LogMetrics {
     };
   }
 
+  void countIssued(int count, long nanos) {
+    issued.add(count);
+    latency.recordNanos(nanos);
+  }
+
   long issued() {
     return issued.value();
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.issue.BulkAllowance;
 import org.tallyway.log.issue.Intake;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -24,7 +25,8 @@ class IntakeTest {
 
   private long now;
   private Duration distance = Duration.ZERO;
-  private final Intake intake = new Intake(Runnable::run, () -> now, () -> distance);
+  private final Intake intake =
+      new Intake(Runnable::run, () -> now, new BulkAllowance(() -> now, () -> distance));
   private final Deque<Piece> behind = new ArrayDeque<>();
   private final List<DecisionResult> results = new ArrayList<>();
 

@@ -13,8 +13,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Sender;
+import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
@@ -23,6 +25,7 @@ import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.log.payout.Gateways;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
@@ -45,11 +48,16 @@ final class StandInGateway {
   /** Answers in place of the bank, where it gives anything. */
   Function<Receipt, Optional<PaymentReply>> script = _ -> Optional.empty();
 
+  UnaryOperator<byte[]> frameAnswers = UnaryOperator.identity();
   boolean bankDown;
   boolean ledgerDown;
   boolean takesNoPayments;
   boolean takesNoParking;
   boolean refusesTheToken;
+
+  /** How many slots each frame asked to have paid. */
+  final List<Integer> frames = new ArrayList<>();
+
   int presented;
   int askedAbout;
   private final List<ReturnChanges.Change> returns = new ArrayList<>();
@@ -75,7 +83,8 @@ final class StandInGateway {
               new ScriptedHttp(
                   loop,
                   request ->
-                      takesNoPayments && request.path().equals("/v1/payments")
+                      takesNoPayments
+                              && Set.of("/v1/payments", FrameAnswer.PATH).contains(request.path())
                           ? Optional.empty()
                           : Optional.of(
                               new HttpResult.Answered(
@@ -105,6 +114,7 @@ final class StandInGateway {
               "results",
               presentedIn(request).stream().map(this::present).toList(),
               PaymentReply::write);
+      case FrameAnswer.PATH -> answerFrame(BatchFrame.parse(request.body()));
       case "/v1/cancellations" ->
           Json.list(
               "results",
@@ -115,6 +125,14 @@ final class StandInGateway {
       case "/v1/payments/unpark" -> reportsOn(request, parked::remove);
       default -> new byte[0];
     };
+  }
+
+  private byte[] answerFrame(BatchFrame frame) {
+    frames.add(frame.toPay().cardinality());
+    var answer = new FrameAnswer.Writer();
+    frame.toPay().stream()
+        .forEach(at -> answer.result(at, present(new Presented(frame.receipt(at).format()))));
+    return frameAnswers.apply(answer.drain().body());
   }
 
   private byte[] reportsOn(Request request, Consumer<Long> first) {

@@ -76,12 +76,27 @@ final class Delivery<T, R> {
     deadline = Patience.deadline(loop.nanoTime(), patience);
   }
 
+  static Duration timeoutWithin(long leftNanos) {
+    return Duration.ofNanos(Math.clamp(leftNanos, MIN_ATTEMPT_NANOS, MAX_ATTEMPT_NANOS));
+  }
+
   void start(List<T> values) {
+    send(itemsOf(values));
+  }
+
+  /** Starts from an attempt that was made some other way, and is yet to be told how it went. */
+  Attempt<T, R> alreadySent(List<T> values, Route route) {
+    var attempt = new Attempt<>(api, route, priority, Duration.ZERO);
+    attempt.add(itemsOf(values));
+    return attempt;
+  }
+
+  private List<Item<T, R>> itemsOf(List<T> values) {
     var items = new ArrayList<Item<T, R>>(values.size());
     for (T value : values) {
       items.add(new Item<>(this, items.size(), value));
     }
-    send(items);
+    return items;
   }
 
   private void send(List<Item<T, R>> items) {
@@ -92,9 +107,7 @@ final class Delivery<T, R> {
     for (Item<T, R> item : items) {
       byRoute.computeIfAbsent(api.routeOf(item.value), _ -> new ArrayList<>()).add(item);
     }
-    Duration timeout =
-        Duration.ofNanos(
-            Math.clamp(deadline - loop.nanoTime(), MIN_ATTEMPT_NANOS, MAX_ATTEMPT_NANOS));
+    Duration timeout = timeoutWithin(deadline - loop.nanoTime());
     byRoute.forEach((route, routed) -> outbox.post(api, route, priority, timeout, routed));
   }
 

@@ -32,6 +32,10 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
     detours = new Detours(servers);
   }
 
+  boolean hasDetours() {
+    return detours.anyByBank();
+  }
+
   boolean hasGateways() {
     return !servers.isEmpty();
   }

@@ -1,7 +1,9 @@
 package org.tallyway.client.engine;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +15,16 @@ final class Route {
   /** A node loses its turn if it has this many more requests out than the next. */
   private static final int TOLERATED_LEAD = 4;
 
+  /** A gateway with this many payments to work on leaves the next frame to another. */
+  private static final int BUSY = 128;
+
+  private static final long SPREADING_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final List<Server> servers;
   private final Nearness nearness;
   private @Nullable Server leader;
   private int turn;
+  private OptionalLong spreadUntil = OptionalLong.empty();
 
   Route(List<Server> servers, int firstTurn) {
     this.servers = new ArrayList<>(servers);
@@ -43,6 +51,30 @@ final class Route {
       }
     }
     return next();
+  }
+
+  /**
+   * The first near node, from the given one on, that is not busy. So under a light load the others
+   * sleep. A stalled node must have its turns, since nothing else shows that it has recovered.
+   */
+  Server pickSteadily(int first) {
+    long now = servers.getFirst().nanoTime();
+    nearness.review(now);
+    if (now - spreadUntil.orElse(now) >= 0
+        && servers.stream().noneMatch(server -> server.isUp() && server.isStalled())) {
+      for (int i = 0; i < servers.size(); i++) {
+        Server server = servers.get((first + i) % servers.size());
+        if (isNearAndKeepsUp(server) && server.untaken() < BUSY) {
+          return server;
+        }
+      }
+    }
+    return pick();
+  }
+
+  /** Has {@link #pickSteadily} take the nodes in turn for a while. */
+  void spread() {
+    spreadUntil = OptionalLong.of(servers.getFirst().nanoTime() + SPREADING_NANOS);
   }
 
   private boolean isNearAndKeepsUp(Server server) {

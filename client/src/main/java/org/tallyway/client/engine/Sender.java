@@ -1,6 +1,7 @@
 package org.tallyway.client.engine;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -18,6 +19,7 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Greeter;
 import org.tallyway.runtime.http.HttpClient;
@@ -248,6 +250,22 @@ public final class Sender {
       Progress<PaymentReply> progress) {
     new Delivery<>(outbox, handOvers, priority, patience, progress)
         .start(receipts.stream().map(Presented::new).toList());
+  }
+
+  /** The same for the slots of a {@link BatchFrame} that are to be paid. */
+  public void handOver(
+      int lane,
+      byte[] frame,
+      BitSet positions,
+      Priority priority,
+      Duration patience,
+      FrameProgress progress) {
+    var attempt = new FrameAttempt(outbox, handOvers, positions, priority, patience, progress);
+    if (payments.hasDetours()) {
+      attempt.sendApart();
+    } else {
+      attempt.send(lane, frame, outcomes.token());
+    }
   }
 
   public void cancel(List<String> receipts, Duration patience, Progress<PaymentResult> progress) {

@@ -56,6 +56,7 @@ final class Server {
   private final RecentTimes roundTrips = new RecentTimes(ROUND_TRIPS_KEPT);
   private OptionalLong roundTrip = OptionalLong.empty();
   private boolean measuring;
+  private int untaken;
   private long behindUntil;
   private boolean up = true;
   private boolean leftWhenUnready;
@@ -90,6 +91,15 @@ final class Server {
 
   int requestsOut() {
     return flights.size();
+  }
+
+  /** The payments of frames that have yet to leave this gateway for their banks. */
+  int untaken() {
+    return untaken;
+  }
+
+  void addUntaken(int count) {
+    untaken += count;
   }
 
   boolean isUp() {

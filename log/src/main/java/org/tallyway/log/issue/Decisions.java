@@ -24,6 +24,11 @@ public interface Decisions {
     return NoReceiptResults.leaderChanged(id);
   }
 
+  /** What may be said of a decision that an earlier try may have given a slot. */
+  static DecisionResult afterDoubt(DecisionResult result) {
+    return NoReceiptResults.inDoubtUnlessFinal(result);
+  }
+
   /** The result for a decision that there is no room for. */
   static DecisionResult overloaded(Decision decision) {
     return NoReceiptResults.overloaded(decision.id());

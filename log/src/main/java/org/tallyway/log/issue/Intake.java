@@ -4,12 +4,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import org.tallyway.client.log.DecisionResult;
-import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.runtime.flow.Stage;
 import org.tallyway.runtime.flow.Urgency;
 
@@ -22,92 +19,85 @@ public final class Intake {
   private static final int MAX_INSTANT_IN_HAND = 20_000;
 
   private static final int MAX_BULK_WAITING = 19_000;
-  private static final int BULK_IN_HAND_ALONE = 8192;
 
-  /** A cash-out may have to wait for this many. */
-  private static final int BULK_IN_HAND_BESIDE_INSTANT = 1024;
-
-  /** Those on their way to a distant quorum delay nobody. This is 40,000 a second more. */
-  private static final int BULK_IN_MILLISECOND_OF_DISTANCE = 40;
-
-  static final long INSTANT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
-
-  /** Half a millisecond of an event loop, and two wake-ups fewer. */
-  private static final int MAX_ON_LOOP = Priority.LONGEST_INSTANT_LIST;
-
-  private static final int PIECE = 256;
+  /** One signed batch. It takes an event loop about a millisecond. */
+  public static final int PIECE = BatchHeader.MAX_COUNT;
 
   /** A client waits three times as long, so it hears the refusal. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  private final Executor workers;
-  private final LongSupplier nanoTime;
-  private final Supplier<Duration> quorumDistance;
-  private final Stage stage;
-  private volatile long lastInstantAt;
+  /** A request, whose decisions from {@code from} up to {@code to} are started or refused. */
+  public interface Pieces {
+    /** Runs on {@code thread}. The piece holds its room until it has run {@code release}, once. */
+    void start(int from, int to, Executor thread, Runnable release);
 
-  public Intake(Executor workers, LongSupplier nanoTime, Supplier<Duration> quorumDistance) {
-    this.quorumDistance = quorumDistance;
+    /** Runs on any thread. */
+    void refuse(int from, int to);
+  }
+
+  private final Executor workers;
+  private final BulkAllowance allowance;
+  private final Stage stage;
+
+  public Intake(Executor workers, LongSupplier nanoTime, BulkAllowance allowance) {
     this.workers = workers;
-    this.nanoTime = nanoTime;
-    lastInstantAt = nanoTime.getAsLong() - INSTANT_MEMORY_NANOS;
+    this.allowance = allowance;
     stage =
         new Stage(
             nanoTime,
             PATIENCE,
             new Stage.Limits(MAX_INSTANT_IN_HAND, 0),
-            new Stage.Limits(this::roomForBulk, MAX_BULK_WAITING));
+            new Stage.Limits(allowance::room, MAX_BULK_WAITING));
+  }
+
+  /** Call it on {@code front}, with at least one decision. */
+  public void admit(int count, Urgency urgency, Executor front, Pieces request) {
+    if (urgency.instant()) {
+      allowance.noteInstant();
+      if (count <= PIECE && stage.tryStart(urgency, count)) {
+        request.start(0, count, front, () -> stage.finished(urgency, count));
+        return;
+      }
+    }
+    var jobs = new ArrayList<Stage.Job>();
+    for (int next = 0; next < count; next += PIECE) {
+      int from = next;
+      int to = Math.min(count, from + PIECE);
+      Runnable start =
+          () -> request.start(from, to, workers, () -> stage.finished(urgency, to - from));
+      jobs.add(
+          new Stage.Job(to - from, () -> workers.execute(start), () -> request.refuse(from, to)));
+    }
+    stage.offer(urgency, jobs);
   }
 
   public Decisions before(Decisions next, Urgency urgency) {
-    return (decisions, front, done) -> {
-      int count = decisions.size();
-      if (urgency.instant()) {
-        lastInstantAt = nanoTime.getAsLong();
-      }
-      if (urgency.instant() && count <= MAX_ON_LOOP && stage.tryStart(urgency, count)) {
-        next.decide(decisions, front, finishing(urgency, count, done));
-      } else {
-        stage.offer(urgency, pieces(next, decisions, urgency, done));
-      }
-    };
+    return (decisions, front, done) ->
+        admit(
+            decisions.size(),
+            urgency,
+            front,
+            new Deciding(next, decisions, new Answers(decisions.size(), done)));
   }
 
-  private int roomForBulk() {
-    if (nanoTime.getAsLong() - lastInstantAt >= INSTANT_MEMORY_NANOS) {
-      return BULK_IN_HAND_ALONE;
+  private record Deciding(Decisions next, List<Decision> decisions, Answers answers)
+      implements Pieces {
+    @Override
+    public void start(int from, int to, Executor thread, Runnable release) {
+      next.decide(
+          decisions.subList(from, to),
+          thread,
+          results -> {
+            release.run();
+            answers.setAll(i -> from + i, results);
+          });
     }
-    long onTheWay = BULK_IN_MILLISECOND_OF_DISTANCE * quorumDistance.get().toMillis();
-    return (int) Math.min(BULK_IN_HAND_BESIDE_INSTANT + onTheWay, BULK_IN_HAND_ALONE);
-  }
 
-  private Consumer<List<DecisionResult>> finishing(
-      Urgency urgency, int count, Consumer<List<DecisionResult>> done) {
-    return results -> {
-      stage.finished(urgency, count);
-      done.accept(results);
-    };
-  }
-
-  private List<Stage.Job> pieces(
-      Decisions next,
-      List<Decision> decisions,
-      Urgency urgency,
-      Consumer<List<DecisionResult>> done) {
-    var answers = new Answers(decisions.size(), done);
-    var jobs = new ArrayList<Stage.Job>();
-    for (int from = 0; from < decisions.size(); from += PIECE) {
-      int first = from;
-      List<Decision> piece = decisions.subList(first, Math.min(decisions.size(), first + PIECE));
-      Consumer<List<DecisionResult>> answer = results -> answers.setAll(i -> first + i, results);
-      jobs.add(
-          new Stage.Job(
-              piece.size(),
-              () ->
-                  workers.execute(
-                      () -> next.decide(piece, workers, finishing(urgency, piece.size(), answer))),
-              () -> answer.accept(NoReceiptResults.forAll(piece, NoReceiptResults::overloaded))));
+    @Override
+    public void refuse(int from, int to) {
+      answers.setAll(
+          i -> from + i,
+          NoReceiptResults.forAll(decisions.subList(from, to), NoReceiptResults::overloaded));
     }
-    return jobs;
   }
 }

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
@@ -41,21 +41,13 @@ import org.tallyway.runtime.flow.Pace;
  */
 public final class Issuer {
   /**
-   * New decisions from one request, none of whose ids has a slot below {@code absentBelow}.
+   * New decisions in the queue for a command, none of whose ids has a slot below {@code
+   * absentBelow}.
    *
-   * @param rows what it holds in {@link NewAccounts}
+   * @param held what it holds in {@link NewAccounts}
    */
   private record Submission(
-      List<Ticket> tickets,
-      Priority priority,
-      int bytes,
-      long absentBelow,
-      Executor front,
-      List<Hash> rows) {
-    Submission of(List<Ticket> some, List<Hash> held) {
-      return new Submission(some, priority, bytes, absentBelow, front, held);
-    }
-  }
+      Rows rows, long absentBelow, List<Hash> held, Consumer<Outcome<List<Fate>>> ended) {}
 
   /**
    * One round at a time. A round costs the same however little it carries, and so does each call
@@ -80,7 +72,7 @@ public final class Issuer {
   private final Batcher<Submission, List<Fate>> instant;
   private final Batcher<Submission, List<Fate>> bulkBesideInstant;
   private final Batcher<Submission, List<Fate>> bulkAlone;
-  private long lastInstantAt;
+  private final BulkAllowance allowance;
 
   /** {@code readers} run the work that may wait for the disk. */
   public Issuer(
@@ -88,6 +80,7 @@ public final class Issuer {
       Operator operator,
       WindowKeeper keeper,
       WorkingLanes working,
+      BulkAllowance allowance,
       PayoutRules rules,
       Loop loop,
       Executor readers) {
@@ -102,7 +95,58 @@ public final class Issuer {
             .at(new Pace(() -> Math.min(working.count(), MOST_BEATS), FULL_ROUND_BYTES));
     bulkBesideInstant = new Batcher<>(loop, lane.replica(), bulkLimits(2), new Commands());
     bulkAlone = new Batcher<>(loop, lane.replica(), bulkLimits(8), new Commands());
-    lastInstantAt = loop.nanoTime() - Intake.INSTANT_MEMORY_NANOS;
+    this.allowance = allowance;
+  }
+
+  /** Bulk work has workers of its own, so no cash-out waits for its reads. */
+  static Executor diskFor(LaneStore store, Priority priority, Executor front) {
+    return priority == Priority.INSTANT ? store.fetchers() : front;
+  }
+
+  /**
+   * Replicates all of the rows or none, and says on the loop how that ended. Whatever keeps them
+   * from being submitted is given as {@code NotLeader}.
+   */
+  void issueWhole(
+      LaneStore store,
+      Rows rows,
+      long absentBelow,
+      Priority priority,
+      Executor front,
+      Consumer<Outcome<List<Fate>>> ended) {
+    afterCounts(
+        store,
+        rows,
+        diskFor(store, priority, front),
+        () -> {
+          LaneMachine machine = leadingMachine().orElse(null);
+          if (machine != null
+              && keeper.obstacle(machine.schedule()).isEmpty()
+              && !machine.store().behind()) {
+            var sorted = newAccounts.sort(rows.tags(), machine.store().archive().ordinals());
+            if (sorted.contested().isEmpty()
+                && sorted.shutOut().isEmpty()
+                && batcherFor(priority)
+                    .offer(new Submission(rows, absentBelow, sorted.rows(), ended))) {
+              return;
+            }
+            newAccounts.release(sorted.rows());
+          }
+          ended.accept(new Outcome.NotLeader<>(Optional.empty()));
+        });
+  }
+
+  private void afterCounts(LaneStore store, Rows rows, Executor disk, Runnable onLoop) {
+    var _ =
+        store
+            .archive()
+            .ordinals()
+            .tryFetch(rows.tags(), disk)
+            .whenComplete((_, _) -> loop.execute(onLoop));
+  }
+
+  private Optional<LaneMachine> leadingMachine() {
+    return lane.machine().filter(_ -> lane.replica().leading());
   }
 
   /** Gives each ticket whose id is free a slot, and the others their earlier answers. */
@@ -169,57 +213,69 @@ public final class Issuer {
     }
     List<Ticket> fresh = new ArrayList<>(tickets.size());
     List<Ticket> known = new ArrayList<>();
-    int bytes = 0;
+
     for (int i = 0; i < tickets.size(); i++) {
       if (found.get().get(i) != IdState.Unplaced.FREE) {
         known.add(tickets.get(i));
       } else {
         fresh.add(tickets.get(i));
-        bytes += tickets.get(i).draft().size();
       }
     }
     if (!fresh.isEmpty()) {
-      var submission = new Submission(fresh, priority, bytes, below, front, List.of());
-      // Bulk work has workers of its own, so no cash-out waits for its reads.
-      Executor disk = priority == Priority.INSTANT ? store.fetchers() : front;
-      CompletableFuture<?> counts =
-          store
-              .archive()
-              .ordinals()
-              .tryFetch(fresh.stream().map(ticket -> ticket.draft().tag()).toList(), disk);
-      var _ = counts.whenComplete((_, _) -> loop.execute(() -> admit(submission)));
+      Rows rows = Rows.of(fresh);
+      afterCounts(
+          store,
+          rows,
+          diskFor(store, priority, front),
+          () -> admit(fresh, rows, below, priority, front));
     }
     if (!known.isEmpty()) {
       repeats.answer(store, known, ticket -> NoReceiptResults.noLeader(ticket.id()));
     }
   }
 
-  private void admit(Submission submission) {
-    Optional<LaneMachine> machine = lane.machine();
-    if (machine.isEmpty() || !lane.replica().leading()) {
-      finishLater(submission, NoReceiptResults::noLeader);
-    } else if (keeper.obstacle(machine.get().schedule()).isPresent()) {
-      passOver(submission.tickets());
-    } else if (machine.get().store().behind()) {
-      finishLater(submission, NoReceiptResults::overloaded);
+  private void admit(
+      List<Ticket> tickets, Rows rows, long absentBelow, Priority priority, Executor front) {
+    LaneMachine machine = leadingMachine().orElse(null);
+    if (machine == null) {
+      finishLater(tickets, front, NoReceiptResults::noLeader);
+    } else if (keeper.obstacle(machine.schedule()).isPresent()) {
+      passOver(tickets);
+    } else if (machine.store().behind()) {
+      finishLater(tickets, front, NoReceiptResults::overloaded);
     } else {
-      offer(submission, machine.get());
+      var sorted = newAccounts.sort(rows.tags(), machine.store().archive().ordinals());
+      List<Ticket> fit = turnAwayUnfit(tickets, sorted, machine.terms(), front);
+      var submission =
+          new Submission(
+              fit.size() == rows.size() ? rows : Rows.of(fit),
+              absentBelow,
+              sorted.rows(),
+              outcome -> front.execute(() -> ended(fit, outcome)));
+      if (!fit.isEmpty() && !batcherFor(priority).offer(submission)) {
+        newAccounts.release(sorted.rows());
+        finishLater(fit, front, NoReceiptResults::overloaded);
+      }
     }
   }
 
-  private void offer(Submission whole, LaneMachine machine) {
-    var sorted = newAccounts.sort(whole.tickets(), machine.store().archive().ordinals());
-    Submission fit = whole.of(sorted.fit(), sorted.rows());
-    if (!fit.tickets().isEmpty() && !batcherFor(fit).offer(fit)) {
-      newAccounts.release(fit.rows());
-      finishLater(fit, NoReceiptResults::overloaded);
-    }
-    if (!sorted.contested().isEmpty()) {
-      finishLater(whole.of(sorted.contested(), List.of()), NoReceiptResults::overloaded);
-    }
+  /** Returns the others. */
+  private List<Ticket> turnAwayUnfit(
+      List<Ticket> tickets, NewAccounts.Sorted sorted, Terms terms, Executor front) {
+    List<Ticket> fit = new ArrayList<>(tickets.size());
     Map<Ticket, DecisionResult> refusals = new LinkedHashMap<>();
-    sorted.shutOut().forEach(each -> refusals.put(each, NoReceiptResults.fullBucket(each.id())));
-    withhold(refusals, machine.terms());
+    for (int i = 0; i < tickets.size(); i++) {
+      Ticket ticket = tickets.get(i);
+      if (sorted.shutOut().get(i)) {
+        refusals.put(ticket, NoReceiptResults.fullBucket(ticket.id()));
+      } else if (sorted.contested().get(i)) {
+        finishLater(List.of(ticket), front, NoReceiptResults::overloaded);
+      } else {
+        fit.add(ticket);
+      }
+    }
+    withhold(refusals, terms);
+    return fit;
   }
 
   /** One piece of a file to a command. */
@@ -228,13 +284,11 @@ public final class Issuer {
   }
 
   /** The log is one queue, so a cash-out waits for all the bulk that is ahead of it there. */
-  private Batcher<Submission, List<Fate>> batcherFor(Submission submission) {
-    long now = loop.nanoTime();
-    if (submission.priority() == Priority.INSTANT) {
-      lastInstantAt = now;
+  private Batcher<Submission, List<Fate>> batcherFor(Priority priority) {
+    if (priority == Priority.INSTANT) {
       return instant;
     }
-    return now - lastInstantAt < Intake.INSTANT_MEMORY_NANOS ? bulkBesideInstant : bulkAlone;
+    return allowance.isBesideInstant() ? bulkBesideInstant : bulkAlone;
   }
 
   /** For tickets that got no slot: an earlier request may have, too lately for the look-up. */
@@ -271,29 +325,32 @@ public final class Issuer {
                 }));
   }
 
-  private void applied(Submission submission, List<Fate> fates) {
-    List<Ticket> tickets = submission.tickets();
-    submission
-        .front()
-        .execute(
-            () -> {
-              List<Ticket> passed = new ArrayList<>();
-              for (int i = 0; i < tickets.size(); i++) {
-                Ticket ticket = tickets.get(i);
-                switch (fates.get(i)) {
-                  case Fate.Placed(var batch, int position) ->
-                      ticket.finish(ticket.resultAt(batch, position, operator));
-                  case Fate.Passed _ -> passed.add(ticket);
-                }
-              }
-              if (!passed.isEmpty()) {
-                loop.execute(() -> passOver(passed));
-              }
-            });
+  private void ended(List<Ticket> tickets, Outcome<List<Fate>> outcome) {
+    switch (outcome) {
+      case Outcome.Applied<List<Fate>>(var fates) -> applied(tickets, fates);
+      case Outcome.NotLeader<List<Fate>> _ -> finish(tickets, NoReceiptResults::noLeader);
+      case Outcome.Unknown<List<Fate>> _ -> finish(tickets, NoReceiptResults::leaderChanged);
+    }
   }
 
-  private static void finishLater(Submission submission, Function<String, DecisionResult> result) {
-    submission.front().execute(() -> finish(submission.tickets(), result));
+  private void applied(List<Ticket> tickets, List<Fate> fates) {
+    List<Ticket> passed = new ArrayList<>();
+    for (int i = 0; i < tickets.size(); i++) {
+      Ticket ticket = tickets.get(i);
+      switch (fates.get(i)) {
+        case Fate.Placed(var batch, int position) ->
+            ticket.finish(ticket.resultAt(batch, position, operator));
+        case Fate.Passed _ -> passed.add(ticket);
+      }
+    }
+    if (!passed.isEmpty()) {
+      loop.execute(() -> passOver(passed));
+    }
+  }
+
+  private static void finishLater(
+      List<Ticket> tickets, Executor front, Function<String, DecisionResult> result) {
+    front.execute(() -> finish(tickets, result));
   }
 
   private static void finish(List<Ticket> tickets, Function<String, DecisionResult> result) {
@@ -303,7 +360,7 @@ public final class Issuer {
   private final class Commands implements Batcher.Codec<Submission, List<Fate>> {
     @Override
     public int size(Submission submission) {
-      return submission.bytes();
+      return submission.rows().bytes();
     }
 
     @Override
@@ -313,10 +370,8 @@ public final class Issuer {
       long absentBelow = Long.MAX_VALUE;
       for (Submission submission : submissions) {
         absentBelow = Math.min(absentBelow, submission.absentBelow());
-        for (Ticket ticket : submission.tickets()) {
-          drafts.add(ticket.draft());
-          handlings.add(ticket.handling());
-        }
+        drafts.addAll(submission.rows().drafts());
+        handlings.addAll(submission.rows().handlings());
       }
       // A replica without a machine does not lead, so its command goes nowhere.
       long usableFrom =
@@ -329,16 +384,14 @@ public final class Issuer {
     public void complete(List<Submission> submissions, Outcome<List<Fate>> outcome) {
       int first = 0;
       for (Submission submission : submissions) {
-        newAccounts.release(submission.rows());
-        int end = first + submission.tickets().size();
-        switch (outcome) {
-          case Outcome.Applied<List<Fate>>(var fates) ->
-              applied(submission, fates.subList(first, end));
-          case Outcome.NotLeader<List<Fate>> _ ->
-              finishLater(submission, NoReceiptResults::noLeader);
-          case Outcome.Unknown<List<Fate>> _ ->
-              finishLater(submission, NoReceiptResults::leaderChanged);
-        }
+        newAccounts.release(submission.held());
+        int end = first + submission.rows().size();
+        submission
+            .ended()
+            .accept(
+                outcome instanceof Outcome.Applied<List<Fate>>(var fates)
+                    ? new Outcome.Applied<>(fates.subList(first, end))
+                    : outcome);
         first = end;
       }
     }

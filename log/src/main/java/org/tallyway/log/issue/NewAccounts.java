@@ -1,6 +1,7 @@
 package org.tallyway.log.issue;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,46 +16,40 @@ import org.tallyway.protocol.crypto.Hash;
  */
 final class NewAccounts {
   /**
-   * Tickets, by what may become of them.
+   * The places of the tags that do not fit.
    *
    * @param rows the tags for which those that fit hold a row, until they are released
    * @param contested their bucket is full only if the tickets on their way get their slots, or it
    *     is under repair, and their command would hold up every later one
    * @param shutOut their bucket is full for good
    */
-  record Sorted(List<Ticket> fit, List<Hash> rows, List<Ticket> contested, List<Ticket> shutOut) {}
+  record Sorted(List<Hash> rows, BitSet contested, BitSet shutOut) {}
 
   /** How many tickets each new tag has on their way to the quorum. */
   private final Map<Hash, Integer> tickets = new HashMap<>();
 
   private final Map<Integer, Integer> tagsByBucket = new HashMap<>();
 
-  Sorted sort(List<Ticket> offered, Ordinals applied) {
-    var sorted =
-        new Sorted(
-            new ArrayList<>(offered.size()),
-            new ArrayList<>(),
-            new ArrayList<>(),
-            new ArrayList<>());
-    for (Ticket ticket : offered) {
-      Hash tag = ticket.draft().tag();
+  Sorted sort(List<Hash> tags, Ordinals applied) {
+    var sorted = new Sorted(new ArrayList<>(), new BitSet(), new BitSet());
+    for (int i = 0; i < tags.size(); i++) {
+      Hash tag = tags.get(i);
       Optional<Ordinals.Standing> standing = applied.held(tag);
       if (!(standing.orElse(null) instanceof Ordinals.Standing.New(int neighbours))) {
-        (standing.isPresent() ? sorted.fit() : sorted.contested()).add(ticket);
+        sorted.contested().set(i, standing.isEmpty());
         continue;
       }
       int bucket = CountsTree.bucketOf(tag);
       int free = CountsTree.MAX_BUCKET_ROWS - neighbours;
       if (free <= 0) {
-        sorted.shutOut().add(ticket);
+        sorted.shutOut().set(i);
       } else if (!tickets.containsKey(tag) && free <= tagsByBucket.getOrDefault(bucket, 0)) {
-        sorted.contested().add(ticket);
+        sorted.contested().set(i);
       } else {
         if (tickets.merge(tag, 1, Integer::sum) == 1) {
           tagsByBucket.merge(bucket, 1, Integer::sum);
         }
         sorted.rows().add(tag);
-        sorted.fit().add(ticket);
       }
     }
     return sorted;

@@ -71,6 +71,32 @@ public final class Screening {
   }
 
   /**
+   * Its bank's key, if a decision may have a new slot just as it was typed. Any other is for {@link
+   * #serving}.
+   */
+  static Optional<BankKey> keyIfPlain(Decision typed, Terms all, Banks banks) {
+    boolean plain =
+        IdForms.others(typed.id()).isEmpty()
+            && all.of(typed.bank())
+                .form()
+                .orElse(AccountForm.USUAL)
+                .spell(typed)
+                .account()
+                .equals(typed.account())
+            && !isAwaited(typed.bank(), all, banks)
+            && hindrance(typed, all.of(typed.bank()), banks).isEmpty();
+    return plain ? banks.key(typed.bank()) : Optional.empty();
+  }
+
+  /** Without the right key, which only the amendment can show, a repeat would seem a conflict. */
+  private static boolean isAwaited(String bank, Terms all, Banks banks) {
+    boolean hasKey = banks.key(bank).isPresent();
+    boolean hasAmendment = banks.turnOf(bank) > 0;
+    return hasKey != hasAmendment
+        || (!hasKey && (all.of(bank).isListed() || all.equals(Terms.NONE)));
+  }
+
+  /**
    * Why a decision may have no new slot, if so.
    *
    * @param spelt the decision as it would be logged
@@ -139,10 +165,7 @@ public final class Screening {
       String id = typed.id();
       BankTerms terms = all.of(typed.bank());
       Optional<BankKey> key = banks.key(typed.bank());
-      boolean hasAmendment = banks.turnOf(typed.bank()) > 0;
-      // Without the right key, which only the amendment can show, a repeat would seem a conflict.
-      if (key.isPresent() != hasAmendment
-          || (key.isEmpty() && (terms.isListed() || all.equals(Terms.NONE)))) {
+      if (isAwaited(typed.bank(), all, banks)) {
         answers.set(index, NoReceiptResults.bankAwaited(id));
         return;
       }

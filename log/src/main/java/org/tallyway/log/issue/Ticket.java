@@ -6,15 +6,12 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Handling.Wish;
 import org.tallyway.log.ids.IdKey;
-import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.BankKey;
-import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
-import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 
@@ -28,22 +25,18 @@ record Ticket(
       Priority priority,
       Answers answers,
       int index) {
-    Passbook passbook = bank.passbook(decision.account());
-    KeyedBody body = passbook.encrypt(decision);
-    Body published = body.published();
-    IdKey id = IdKey.of(Decision.hashOfId(decision.id()));
-    var draft = new Draft(id, passbook.tag(), published.commitment(), published);
-    Wish wish = wish(purpose, priority);
-    var handling =
-        new Handling(
-            decision.bank(),
-            bank.lock(body.key(), draft.commitment()),
-            wish,
-            !RefRule.takesMoney(decision));
-    return new Ticket(decision.id(), body, draft, handling, answers, index);
+    var row = new Rows(1);
+    row.add(decision, IdKey.of(Decision.hashOfId(decision.id())), bank, wish(purpose, priority));
+    return new Ticket(
+        decision.id(),
+        row.bodies().getFirst(),
+        row.drafts().getFirst(),
+        row.handlings().getFirst(),
+        answers,
+        index);
   }
 
-  private static Wish wish(Purpose purpose, Priority priority) {
+  static Wish wish(Purpose purpose, Priority priority) {
     if (purpose != Purpose.PAYOUT) {
       return Wish.RECEIPT;
     }

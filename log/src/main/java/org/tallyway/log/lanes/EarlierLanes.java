@@ -42,6 +42,13 @@ public final class EarlierLanes {
     return lane.number() >= genesis.lanes();
   }
 
+  /** Whether this replica's copy covers every earlier lane, so that none need be called. */
+  public boolean isCopied() {
+    return lane.machine()
+        .filter(machine -> machine.store().inherited().bookmark().lane() == lane.number())
+        .isPresent();
+  }
+
   /**
    * For each id, an earlier lane that holds it or has not said that it never will. An id with no
    * such lane is this lane's for ever, unless this lane cedes it. Empty if the store has failed.

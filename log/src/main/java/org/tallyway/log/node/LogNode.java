@@ -158,6 +158,7 @@ public final class LogNode {
             .toList();
     fronts.forEach(payouts.gateways()::prepare);
     payouts.gateways().prepare(payouts.loop());
+    payouts.gateways().prepare(threads.forwarding());
     context.reportConcerns(core::concerns);
     context.addRoutes(ObjectStoreRoutes.start(core.lane(), loop, objects)::addTo);
     context.requireLeave(() -> core.awaitLeave().join());

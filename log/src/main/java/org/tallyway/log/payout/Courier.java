@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
+import org.tallyway.client.engine.FrameProgress;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.gateway.PaymentReply;
@@ -25,6 +26,9 @@ import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.BatchFrame;
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Codes;
@@ -81,6 +85,21 @@ final class Courier {
     default void taken() {}
   }
 
+  /** A {@link BatchFrame}, and the positions that it asks to have paid. */
+  record Frame(BatchHeader header, Bytes bytes, BitSet positions) {}
+
+  /** Some of a frame's payouts, which go on as a trip of their own. */
+  record Rest(List<Load> loads, Listener listener) {}
+
+  /** Hears of a frame on its loop, as a {@link FrameProgress} does. */
+  interface FrameListener {
+    void executed(BitSet positions);
+
+    Rest leftOver(BitSet positions);
+
+    void taken();
+  }
+
   private final Gateways gateways;
   private final Notes notes;
   private final RefLookUp refs;
@@ -103,16 +122,96 @@ final class Courier {
    * @param timeLeft until the first load reaches its age limit, after which nothing is sent
    */
   void carry(Loop loop, List<Load> loads, Urgency urgency, Duration timeLeft, Listener listener) {
-    Duration time = timeLeft.compareTo(patience) < 0 ? timeLeft : patience;
+    Duration time = timeFor(timeLeft);
     var trip = new Trip(loop, loads, urgency, time, listener);
-    int room = urgency == Urgency.INSTANT ? inHandLimit : inHandLimit - inHandLimit / 4;
-    if (inHand.getAndAdd(loads.size()) >= room || !gateways.areKnown() || !timeLeft.isPositive()) {
-      for (int i = 0; i < loads.size(); i++) {
-        trip.end(i, new Outcome.NotSent<>("no room"));
-      }
-      trip.flush();
-    } else {
+    if (takeInHand(loads.size(), urgency, time)) {
       trip.handOver(loads, time, index -> index);
+    } else {
+      trip.endUnsent();
+    }
+  }
+
+  /** The same for a whole batch. */
+  void carry(Loop loop, Frame frame, Urgency urgency, Duration timeLeft, FrameListener listener) {
+    Duration time = timeFor(timeLeft);
+    var trip = new FrameTrip(loop, frame.header(), urgency, time, listener);
+    if (takeInHand(frame.positions().cardinality(), urgency, time)) {
+      gateways
+          .from(loop)
+          .handOver(
+              frame.header().lane(),
+              frame.bytes().array(),
+              frame.positions(),
+              priorityOf(urgency),
+              time,
+              trip);
+    } else {
+      Rest rest = listener.leftOver(frame.positions());
+      new Trip(loop, rest.loads(), urgency, time, rest.listener()).endUnsent();
+      listener.taken();
+    }
+  }
+
+  private Duration timeFor(Duration timeLeft) {
+    return timeLeft.compareTo(patience) < 0 ? timeLeft : patience;
+  }
+
+  /** Says whether they may be sent. Either way they are in hand until they have ended. */
+  private boolean takeInHand(int count, Urgency urgency, Duration time) {
+    int room = urgency == Urgency.INSTANT ? inHandLimit : inHandLimit - inHandLimit / 4;
+    return inHand.getAndAdd(count) < room && gateways.areKnown() && time.isPositive();
+  }
+
+  private static Priority priorityOf(Urgency urgency) {
+    return urgency == Urgency.INSTANT ? Priority.INSTANT : Priority.BULK;
+  }
+
+  private final class FrameTrip implements FrameProgress {
+    private final Loop loop;
+    private final BatchHeader header;
+    private final Urgency urgency;
+    private final long deadline;
+    private final FrameListener listener;
+
+    FrameTrip(
+        Loop loop, BatchHeader header, Urgency urgency, Duration time, FrameListener listener) {
+      this.loop = loop;
+      this.header = header;
+      this.urgency = urgency;
+      this.listener = listener;
+      deadline = loop.nanoTime() + time.toNanos();
+    }
+
+    @Override
+    public void executed(BitSet positions) {
+      refused = false;
+      inHand.addAndGet(-positions.cardinality());
+      notes.send(
+          header.lane(),
+          positions.stream()
+              .mapToObj(
+                  at -> new Note(header.firstSlot() + at, PaymentOutcome.PAID, Note.Next.NO_CHANGE))
+              .toList());
+      listener.executed(positions);
+    }
+
+    @Override
+    public FrameProgress.Rest leftOver(BitSet positions) {
+      Courier.Rest rest = listener.leftOver(positions);
+      var trip =
+          new Trip(
+              loop,
+              rest.loads(),
+              urgency,
+              Duration.ofNanos(deadline - loop.nanoTime()),
+              rest.listener());
+      return new FrameProgress.Rest(
+          receipts(rest.loads()), trip.new Leg(rest.loads().size(), index -> index));
+    }
+
+    @Override
+    public void taken() {
+      listener.taken();
     }
   }
 
@@ -191,8 +290,16 @@ final class Courier {
     }
 
     private void handOver(List<Load> loads, Duration time, IntUnaryOperator indexOf) {
-      Priority priority = urgency == Urgency.INSTANT ? Priority.INSTANT : Priority.BULK;
-      gateways.from(loop).handOver(receipts(loads), priority, time, new Leg(loads.size(), indexOf));
+      gateways
+          .from(loop)
+          .handOver(receipts(loads), priorityOf(urgency), time, new Leg(loads.size(), indexOf));
+    }
+
+    private void endUnsent() {
+      for (int i = 0; i < slots.size(); i++) {
+        end(i, new Outcome.NotSent<>("no room"));
+      }
+      flush();
     }
 
     private void end(int index, Outcome<PaymentReply> outcome) {

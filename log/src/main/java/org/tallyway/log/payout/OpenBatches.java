@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.PayoutResult;
-import org.tallyway.client.payout.Priority;
+import org.tallyway.log.issue.Intake;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
@@ -15,14 +18,13 @@ import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.ResultSink;
 
 /**
- * Makes one list of the single cash-outs that a loop reads together, so that they go through the
- * log and on to a gateway as one. Only those of one lane and one wait share a list, since a list is
- * logged at the pace of its slowest lane.
+ * Makes one call of the single cash-outs that a loop reads together. Only those of one lane and the
+ * same options share a call, since it is logged at the pace of its slowest lane.
  */
 final class OpenBatches {
-  private record Key(int lane, Duration patience) {}
+  private record Key(int lane, Duration patience, boolean wantsReceipts) {}
 
-  private record Single(Key key, Decision decision, ResultSink<PayoutResult> sink) {}
+  private record Single(Key key, Decision decision, PayoutCall call) {}
 
   private final Payouts payouts;
   private final Map<Loop, Conveyor<Single>> byLoop = new ConcurrentHashMap<>();
@@ -31,30 +33,23 @@ final class OpenBatches {
     this.payouts = payouts;
   }
 
-  /** As {@link Payouts#pay}. */
-  void pay(
-      Loop loop,
-      List<Decision> decisions,
-      Urgency urgency,
-      Duration wait,
-      ResultSink<PayoutResult> sink) {
+  /** Call it on the call's loop. {@code wait} is how long it had when it came. */
+  void pay(PayoutCall call, List<Decision> decisions, Duration wait) {
     Decision first = decisions.getFirst();
     // One that names another must first ask about it.
-    if (decisions.size() > 1 || !urgency.instant() || first.ref() != null) {
-
-      payouts.pay(loop, decisions, urgency, wait, sink);
+    if (decisions.size() > 1 || !call.urgency().instant() || first.ref() != null) {
+      payouts.pay(call, decisions);
     } else {
       payouts.requireGateways();
-      byLoop
-          .computeIfAbsent(loop, this::open)
-          .add(new Single(new Key(payouts.laneOf(first), wait), first, sink));
+      var key = new Key(payouts.laneOf(first), wait, call.wantsReceipts());
+      byLoop.computeIfAbsent(call.loop(), this::open).add(new Single(key, first, call));
     }
   }
 
   private Conveyor<Single> open(Loop loop) {
     return new Conveyor<>(
         loop,
-        Priority.LONGEST_INSTANT_LIST,
+        Intake.PIECE,
         1,
         (singles, returned) -> {
           Map<Key, List<Single>> lists = new LinkedHashMap<>();
@@ -67,16 +62,27 @@ final class OpenBatches {
 
   private void send(Loop loop, Key key, List<Single> singles) {
     List<Decision> decisions = new ArrayList<>(singles.size());
-    List<ResultSink<PayoutResult>> sinks = new ArrayList<>(singles.size());
+    // An answered call is let go, so that one slow bank keeps no neighbour's request in memory.
+    var calls = new AtomicReferenceArray<@Nullable PayoutCall>(singles.size());
     for (Single single : singles) {
+      calls.setPlain(decisions.size(), single.call());
       decisions.add(single.decision());
-      sinks.add(single.sink());
     }
+    ResultSink<PayoutResult> sink =
+        (index, result) ->
+            Objects.requireNonNull(calls.getAndSet(index, null)).sink().put(0, result);
+    Runnable leftDoor =
+        () -> {
+          for (int i = 0; i < calls.length(); i++) {
+            PayoutCall call = calls.get(i);
+            if (call != null) {
+              call.leftDoor().run();
+            }
+          }
+        };
+    long deadline = singles.getFirst().call().deadline();
     payouts.start(
-        loop,
-        decisions,
-        Urgency.INSTANT,
-        loop.nanoTime() + key.patience().toNanos(),
-        (index, result) -> sinks.get(index).put(0, result));
+        new PayoutCall(loop, false, key.wantsReceipts(), Urgency.INSTANT, deadline, sink, leftDoor),
+        decisions);
   }
 }

@@ -43,6 +43,12 @@ final class PayoutOrder implements Courier.Listener {
     this.sink = sink;
   }
 
+  static PayoutResult.Logged logged(
+      Genesis genesis, DecisionResult.Issued issued, PaymentOutcome outcome) {
+    String reference = new SlotId(issued.lane(), issued.slot()).reference(genesis);
+    return new PayoutResult.Logged(issued, reference, outcome, Remarks.NONE, Optional.empty());
+  }
+
   /** For payouts that have a {@code ref}. */
   static PayoutOrder ofFollowers(Genesis genesis, ResultSink<PayoutResult> sink) {
     var order = new PayoutOrder(genesis, sink);
@@ -52,11 +58,7 @@ final class PayoutOrder implements Courier.Listener {
 
   /** Adds a payout that has its receipt, and gives what the courier is to carry. */
   Courier.Load add(int index, DecisionResult.Issued issued) {
-    String reference = new SlotId(issued.lane(), issued.slot()).reference(genesis);
-    return add(
-        index,
-        new PayoutResult.Logged(
-            issued, reference, PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.empty()));
+    return add(index, logged(genesis, issued, PaymentOutcome.NOT_SENT));
   }
 
   /** The same for a payout that was logged before, with what the ledger has just said of it. */

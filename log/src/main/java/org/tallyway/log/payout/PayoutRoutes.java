@@ -107,9 +107,21 @@ public final class PayoutRoutes {
     if (decisions.isEmpty()) {
       request.respond(List.of());
     } else {
+      call.pushBack(priority == Priority.INSTANT);
       ResultSink<PayoutResult> sink =
           request.sink(call.loop(), declined ? PayoutJson::writeWithoutReceipt : PayoutJson::write);
-      openBatches.pay(call.loop(), decisions, priority.urgencyOf(call), wait, sink);
+      long deadline = call.loop().nanoTime() + wait.toNanos();
+      openBatches.pay(
+          new PayoutCall(
+              call.loop(),
+              true,
+              !declined,
+              priority.urgencyOf(call),
+              deadline,
+              sink,
+              call::passedOn),
+          decisions,
+          wait);
     }
   }
 

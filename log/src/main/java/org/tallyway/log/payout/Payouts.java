@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tallyway.client.gateway.PaymentResult;
@@ -50,6 +51,7 @@ public final class Payouts {
   private final Stage bulk;
 
   private final Courier courier;
+  private final BiConsumer<PayoutCall, List<Decision>> firstWay;
   private final Questions questions;
   private final Followers.Helpers following;
   private final Resuming resuming;
@@ -67,6 +69,7 @@ public final class Payouts {
       EarlierLanes earlier,
       Barring barring,
       Function<Urgency, Decisions> logging,
+      Optional<PlainPath> plain,
       Metrics metrics) {
     this.world = world;
     this.working = working;
@@ -79,6 +82,16 @@ public final class Payouts {
     var refs = new RefLookUp(questions, world.operator(), leaders.loop());
     courier =
         new Courier(world.gateways(), notes, refs, world.rules().firstTry(), world.inHandLimit());
+    firstWay =
+        plain.isEmpty()
+            ? this::startCarefully
+            : new PlainPayouts(
+                    plain.get(),
+                    replicaLoop,
+                    leaders.loop(),
+                    new Frames(world, courier, plain.get().allowance()),
+                    this::startCarefully)
+                ::pay;
     var answers = new LaneAnswers(world, lane, earlier, barring);
     answers.serveOn(leaders);
     resuming = new Resuming(world, lane.number(), notes, questions, working);
@@ -99,13 +112,21 @@ public final class Payouts {
       Urgency urgency,
       Duration wait,
       ResultSink<PayoutResult> sink) {
+    pay(
+        new PayoutCall(loop, true, true, urgency, loop.nanoTime() + wait.toNanos(), sink, () -> {}),
+        decisions);
+  }
+
+  void pay(PayoutCall call, List<Decision> decisions) {
     requireGateways();
-    long deadline = loop.nanoTime() + wait.toNanos();
+    Loop loop = call.loop();
+    Urgency urgency = call.urgency();
+    ResultSink<PayoutResult> sink = call.sink();
     if (urgency.instant()) {
-      start(loop, decisions, urgency, deadline, sink);
+      start(call, decisions);
       return;
     }
-    Runnable start = () -> start(loop, decisions, urgency, deadline, new MakingRoom(sink, bulk));
+    Runnable start = () -> start(call.to(new MakingRoom(sink, bulk)), decisions);
     Runnable refuse =
         () -> {
           for (int i = 0; i < decisions.size(); i++) {
@@ -126,18 +147,25 @@ public final class Payouts {
     }
 
     @Override
+    public boolean isStreamed() {
+      return sink.isStreamed();
+    }
+
+    @Override
     public void taken() {
       sink.taken();
     }
   }
 
-  void start(
-      Loop loop,
-      List<Decision> decisions,
-      Urgency urgency,
-      long deadline,
-      ResultSink<PayoutResult> sink) {
-    var plain = new Request(loop, urgency, loop.nanoTime(), deadline, sink, Optional.empty());
+  void start(PayoutCall call, List<Decision> decisions) {
+    firstWay.accept(call, decisions);
+  }
+
+  private void startCarefully(PayoutCall call, List<Decision> decisions) {
+    Loop loop = call.loop();
+    Urgency urgency = call.urgency();
+    var plain =
+        new Request(loop, urgency, loop.nanoTime(), call.deadline(), call.sink(), Optional.empty());
     Request request = RefDoor.anyFollows(decisions) ? withFollowers(plain, decisions) : plain;
     logging
         .apply(urgency)

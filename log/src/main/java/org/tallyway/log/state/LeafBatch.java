@@ -33,6 +33,19 @@ public final class LeafBatch {
     return leaves.get(position);
   }
 
+  public ReservedWindow window() {
+    return window;
+  }
+
+  public int size() {
+    return leaves.size();
+  }
+
+  /** Empty if this node lacks the window's key. */
+  public Optional<Signed<BatchHeader>> header(Operator operator) {
+    return Optional.ofNullable(sign(operator)).map(Signing::header);
+  }
+
   /** The same bytes every time, on any replica. Empty if this node lacks the window's key. */
   public Optional<PublicPart> publicPart(int position, Operator operator) {
     Signing known = signing;

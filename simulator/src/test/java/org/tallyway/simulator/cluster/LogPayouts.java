@@ -9,12 +9,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Sender;
+import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.log.book.Calendar;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.payout.Gateways;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
@@ -74,7 +76,10 @@ final class LogPayouts {
       }
 
       private void overhear(Request request) {
-        if (request.path().equals("/v1/payments")) {
+        if (request.path().equals(FrameAnswer.PATH)) {
+          BatchFrame frame = BatchFrame.parse(request.body());
+          frame.toPay().stream().mapToObj(frame::receipt).forEach(onlooker::carried);
+        } else if (request.path().equals("/v1/payments")) {
           List<Presented> receipts =
               Presented.FRAME_TYPE.equals(request.headers().get("content-type"))
                   ? Presented.readFrame(request.body())

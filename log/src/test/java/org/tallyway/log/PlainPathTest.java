@@ -1,0 +1,117 @@
+package org.tallyway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.runtime.flow.Urgency;
+
+class PlainPathTest {
+  private final Rig rig = new Rig(1, 1);
+  private final RigEngine engine = new RigEngine(rig, rig.node(0));
+  private final List<PayoutResult> results = new ArrayList<>();
+
+  private void start(Decision... decisions) {
+    RigNode leader = rig.node(0);
+    leader
+        .core
+        .payouts()
+        .pay(
+            leader.loop,
+            List.of(decisions),
+            Urgency.INSTANT,
+            Duration.ofSeconds(1),
+            (_, result) -> results.add(result));
+  }
+
+  private static boolean isExecuted(PayoutResult result) {
+    return result instanceof PayoutResult.Logged logged && logged.isExecuted();
+  }
+
+  @Test
+  void aRoundIsOneFrameWhichPaysNothingThatTheEngineWillPresent() {
+    start(Rig.decision("a"));
+    var receipt = rig.send(rig.node(0), List.of(Rig.decision("own")));
+    start(Rig.decision("b"), Rig.decision("c"));
+    rig.run(0.1);
+
+    assertThat(rig.gateway.frames).containsExactly(3);
+    assertThat(results).hasSize(3).allMatch(PlainPathTest::isExecuted);
+    assertThat(rig.gateway.paidSlots)
+        .doesNotContain(((DecisionResult.Issued) receipt.join().getFirst()).slot());
+  }
+
+  @Test
+  void itsReceiptsAreThoseThatARepeatGets() {
+    List<Decision> file = RigEngine.decisions(Rig.BANK, 700);
+    List<DecisionResult> first =
+        engine.send(file).stream()
+            .<DecisionResult>map(result -> ((PayoutResult.Logged) result).issued())
+            .toList();
+
+    assertThat(rig.gateway.frames).containsExactly(256, 256, 188);
+    assertThat(rig.clock.await(rig.send(rig.node(0), file)))
+        .containsExactlyInAnyOrderElementsOf(first);
+    rig.assertSealsMatchReceipts();
+  }
+
+  @Test
+  void ofCopiesAndRivalsInOneRoundOnlyTheFirstIsPaid() {
+    start(Rig.decision("a"));
+    start(Rig.decision("a", 1, 999), Rig.decision("b"));
+    start(Rig.decision("a"));
+    rig.run(1.5);
+
+    assertThat(rig.gateway.paidSlots).hasSize(2);
+    assertThat(results).hasSize(4).filteredOn(PlainPathTest::isExecuted).hasSize(3);
+    assertThat(results)
+        .anyMatch(
+            result ->
+                result instanceof PayoutResult.NotLogged(DecisionResult.Refused refused)
+                    && refused.reason() == DecisionResult.Refusal.ID_CONFLICT);
+  }
+
+  /** Padding reads as a second result for the first slot. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 5, 8})
+  void whatAnAnswerOfTheWrongLengthLeavesOutIsPresentedAgain(int length) {
+    rig.gateway.frameAnswers = bytes -> Arrays.copyOf(bytes, length);
+
+    assertThat(engine.send(RigEngine.decisions(Rig.BANK, 3))).allMatch(PlainPathTest::isExecuted);
+    assertThat(rig.gateway.presented).isEqualTo(3 + Math.max(0, 3 - length / 2));
+  }
+
+  @Test
+  void aFrameWhoseAnswerIsLostNeverReadsAsUnsent() {
+    rig.gateway.frameAnswers =
+        _ -> {
+          rig.gateway.bankDown = true;
+          return new byte[0];
+        };
+
+    assertThat(engine.pay(Rig.decision("a")).outcome())
+        .isIn(PaymentOutcome.UNKNOWN, PaymentOutcome.IN_DOUBT);
+  }
+
+  @Test
+  void aSilentPaymentSideDoesNotStopTheLogging() {
+    rig.gateway.takesNoPayments = true;
+    List<Decision> all = RigEngine.decisions(Rig.BANK, 21_000);
+    for (int from = 0; from < all.size(); from += 100) {
+      start(all.subList(from, from + 100).toArray(Decision[]::new));
+      rig.run(0.01);
+    }
+    rig.run(1.5);
+
+    assertThat(results).hasSameSizeAs(all).hasOnlyElementsOfType(PayoutResult.Logged.class);
+  }
+}

@@ -1,0 +1,33 @@
+package org.tallyway.log.issue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.tallyway.runtime.flow.Pace;
+
+class BulkAllowanceTest {
+  private long now;
+  private final BulkAllowance allowance = new BulkAllowance(() -> now, () -> Duration.ZERO);
+
+  private void roundsOfCashOuts(int rounds, int waitMillis) {
+    for (int i = 0; i < rounds; i++) {
+      now += Pace.BEAT.toNanos();
+      allowance.noteInstant();
+      allowance.noteWait(Duration.ofMillis(waitMillis).toNanos());
+    }
+  }
+
+  @Test
+  void bulkGivesWayWhileCashOutsAreLateButNeverStops() {
+    int alone = allowance.room();
+    roundsOfCashOuts(500, 4);
+    assertThat(allowance.room()).isEqualTo(alone);
+
+    roundsOfCashOuts(100, 40);
+    assertThat(allowance.room()).isBetween(Intake.PIECE, alone / 10);
+
+    roundsOfCashOuts(500, 5);
+    assertThat(allowance.room()).isEqualTo(alone);
+  }
+}

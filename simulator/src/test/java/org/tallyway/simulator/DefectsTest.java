@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -26,6 +27,7 @@ import org.tallyway.client.board.marks.MarkCall;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.board.Certificate;
@@ -160,6 +162,10 @@ class DefectsTest {
     assertCaught(Promise.PROGRESS, "stopped with no rollback", rollingBack(Role.LEDGER));
   }
 
+  static boolean pays(Request request) {
+    return Set.of("/v1/payments", FrameAnswer.PATH).contains(request.path());
+  }
+
   @Test
   void aLogThatNeverTakesAPayoutToAGatewayIsCaught() {
     assertCaught(
@@ -171,7 +177,7 @@ class DefectsTest {
             return around(
                 client,
                 (request, done) -> {
-                  if (!host.startsWith("log") || !request.path().equals("/v1/payments")) {
+                  if (!host.startsWith("log") || !pays(request)) {
                     client.send(request, done);
                   }
                 });

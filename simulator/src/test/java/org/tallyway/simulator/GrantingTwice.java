@@ -27,7 +27,7 @@ final class GrantingTwice implements Simulation.Defect {
         client,
         (request, done) -> {
           client.send(request, done);
-          if (host.startsWith("log") && request.path().equals("/v1/payments")) {
+          if (host.startsWith("log") && DefectsTest.pays(request)) {
             client.loop().schedule(LATER, () -> client.send(request, _ -> {}));
           }
         });

@@ -157,7 +157,7 @@ class GrowthTest {
           client,
           (request, done) -> {
             client.send(request, done);
-            if (request.path().equals("/v1/payments")) {
+            if (DefectsTest.pays(request)) {
               for (Node gateway : gateways) {
                 var copy =
                     new Request(

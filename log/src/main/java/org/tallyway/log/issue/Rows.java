@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.state.Draft;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.BankKey;
@@ -41,7 +42,11 @@ public final class Rows {
     var draft = new Draft(id, passbook.tag(), published.commitment(), published);
     add(
         draft,
-        new Handling(decision.bank(), bank.lock(body.key(), draft.commitment()), wish, !RefRule.takesMoney(decision)),
+        new Handling(
+            decision.bank(),
+            bank.lock(body.key(), draft.commitment()),
+            wish,
+            !RefRule.takesMoney(decision)),
         body);
   }
 

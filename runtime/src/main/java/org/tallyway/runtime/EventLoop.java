@@ -118,6 +118,16 @@ public final class EventLoop implements Loop {
     }
   }
 
+  /**
+   * Runs a task at each multiple of the period. So all that have one period share a wake-up,
+   * however many connections an idle node has. The first run may come at once.
+   */
+  public Timer everyTogether(Duration period, Runnable task) {
+    long nanos = period.toNanos();
+    return new RepeatingTimer(
+        this, () -> Duration.ofNanos(nanos - Math.floorMod(nanoTime(), nanos)), task);
+  }
+
   @Override
   public boolean inLoop() {
     return thread.inEventLoop();

@@ -47,6 +47,6 @@ public interface Loop extends Executor {
 
   /** Runs a task again and again, each time one period after the last run. */
   default Timer every(Duration period, Runnable task) {
-    return new RepeatingTimer(this, period, task);
+    return new RepeatingTimer(this, () -> period, task);
   }
 }

@@ -1,21 +1,22 @@
 package org.tallyway.runtime;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats a task by scheduling it anew, so that a paused process does not run a backlog. */
 final class RepeatingTimer implements Loop.Timer {
   private final Loop loop;
-  private final Duration period;
+  private final Supplier<Duration> pause;
   private final Runnable task;
   private volatile Loop.@Nullable Timer next;
   private volatile boolean cancelled;
 
-  RepeatingTimer(Loop loop, Duration period, Runnable task) {
+  RepeatingTimer(Loop loop, Supplier<Duration> pause, Runnable task) {
     this.loop = loop;
-    this.period = period;
+    this.pause = pause;
     this.task = task;
-    next = loop.schedule(period, this::fire);
+    next = loop.schedule(pause.get(), this::fire);
   }
 
   private void fire() {
@@ -23,7 +24,7 @@ final class RepeatingTimer implements Loop.Timer {
       task.run();
     }
     if (!cancelled) {
-      next = loop.schedule(period, this::fire);
+      next = loop.schedule(pause.get(), this::fire);
     }
   }
 

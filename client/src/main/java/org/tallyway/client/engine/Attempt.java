@@ -98,6 +98,7 @@ final class Attempt<T, R> {
       switch (answer.end(result)) {
         case HttpResult.Answered(Response response) when response.status() == 200 -> {}
         case HttpResult.Answered(Response response) -> refused(Problem.from(response));
+        case HttpResult.NotSent unsent when unsent.wasPushedBack() -> refused(Problem.overloaded());
         case HttpResult.NotSent(String why) ->
             failed(new ListApi.Again("unreachable", 0, false), why);
         case HttpResult.Unknown(String why) when result instanceof HttpResult.Answered -> {

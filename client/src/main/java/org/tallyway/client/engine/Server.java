@@ -191,6 +191,8 @@ final class Server {
           if (flights.remove(flight)) {
             if (result instanceof HttpResult.Answered(Response response)) {
               hear(response);
+            } else if (result instanceof HttpResult.NotSent unsent && unsent.wasPushedBack()) {
+              fellBehind();
             } else {
               avoid();
             }

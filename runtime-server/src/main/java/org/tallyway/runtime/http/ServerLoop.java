@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
 
 /** The connections that one loop has of a server. */
@@ -26,7 +27,7 @@ final class ServerLoop {
     this.routes = routes;
     this.limits = limits;
     this.answered = answered;
-    loop.every(Duration.ofSeconds(1), this::secondPassed);
+    EventLoop.of(loop).everyTogether(Duration.ofSeconds(1), this::secondPassed);
   }
 
   void add(Connection connection) {

@@ -200,7 +200,7 @@ final class Link extends ByteToMessageDecoder {
         close("the TLS handshake failed: " + handshake.cause());
         return;
       }
-      Loop.Timer ticks = loop.every(TICK, this::tick);
+      Loop.Timer ticks = EventLoop.of(loop).everyTogether(TICK, this::tick);
       channel.closeFuture().addListener(_ -> ticks.cancel());
       secured = true;
       var session = channel.pipeline().get(SslHandler.class).engine().getSession();

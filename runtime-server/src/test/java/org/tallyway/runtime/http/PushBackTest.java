@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.TestDeployment;
 import org.tallyway.runtime.config.Address;
@@ -37,7 +40,7 @@ class PushBackTest {
             "/pay",
             Routes.Access.TOKEN,
             call -> {
-              call.pushBack(call.header(Request.PRIORITY_HEADER) == null);
+              call.pushBack(!"bulk".equals(call.header(Request.PRIORITY_HEADER)));
               call.forgetBody();
               arrived.add(call);
             });
@@ -56,8 +59,27 @@ class PushBackTest {
 
     assertThat(arrived).hasSizeLessThan(FLOOD / 4);
     assertThat(results)
-        .filteredOn(HttpResult.NotSent.class::isInstance)
+        .filteredOn(result -> result instanceof HttpResult.NotSent unsent && unsent.wasPushedBack())
         .hasSizeGreaterThan(FLOOD * 3 / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"instant, true", "unknown, false"})
+  void onlyAnInstantRequestOvertakesThoseThatHaveLongBeenPushedBack(
+      String priority, boolean overtakes) throws InterruptedException {
+    Request old = post(1024, LONG).withHeader(Request.PRIORITY_HEADER, priority);
+    IntStream.range(0, FLOOD).forEach(_ -> http2.send(old, _ -> {}));
+    assertThat(http2.send(post(1, Duration.ofSeconds(1))).join())
+        .isInstanceOf(HttpResult.NotSent.class);
+
+    http2.send(old.withHeader("fresh", "1"), _ -> {});
+    int before = 0;
+    for (Exchange next = arrived.take(); next.header("fresh") == null; next = arrived.take()) {
+      next.respond(DONE);
+      before++;
+    }
+
+    assertThat(before < FLOOD / 2).isEqualTo(overtakes);
   }
 
   @Test

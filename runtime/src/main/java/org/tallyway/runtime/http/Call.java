@@ -29,6 +29,7 @@ final class Call extends Timeouts.Entry {
   private static final String NO_ROOM = "its unfinished answers take too much memory";
 
   private final Loop loop;
+  private final long madeAt;
   private Request request;
   private final BooleanSupplier wanted;
   private final Consumer<HttpResult> done;
@@ -37,6 +38,7 @@ final class Call extends Timeouts.Entry {
   private @Nullable Runnable abandon;
   private @Nullable Response head;
   private Shares.@Nullable Holding holding;
+  private BooleanSupplier pushedBack = () -> false;
   private long received;
   private boolean partScheduled;
   private boolean finished;
@@ -52,11 +54,24 @@ final class Call extends Timeouts.Entry {
     this.loop = loop;
     this.request = request;
     this.done = done;
+    madeAt = loop.nanoTime();
   }
 
   @Override
   protected void timedOut() {
-    fail("no answer in time");
+    fail(
+        abandon == null && pushedBack.getAsBoolean()
+            ? HttpResult.NotSent.PUSHED_BACK
+            : "no answer in time");
+  }
+
+  /** Sets what says whether a server that still answers is keeping this call waiting. */
+  void waitsWhile(BooleanSupplier serverPushesBack) {
+    pushedBack = serverPushesBack;
+  }
+
+  long ageNanos() {
+    return loop.nanoTime() - madeAt;
   }
 
   Request request() {

@@ -6,7 +6,14 @@ public sealed interface HttpResult {
   record Answered(Response response) implements HttpResult {}
 
   /** No byte of the request left, and none ever will. */
-  record NotSent(String why) implements HttpResult {}
+  record NotSent(String why) implements HttpResult {
+    static final String PUSHED_BACK = "it is overloaded, and took no more requests in time";
+
+    /** Whether the server was there, but its flow control kept the request out. */
+    public boolean wasPushedBack() {
+      return why.endsWith(PUSHED_BACK);
+    }
+  }
 
   /** The request may have arrived, and no whole answer came. */
   record Unknown(String why) implements HttpResult {}

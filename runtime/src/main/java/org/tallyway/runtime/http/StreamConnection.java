@@ -115,7 +115,7 @@ final class StreamConnection {
         .pipeline()
         .addLast(new GatheredWrites(streams.remote().flowController()), codec, new Socket());
     context = channel.pipeline().context(codec);
-    ticks = loop.every(TICK, this::tick);
+    ticks = loop.everyTogether(TICK, this::tick);
     channel.closeFuture().addListener(_ -> loop.execute(this::closed));
     channel.flush();
   }
@@ -133,8 +133,13 @@ final class StreamConnection {
     return channel.isActive()
         && channel.isWritable()
         && streams.local().canOpenStream()
-        && streams.remote().flowController().windowSize(streams.connectionStream()) > unflushedBytes
+        && !lacksWindow()
         && !isStale();
+  }
+
+  boolean lacksWindow() {
+    return streams.remote().flowController().windowSize(streams.connectionStream())
+        <= unflushedBytes;
   }
 
   void send(Call call) {

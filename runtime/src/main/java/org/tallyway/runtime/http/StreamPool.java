@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.EventLoop;
 
@@ -34,6 +35,9 @@ final class StreamPool implements Pool {
   /** A server that lacks HTTP/2 is asked again this often, since a proxy or a bank may change. */
   private static final long ASK_AGAIN_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final long LONGEST_WAIT_IN_ORDER_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final BooleanSupplier pushedBack = this::isPushedBack;
   private final EventLoop loop;
   private final HttpClient.Settings settings;
   private final Destination server;
@@ -47,6 +51,10 @@ final class StreamPool implements Pool {
   private long spellBegan;
   private long callsInSpell;
   private long callsInLastSpell;
+
+  /** Why calls last had to wait. */
+  private boolean lackedWindow;
+
   private boolean dialling;
   private long dialledAt;
   private boolean lastDialFailed;
@@ -66,11 +74,12 @@ final class StreamPool implements Pool {
     if (speaksOnlySerial) {
       serial.submit(call);
       dialIf(isTimeToAskAgain());
-    } else if (waiting.size() >= MAX_WAITING_CALLS) {
+    } else if (waiting.size() >= MAX_WAITING_CALLS && !dropOldestIfOvertaken()) {
       call.fail("too many requests are waiting");
       serveWaiting();
     } else {
       count(call);
+      call.waitsWhile(pushedBack);
       waiting.add(call);
       serveWaiting();
     }
@@ -108,10 +117,37 @@ final class StreamPool implements Pool {
             usable.isEmpty() || (usable.size() < most && (!lastDialFailed || isTimeToAskAgain())));
       }
       if (best == null) {
+        lackedWindow = usable.stream().anyMatch(StreamConnection::lacksWindow);
         return;
       }
-      best.send(waiting.remove());
+      Call next = isOvertaken(waiting.element()) ? waiting.removeLast() : waiting.remove();
+      if (next.mayGo()) {
+        best.send(next);
+      }
     }
+  }
+
+  /**
+   * In order, an overloaded server would get every instant request late, and many too late to be
+   * answered. With the newest first, those that it can take are prompt, and the rest are not sent.
+   */
+  private boolean isOvertaken(Call oldest) {
+    return oldest.ageNanos() > LONGEST_WAIT_IN_ORDER_NANOS
+        && oldest.request().isInstant()
+        && isPushedBack();
+  }
+
+  private boolean dropOldestIfOvertaken() {
+    boolean overtaken = isOvertaken(waiting.element());
+    if (overtaken) {
+      waiting.remove().fail(HttpResult.NotSent.PUSHED_BACK);
+    }
+    return overtaken;
+  }
+
+  /** A connection whose server has fallen silent is not usable. */
+  private boolean isPushedBack() {
+    return lackedWindow && !usable.isEmpty();
   }
 
   private void count(Call call) {

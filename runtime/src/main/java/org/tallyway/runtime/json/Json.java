@@ -291,8 +291,23 @@ public final class Json {
     }
   }
 
+  private static boolean isAscii(byte[] text) {
+    long bits = 0;
+    int at = 0;
+    for (; at <= text.length - Long.BYTES; at += Long.BYTES) {
+      bits |= (long) LONGS.get(text, at);
+    }
+    for (; at < text.length; at++) {
+      bits |= text[at];
+    }
+    return (bits & (ONES << 7)) == 0;
+  }
+
   /** The parser alone would accept overlong forms, and so two spellings of one id. */
   private static void requireUtf8(byte[] json) {
+    if (isAscii(json)) {
+      return;
+    }
     var decoder = StandardCharsets.UTF_8.newDecoder();
     var bytes = ByteBuffer.wrap(json);
     var unread = CharBuffer.allocate(Math.min(json.length, UTF8_CHECK_CHARS));

@@ -84,11 +84,13 @@ final class ValueReader {
     return hasLoneSurrogate(text) ? JsonValue.BrokenText.IT : text;
   }
 
-  /** The input is valid UTF-8, so only an escape can give one, and that shortens the string. */
-  private boolean hasLoneSurrogate(String text) {
-    long written = in.currentLocation().getByteOffset() - in.currentTokenLocation().getByteOffset();
-    return written != text.length() + QUOTES
-        && text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE);
+  private static boolean hasLoneSurrogate(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE);
+      }
+    }
+    return false;
   }
 
   /** Measures a string in place: the parser can pass over one of any size, but not read it. */

@@ -14,6 +14,7 @@ import org.tallyway.protocol.decision.Kind;
  *
  * @param paymentsPerS accepted payments of every kind, over the run's length or until the last
  *     {@code pay} was accepted (less its bank's time), whichever is longer
+ * @param promptPerS the {@code pay} decisions a second whose added wait was 250 ms at most
  * @param addedP50Ms with the next three, each wait less the time that its bank took
  * @param longestStallMs the longest added wait of an instant payout; zero in a run of bulk lists
  * @param refused payments turned away at least once, even if a retry got them through. A hold or
@@ -26,6 +27,7 @@ import org.tallyway.protocol.decision.Kind;
  */
 public record BenchReport(
     @JsonProperty("payments_per_s") double paymentsPerS,
+    @JsonProperty("prompt_per_s") double promptPerS,
     double p50Ms,
     double p99Ms,
     double p999Ms,
@@ -47,6 +49,8 @@ public record BenchReport(
     long startedUtcMs,
     List<Double> maxMsBySecond) {
 
+  private static final long PROMPT_MICROS = 250_000;
+
   /** How long some payments waited. */
   public record Waits(long count, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
     static Waits of(Histogram micros) {
@@ -65,6 +69,10 @@ public record BenchReport(
     Waits added = Waits.of(timings.added());
     return new BenchReport(
         Math.rint(10 * timings.accepted() / seconds) / 10,
+        Math.rint(
+            1e9
+                * timings.added().getCountBetweenValues(0, PROMPT_MICROS)
+                / plan.length().toNanos()),
         pay.p50Ms(),
         pay.p99Ms(),
         pay.p999Ms(),

@@ -8,13 +8,13 @@ import java.util.stream.LongStream;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryFolders;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedClock;
-import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.testkit.SimulatedStore;
 
 /** A lane whose history is packed into small objects. */
@@ -23,7 +23,7 @@ public final class PackedLane {
   static final long LEAST_TILE_BYTES = 4096;
 
   public final SimulatedClock clock;
-  public final SimulatedLoop loop;
+  public final Loop loop;
   public final SimulatedStore store;
   public final TestLane lane;
   final LocalFolder folder = LocalFolder.withoutSyncs(MemoryFolders.create());
@@ -31,9 +31,18 @@ public final class PackedLane {
   MemoryDirectory directory = new MemoryDirectory();
   MemoryKeyValue index = new MemoryKeyValue();
 
-  public PackedLane(SimulatedClock clock, long seed) {
+  PackedLane(SimulatedClock clock, long seed) {
+    this(clock, clock.newLoop(), seed);
+  }
+
+  /** On real time. */
+  public PackedLane(Loop loop) {
+    this(new SimulatedClock(), loop, 1);
+  }
+
+  private PackedLane(SimulatedClock clock, Loop loop, long seed) {
     this.clock = clock;
-    loop = clock.newLoop();
+    this.loop = loop;
     store = new SimulatedStore("store", loop);
     store.delay(REQUEST);
     objects = new StoredObjects(folder, loop, loop);

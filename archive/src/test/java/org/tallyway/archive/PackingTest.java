@@ -1,5 +1,6 @@
 package org.tallyway.archive;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,11 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.store.SegmentedFile;
@@ -253,6 +256,64 @@ class PackingTest {
     assertThat(lane.archive.repair().isNeeded()).isFalse();
     assertThat(packed.prove(prover -> prover.census(BUSY, 10)).orElseThrow().leaves())
         .isEqualTo(lane.entriesOf(BUSY).size());
+  }
+
+  @Test
+  void aBorrowedLinkIntoAStoreIsUsedOnlyOnceThatHasShownItsEntry() {
+    fillAndPack();
+    TestLane watch = new TestLane(TestLane.inMemory(), 1);
+    for (int window = 0; window < 10; window++) {
+      watch.fill(200, 30);
+      watch.seal();
+    }
+    for (TestLane each : List.of(lane, watch)) {
+      each.append(List.of(TestLane.tag(99)));
+      each.seal();
+    }
+    packed.pack();
+    packed.dropLocalCopies();
+    packed.store.set(SimulatedStore.Condition.DOWN);
+    packed.directory.names().stream()
+        .filter(name -> name.startsWith("counts"))
+        .forEach(packed.directory::delete);
+    lane.archive = packed.open();
+    Borrowing.Lender lender = request -> completedFuture(watch.archive.lend(request).orElseThrow());
+    while (lane.archive.repair().lacksCounts()) {
+      assertThat(packed.clock.await(lane.archive.repair().step(List.of(lender), packed.loop)))
+          .isEqualTo(CountsRepair.Progress.BORROWED);
+    }
+
+    var mayFail = lane.archive.ordinals().tryFetch(List.of(BUSY), packed.loop);
+    var waiting = lane.archive.ordinals().fetch(List.of(BUSY), packed.loop);
+    packed.clock.runFor(Duration.ofMinutes(1));
+    assertThat(mayFail).isCompletedExceptionally();
+    assertThat(waiting).isNotDone();
+
+    packed.store.set(SimulatedStore.Condition.WELL);
+    packed.clock.runFor(Duration.ofMinutes(1));
+    assertThat(waiting).isCompleted();
+    lane.append(List.of(BUSY));
+    assertThat(lane.seal().countsRoot()).isEqualTo(lane.countsRoot());
+  }
+
+  @Test
+  void aCrowdOfPublicReadsIsCutShortAndDelaysNoDemand() {
+    fillAndPack();
+    packed.dropLocalCopies();
+    var crowd =
+        IntStream.range(0, 9000)
+            .mapToObj(
+                _ ->
+                    ColdRead.PUBLIC.run(
+                        () -> lane.archive.prove(prover -> prover.leaf(0)), packed.loop))
+            .toList();
+    long began = packed.clock.nanoTime();
+
+    assertThat(packed.prove(prover -> prover.leaf(150))).isPresent();
+
+    assertThat(Duration.ofNanos(packed.clock.nanoTime() - began))
+        .isLessThan(PackedLane.REQUEST.multipliedBy(2));
+    assertThat(crowd.getLast()).isCompletedWithValue(Optional.empty());
   }
 
   @Test

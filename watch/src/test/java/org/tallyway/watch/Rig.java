@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.ledgerapi.ClaimAudit;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.runtime.metrics.Metrics;
@@ -40,12 +41,16 @@ final class Rig {
   final class Disk implements ArchiveStore {
     MemoryDirectory files = new MemoryDirectory();
     MemoryKeyValue index = new MemoryKeyValue();
+    Optional<StoredObjects> objects = Optional.empty();
 
     @Override
     public Archive open() {
       SimulatedLoop own = loop;
-      return Archive.open(
-          0, files, index, task -> own.schedule(Duration.ofMillis(random.nextInt(30)), task));
+      Archive archive =
+          Archive.open(
+              0, files, index, task -> own.schedule(Duration.ofMillis(random.nextInt(30)), task));
+      objects.ifPresent(its -> archive.keepHistoryIn(its, own, 1));
+      return archive;
     }
 
     @Override

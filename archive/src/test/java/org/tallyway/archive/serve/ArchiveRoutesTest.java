@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.PackedLane;
 import org.tallyway.archive.TestBoard;
 import org.tallyway.archive.TestLane;
 import org.tallyway.protocol.archive.ArchivePaths;
@@ -38,6 +39,7 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
+import org.tallyway.testkit.SimulatedStore;
 
 class ArchiveRoutesTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -193,6 +195,37 @@ class ArchiveRoutesTest {
 
   private static List<Hash> path(JsonValue result) {
     return result.list("path", hash -> Hash.of(hash.bytes()));
+  }
+
+  @Test
+  void historyInAStoreIsServedAlikeAndAnOutageIsNoDamage() {
+    var packed = new PackedLane(servers.loop);
+    for (int window = 0; window < 3; window++) {
+      packed.lane.fill(100, 5);
+      packed.lane.seal();
+    }
+    packed.pack();
+    packed.dropLocalCopies();
+    URI cold = servers.serve(Optional.of(packed.lane.archive), List.of());
+    String slots = "{\"slots\": [{\"lane\": 0, \"slot\": 7}, {\"lane\": 0, \"slot\": 2097152}]}";
+    String account = "{\"lane\": 0, \"token\": \"" + TestLane.token(0).base64() + "\"}";
+    String entries = ArchivePaths.entries(0, 3, 90);
+
+    packed.store.set(SimulatedStore.Condition.DOWN);
+    assertThat(Json.parse(post(cold, ArchivePaths.PROOFS, slots).body()).get("results").list())
+        .map(result -> result.peekText("reason").orElse("none"))
+        .containsExactly("unavailable", "none");
+    assertThat(post(cold, ArchivePaths.STATEMENTS, account).status()).isEqualTo(503);
+    assertThat(get(cold, entries).status()).isEqualTo(503);
+
+    packed.store.set(SimulatedStore.Condition.WELL);
+    assertThat(post(cold, ArchivePaths.PROOFS, slots).body())
+        .isEqualTo(post(holder, ArchivePaths.PROOFS, slots).body());
+    Response statement = post(cold, ArchivePaths.STATEMENTS, account);
+    assertThat(statement.status()).isEqualTo(200);
+    assertThat(statement.body()).isEqualTo(post(holder, ArchivePaths.STATEMENTS, account).body());
+    assertThat(get(cold, entries).body()).isEqualTo(get(holder, entries).body());
+    assertThat(servers.damage).isEmpty();
   }
 
   private Response post(URI server, String path, String body) {

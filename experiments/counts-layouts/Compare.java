@@ -15,7 +15,7 @@ final class Compare {
   private static final int BATCH = 250;
   private static final int BUSY_ACCOUNTS = 1000;
   private static final int ENROLLED_IN_WINDOW = 250_000;
-  private static final int WINDOWS_IN_SAVE = 10;
+  private static final int WINDOWS_IN_SAVE = Boolean.getBoolean("watch") ? 1 : 10;
 
   private final SplittableRandom random = new SplittableRandom();
   private final Layout layout;

@@ -14,8 +14,18 @@ final class InArchive implements Layout {
   final Archive archive;
 
   InArchive(Path path, long undoFrom) {
-    archive = Archive.openOnDisk(0, path, background);
+    archive = open(path);
     call(archive, "keepCountsFrom", new Class<?>[] {long.class}, undoFrom);
+  }
+
+  private Archive open(Path path) {
+    try {
+      String name = Boolean.getBoolean("watch") ? "openMirrorOnDisk" : "openOnDisk";
+      var open = Archive.class.getMethod(name, int.class, Path.class, Executor.class);
+      return (Archive) open.invoke(null, 0, path, background);
+    } catch (ReflectiveOperationException ofTheOtherRelease) {
+      return Archive.openOnDisk(0, path, background);
+    }
   }
 
   @Override

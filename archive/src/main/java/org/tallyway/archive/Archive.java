@@ -193,6 +193,12 @@ public final class Archive implements AutoCloseable {
     return open(lane, new DiskDirectory(path), RocksKeyValue.open(path.resolve(INDEX)), background);
   }
 
+  /** The same, for a watch, which persists after every window. */
+  public static Archive openMirrorOnDisk(int lane, Path path, Executor background) {
+    return open(
+        lane, new DiskDirectory(path), RocksKeyValue.openLogged(path.resolve(INDEX)), background);
+  }
+
   public int lane() {
     return lane;
   }

@@ -46,7 +46,7 @@ public final class Ordinals {
   }
 
   private CompletableFuture<?> fetch(List<Hash> tags, Executor disk, boolean awaitsRepair) {
-    return accounts.fetchFromMemory(tags).isEmpty()
+    return accounts.fetchFromMemory(tags)
         ? CompletableFuture.completedFuture(null)
         : reader.read(() -> accounts.fetch(tags), disk, awaitsRepair);
   }
@@ -76,7 +76,7 @@ public final class Ordinals {
    * only rise. It reads the disk for a tag that was not fetched.
    */
   public long next(long window, Hash tag) {
-    long ordinal = accounts.use(window, tag).takeNext();
+    long ordinal = accounts.takeNext(window, tag);
     taken(tag, ordinal);
     return ordinal;
   }

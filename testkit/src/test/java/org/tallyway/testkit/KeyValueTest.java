@@ -71,6 +71,43 @@ class KeyValueTest {
     }
   }
 
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLoggedStoreKeepsWhatWasFlushedAndReportsDamageToIt(@TempDir Path directory)
+      throws IOException {
+    Path live = directory.resolve("live");
+    try (KeyValue store = RocksKeyValue.openLogged(live)) {
+      for (byte value = 0; value < 3; value++) {
+        store.write(new Batch().put(KEY, new byte[] {value}));
+        store.flush();
+      }
+
+      try (KeyValue crashed = RocksKeyValue.openLogged(copy(live, -1))) {
+        assertThat(crashed.get(KEY)).containsExactly(2);
+      }
+      for (int checksumTypeOrContent : new int[] {0, 6, 20}) {
+        Path damaged = copy(live, checksumTypeOrContent);
+        assertThatThrownBy(() -> RocksKeyValue.openLogged(damaged))
+            .isInstanceOf(DamagedException.class);
+      }
+    }
+  }
+
+  /** The files of an open store, with a bit of its log flipped unless the offset is negative. */
+  private static Path copy(Path store, int offset) throws IOException {
+    Path copy = Files.createDirectory(store.resolveSibling("copy" + offset));
+    try (var files = Files.list(store)) {
+      for (Path file : files.toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        if (offset >= 0 && file.toString().endsWith(".log")) {
+          bytes[offset] ^= 4;
+        }
+        Files.write(copy.resolve(file.getFileName()), bytes);
+      }
+    }
+    return copy;
+  }
+
   private static void flipBitInTable(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       Path table = files.filter(file -> file.toString().endsWith(".sst")).findFirst().orElseThrow();

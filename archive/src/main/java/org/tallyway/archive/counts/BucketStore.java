@@ -2,6 +2,7 @@ package org.tallyway.archive.counts;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
@@ -32,11 +33,21 @@ final class BucketStore implements Stored {
   private record View(
       TileRows.Records records, long[] unswept, int rowsAtOpen, @Nullable Hash unchecked) {}
 
+  /** A base that was read for an account, which its seal will need again. */
+  private record Recent(int bucket, long at, byte[] base) {}
+
+  /** They take 30 MB at 9 million accounts, and only until their windows are sealed. */
+  private static final int RECENT_BASES = 1 << 16;
+
+  private static final int MOST_RECENT_ROWS = 16;
+
   final TileTree tree;
   final ChangeLog log;
   final Sweep sweep;
   final long roundBytes;
   private final List<SegmentedFile> streams = new ArrayList<>();
+  private final AtomicReferenceArray<@Nullable Recent> recent =
+      new AtomicReferenceArray<>(RECENT_BASES);
   private final SegmentedFile bases;
   private final SegmentedFile patches;
 
@@ -71,9 +82,16 @@ final class BucketStore implements Stored {
           Branch tile = tree.parentOf(page);
           View view = view(tile, page);
           Found found = inMemory(view, tag);
-          return found != null
-              ? found
-              : new Found(read(tile, page, view).latest(Rows.key(tag), 0), view.rowsAtOpen());
+          if (found != null) {
+            return found;
+          }
+          Bucket bucket = read(tile, page, view, null);
+          if (view.records().baseRows() <= MOST_RECENT_ROWS) {
+            recent.lazySet(
+                page.index() % RECENT_BASES,
+                new Recent(page.index(), view.records().baseAt(), bucket.base()));
+          }
+          return new Found(bucket.latest(Rows.key(tag), 0), view.rowsAtOpen());
         });
   }
 
@@ -99,13 +117,23 @@ final class BucketStore implements Stored {
   }
 
   long[] content(Page page) {
-    return whileHeld(() -> page.isBucket() ? bucket(page).rows() : tree.branch(page).content());
+    return whileHeld(
+        () -> page.isBucket() ? bucket(page, null).rows() : tree.branch(page).content());
   }
 
-  /** For the thread that changes the store, and those that it waits for. */
-  Bucket bucket(Page page) {
+  /** For the thread that seals, and those that it waits for. */
+  Bucket takeForSeal(Page page) {
+    Recent known = recent.get(page.index() % RECENT_BASES);
+    Bucket bucket = bucket(page, known);
+    if (known != null && known.bucket() == page.index()) {
+      recent.lazySet(page.index() % RECENT_BASES, null);
+    }
+    return bucket;
+  }
+
+  private Bucket bucket(Page page, @Nullable Recent known) {
     Branch tile = tree.parentOf(page);
-    return read(tile, page, view(tile, page));
+    return read(tile, page, view(tile, page), known);
   }
 
   private static View view(Branch tile, Page page) {
@@ -124,12 +152,15 @@ final class BucketStore implements Stored {
   }
 
   /** A sound record may be of another copy or time, so each bucket is hashed when first read. */
-  private Bucket read(Branch tile, Page page, View view) {
+  private Bucket read(Branch tile, Page page, View view, @Nullable Recent known) {
     TileRows.Records at = view.records();
     try {
+      byte[] base =
+          known != null && known.at() == at.baseAt()
+              ? known.base()
+              : read(bases, at.baseAt(), at.baseRows());
       long[] patch = Bucket.parse(read(patches, at.patchAt(), at.patchRows()));
-      Bucket bucket =
-          new Bucket(read(bases, at.baseAt(), at.baseRows()), patch).with(view.unswept());
+      Bucket bucket = new Bucket(base, patch).with(view.unswept());
       if (view.unchecked() != null) {
         if (!bucket.hash().equals(view.unchecked())) {
           throw new DamagedException("A record of the counts is not the one that its tile names.");

@@ -36,7 +36,7 @@ public final class CountsMap implements Stored {
   /**
    * The accounts that one window changed.
    *
-   * @param rows in any order
+   * @param rows in any order, except that a tag's last one counts
    */
   public record Changes(long window, long[] rows) {}
 

@@ -1,170 +1,206 @@
 package org.tallyway.archive.counts;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.tallyway.protocol.crypto.Hash;
 
 /**
  * The accounts that unsealed windows use, and a bounded number of others that were fetched lately.
  * An account that is not here has no unsealed change, so the map has its count. Any thread may use
- * it, and only {@link #fetch} and a miss in {@link #use} read the disk.
+ * it. A call that names a window reads the disk for an account that was not fetched, and keeps the
+ * account until that window is sealed.
  */
 public final class OpenAccounts {
-  /** One account. It stays until every window that has used it is sealed. */
-  public static final class Account {
-    private static final long DROPPED = Long.MAX_VALUE;
+  /**
+   * @param last the last ordinal that it has taken, or 0
+   * @param bucketRowsAtOpen how many rows its bucket had when the archive was opened; known only
+   *     for a new account
+   */
+  public record Account(long last, int bucketRowsAtOpen) {}
 
-    final Hash tag;
-    private final int bucketRowsAtOpen;
-    private final AtomicLong usedIn = new AtomicLong(-1);
-    private volatile int wantedIn;
-
-    /** Set by the writer. */
-    volatile Latest written;
-
-    long writtenIn = -1;
-    private long taken;
-
-    private Account(Hash tag, Latest latest, int bucketRowsAtOpen, int generation) {
-      this.tag = tag;
-      this.bucketRowsAtOpen = bucketRowsAtOpen;
-      written = latest;
-      wantedIn = generation;
-    }
-
-    /** The last ordinal that it has taken, or 0. For the thread that numbers. */
-    public long last() {
-      return Math.max(taken, written.count());
-    }
-
-    /** For the thread that numbers. */
-    public long takeNext() {
-      taken = last() + 1;
-      return taken;
-    }
-
-    /** How many rows its bucket had when the archive was opened. Known only for a new account. */
-    public int bucketRowsAtOpen() {
-      return bucketRowsAtOpen;
-    }
-
-    private boolean keepFor(long window) {
-      long used = usedIn.get();
-      return (used >= window ? used : usedIn.accumulateAndGet(window, Math::max)) != DROPPED;
-    }
-
-    private boolean drop(long sealedWindows) {
-      long used = usedIn.get();
-      return used < sealedWindows && usedIn.compareAndSet(used, DROPPED);
-    }
+  private interface Use<T> {
+    T of(AccountTable table, int at);
   }
 
-  /** Unused accounts are dropped after one or two such runs of others, which take 12 MB each. */
+  /** Unused accounts are dropped after one or two such runs of others, which take 7 MB each. */
   private static final int GENERATION_ACCOUNTS = 1 << 16;
 
+  /** With so many tables, nobody waits long for one that is being made larger. */
+  private static final int TABLE_BITS = 8;
+
+  /** A crooked log chooses its tags, and must not be able to crowd a watch's table. */
+  private static final long SALT = new SecureRandom().nextLong();
+
   private final CountsMap sealed;
-  private final ConcurrentHashMap<Hash, Account> accounts = new ConcurrentHashMap<>();
-  private final Lock dropping = new ReentrantLock();
-  private volatile int generation;
-  private volatile int dropAtSize = GENERATION_ACCOUNTS;
+  private final AccountTable[] tables = new AccountTable[1 << TABLE_BITS];
+  private final AtomicInteger added = new AtomicInteger();
+  private final AtomicInteger generation = new AtomicInteger();
 
   public OpenAccounts(CountsMap sealed) {
     this.sealed = sealed;
+    Arrays.setAll(tables, _ -> new AccountTable());
   }
 
   /** The account, if it is in memory. It then stays for a while. */
   public Optional<Account> held(Hash tag) {
-    Account account = accounts.get(tag);
-    if (account != null && account.wantedIn != generation) {
-      account.wantedIn = generation;
+    long hash = spread(tag);
+    AccountTable table = tableOf(hash);
+    synchronized (table) {
+      int at = find(table, tag, hash);
+      return at < 0
+          ? Optional.empty()
+          : Optional.of(new Account(table.last(at), table.bucketRowsAtOpen(at)));
     }
-    return Optional.ofNullable(account);
   }
 
   /** Those of the tags that are not in memory. */
   public List<Hash> absent(List<Hash> tags) {
-    return tags.stream().filter(tag -> held(tag).isEmpty()).toList();
+    var absent = new ArrayList<Hash>();
+    for (Hash tag : tags) {
+      if (!isHeld(tag)) {
+        absent.add(tag);
+      }
+    }
+    return absent;
   }
 
-  /** Opens accounts up to the first that needs a read, and returns those left. It never waits. */
-  public List<Hash> fetchFromMemory(List<Hash> tags) {
-    var others = new ArrayList<Hash>();
-    boolean hasRoom = accounts.size() < dropAtSize;
+  /**
+   * Opens accounts up to the first that needs a read, and says whether none did. It never waits.
+   */
+  public boolean fetchFromMemory(List<Hash> tags) {
+    age();
     for (Hash tag : tags) {
-      if (held(tag).isEmpty()) {
-        int began = generation;
-        BucketStore.Found found = hasRoom && others.isEmpty() ? sealed.findInMemory(tag) : null;
-        if (found == null
-            || add(new Account(tag, found.stored(), found.rowsAtOpen(), began), began) == null) {
-          others.add(tag);
+      int began = generation.get();
+      if (!isHeld(tag)) {
+        BucketStore.Found found = sealed.findInMemory(tag);
+        if (found == null || !add(tag, found.stored(), found.rowsAtOpen(), began)) {
+          return false;
         }
       }
     }
-    return others;
+    return true;
   }
 
   /** Reads all of the accounts that it can, and throws {@link MissingPages} for any others. */
   public void fetch(List<Hash> tags) {
-    dropUnused();
+    age();
     List<Hash> absent = absent(tags);
-    var _ = Reads.each(absent.size(), 1, i -> read(absent.get(i)));
+    if (!absent.isEmpty()) {
+      var _ = Reads.each(absent.size(), 1, i -> read(absent.get(i)));
+    }
   }
 
-  /** The account, which then stays until this window is sealed. */
-  public Account use(long window, Hash tag) {
-    while (true) {
-      Account account = read(tag);
-      if (account.keepFor(window)) {
-        return account;
-      }
-      accounts.remove(tag, account);
-    }
+  /** For the thread that numbers. */
+  public long takeNext(long window, Hash tag) {
+    return use(window, tag, AccountTable::takeNext);
+  }
+
+  /** Where the writer has brought an account. */
+  Latest written(long window, Hash tag) {
+    return use(window, tag, AccountTable::written);
+  }
+
+  void write(long window, Hash tag, long count, long link) {
+    var _ =
+        use(
+            window,
+            tag,
+            (table, at) -> {
+              table.write(at, count, link);
+              return true;
+            });
   }
 
   /** Takes the caller's word on where a tag stands, unless it is in memory. */
   void assume(Hash tag, Latest latest) {
-    accounts.putIfAbsent(tag, new Account(tag, latest, 0, generation));
+    var _ = add(tag, latest, 0, generation.get());
   }
 
-  /** Between the read and the insertion, another thread may have used, sealed and dropped it. */
-  private Account read(Hash tag) {
-    Account account = accounts.get(tag);
-    while (account == null) {
-      int began = generation;
-      BucketStore.Found found = sealed.find(tag);
-      account =
-          add(
-              new Account(tag, sealed.checked(tag, found.stored()), found.rowsAtOpen(), began),
-              began);
+  /** Begins a new generation if one is due. */
+  void age() {
+    int count = added.get();
+    if (count >= GENERATION_ACCOUNTS && added.compareAndSet(count, 0)) {
+      generation.incrementAndGet();
     }
-    return account;
   }
 
-  private @Nullable Account add(Account fresh, int began) {
-    return accounts.computeIfAbsent(fresh.tag, _ -> began == generation ? fresh : null);
+  /** Its first bits choose a table, and its last 32 a place there. */
+  static long spread(Hash tag) {
+    return mix(mix(mix(mix(SALT ^ tag.w3()) ^ tag.w2()) ^ tag.w1()) ^ tag.w0());
   }
 
-  void dropUnused() {
-    if (accounts.size() >= dropAtSize && dropping.tryLock()) {
-      try {
-        long sealedWindows = sealed.sealedWindows();
-        int ended = generation;
-        generation = ended + 1;
-        for (Account account : accounts.values()) {
-          if (account.wantedIn < ended && account.drop(sealedWindows)) {
-            accounts.remove(account.tag, account);
-          }
+  private static long mix(long word) {
+    return (word * 0x9E3779B97F4A7C15L) ^ Math.multiplyHigh(word, 0x9E3779B97F4A7C15L);
+  }
+
+  private <T> T use(long window, Hash tag, Use<T> use) {
+    long hash = spread(tag);
+    AccountTable table = tableOf(hash);
+    while (true) {
+      synchronized (table) {
+        int at = find(table, tag, hash);
+        if (at >= 0) {
+          table.keepFor(at, window);
+          return use.of(table, at);
         }
-        dropAtSize = accounts.size() + GENERATION_ACCOUNTS;
-      } finally {
-        dropping.unlock();
+      }
+      var _ = read(tag);
+    }
+  }
+
+  private boolean isHeld(Hash tag) {
+    long hash = spread(tag);
+    AccountTable table = tableOf(hash);
+    synchronized (table) {
+      return find(table, tag, hash) >= 0;
+    }
+  }
+
+  private int find(AccountTable table, Hash tag, long hash) {
+    int at = table.find(tag, (int) hash);
+    int now = generation.get();
+    if (at < 0 || !table.isKept(at, now, sealed.sealedWindows())) {
+      return -1;
+    }
+    table.want(at, now);
+    return at;
+  }
+
+  private Hash read(Hash tag) {
+    for (int began = generation.get(); !isHeld(tag); began = generation.get()) {
+      BucketStore.Found found = sealed.find(tag);
+      if (add(tag, sealed.checked(tag, found.stored()), found.rowsAtOpen(), began)) {
+        break;
       }
     }
+    return tag;
+  }
+
+  /**
+   * The tag was absent in generation {@code began}. If that has ended, another thread may have
+   * used, sealed and dropped it since, so what was read is refused.
+   */
+  private boolean add(Hash tag, Latest latest, int bucketRowsAtOpen, int began) {
+    long hash = spread(tag);
+    AccountTable table = tableOf(hash);
+    synchronized (table) {
+      if (began != generation.get()) {
+        return false;
+      }
+      if (find(table, tag, hash) < 0) {
+        table.makeRoom(began, sealed.sealedWindows());
+        table.put(table.find(tag, (int) hash), tag, latest, bucketRowsAtOpen, began);
+        added.incrementAndGet();
+      }
+      return true;
+    }
+  }
+
+  private AccountTable tableOf(long hash) {
+    return tables[(int) (hash >>> (Long.SIZE - TABLE_BITS))];
   }
 }

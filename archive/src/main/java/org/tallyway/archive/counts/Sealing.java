@@ -22,6 +22,7 @@ final class Sealing {
   /** Roughly what a lone account's tiles take in their stream. */
   private static final int PATH_BYTES = 256;
 
+  private static final int TOUCHED_AT_ONCE = 64;
   private static final int GROUP_BITS = 2 * Tile.HEIGHT;
 
   private final BucketStore store;
@@ -41,6 +42,7 @@ final class Sealing {
   private final List<byte[]> undone;
   private final List<Branch> tiles = new ArrayList<>();
   private int applied;
+  private int touched;
 
   /** It throws {@link MissingPages} for the buckets that cannot be read. */
   Sealing(BucketStore store, long[] changes) {
@@ -86,7 +88,7 @@ final class Sealing {
   private void hashBucket(int i, Encoder undo) {
     Page page = Page.bucket(buckets[i]);
     long[] changes = Arrays.copyOfRange(rows, starts[i], starts[i + 1]);
-    Bucket old = store.bucket(page);
+    Bucket old = store.takeForSeal(page);
     byte[] encoded = old.with(changes).encoded();
     Rows.putTag(hashes, i * Rows.HASH_LONGS, CountsTree.bucketHash(encoded, 0, encoded.length));
     sizes[i] = encoded.length / CountsTree.ROW_BYTES;
@@ -110,15 +112,15 @@ final class Sealing {
         <= store.roundBytes / SMALL_MAPS_IN_ROUND) {
       return false;
     }
-    long touched = 0;
+    long tileCount = 0;
     long held = 0;
     for (int i = 0; i < count; i++) {
       if (i == 0 || buckets[i] / Tile.WIDTH != buckets[i - 1] / Tile.WIDTH) {
-        touched++;
+        tileCount++;
         held += store.tree.place(Page.bucket(buckets[i]).parent()).rows();
       }
     }
-    return buckets.length < Math.max(held, touched * DENSE_ROWS_FOR_TILE);
+    return buckets.length < Math.max(held, tileCount * DENSE_ROWS_FOR_TILE);
   }
 
   void store() {
@@ -140,6 +142,9 @@ final class Sealing {
       if (level == 1) {
         gained += applyBucket(tile, slot, applied++, logged);
       } else {
+        if (level == 2 && applied >= touched) {
+          touchNextBelow(tile);
+        }
         Branch child = tile.child(slot);
         long below = applyBelow(child, undo, logged);
         undo.replacedHash(child.page, tile.childHash(slot));
@@ -151,6 +156,16 @@ final class Sealing {
       tiles.add(tile);
     }
     return gained;
+  }
+
+  /** Hashing waits for each cache miss in turn. A plain loop has the misses overlap. */
+  private void touchNextBelow(Branch tile) {
+    int end = Math.min(count, applied + TOUCHED_AT_ONCE);
+    for (touched = applied;
+        touched < end && buckets[touched] >> GROUP_BITS == tile.page.index();
+        touched++) {
+      tile.child(buckets[touched] / Tile.WIDTH % Tile.WIDTH).touch(buckets[touched] % Tile.WIDTH);
+    }
   }
 
   private int applyBucket(Branch tile, int slot, int i, boolean logged) {

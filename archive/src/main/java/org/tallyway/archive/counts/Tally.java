@@ -1,6 +1,6 @@
 package org.tallyway.archive.counts;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.Halt;
@@ -8,7 +8,8 @@ import org.tallyway.runtime.Halt;
 /** The counts as the writer sees them, and its open window's changes. For one thread. */
 public final class Tally {
   private final OpenAccounts accounts;
-  private List<OpenAccounts.Account> changed = new ArrayList<>();
+  private long[] changed = Rows.NONE;
+  private int changedEnd;
   private long window;
 
   public Tally(OpenAccounts accounts, long openWindow) {
@@ -32,32 +33,30 @@ public final class Tally {
   }
 
   public Latest get(Hash tag) {
-    return accounts.use(window, tag).written;
+    return accounts.written(window, tag);
   }
 
   public void set(Hash tag, long count, long link) {
-    OpenAccounts.Account account = accounts.use(window, tag);
-    account.written = new Latest(count, link);
-    if (account.writtenIn != window) {
-      account.writtenIn = window;
-      changed.add(account);
+    accounts.write(window, tag, count, link);
+    if (changedEnd == changed.length) {
+      changed = Arrays.copyOf(changed, 2 * changedEnd + Rows.LONGS);
     }
+    Rows.put(changed, changedEnd, tag, new Latest(count, link));
+    changedEnd += Rows.LONGS;
   }
 
   /** Opens the next window, and returns the changes of the one that ended. */
   public CountsMap.Changes close() {
-    long[] rows = new long[changed.size() * Rows.LONGS];
-    for (int i = 0; i < changed.size(); i++) {
-      Rows.put(rows, i * Rows.LONGS, changed.get(i).tag, changed.get(i).written);
-    }
-    changed = new ArrayList<>();
-    accounts.dropUnused();
+    long[] rows = Arrays.copyOf(changed, changedEnd);
+    changed = changed.length > 4 * changedEnd ? Rows.NONE : changed;
+    changedEnd = 0;
+    accounts.age();
     return new CountsMap.Changes(window++, rows);
   }
 
   /** Counts the windows up to a later one as one. The open window must have no change yet. */
   public void skipTo(long laterWindow) {
-    Halt.check(changed.isEmpty() && laterWindow >= window, "a tally skips only forward, unused");
+    Halt.check(changedEnd == 0 && laterWindow >= window, "a tally skips only forward, unused");
     window = laterWindow;
   }
 }

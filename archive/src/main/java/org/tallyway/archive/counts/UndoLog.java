@@ -30,7 +30,8 @@ import org.tallyway.runtime.store.KeyValue;
  * sealed differently, and those lie past their epoch's end, where no scan goes.
  */
 public final class UndoLog {
-  public static final int EPOCH_WINDOWS = 256;
+  /** The store rewrites the newest epoch again and again, and a scan seeks once in each. */
+  public static final int EPOCH_WINDOWS = 64;
 
   private static final int GRANDCHILDREN = Tile.WIDTH * Tile.WIDTH;
   private static final int EPOCH = 'e';
@@ -214,7 +215,7 @@ public final class UndoLog {
   private static Batch drop(Batch batch, long fromEpoch, long toEpoch) {
     return batch
         .deleteRange(epochKey(fromEpoch), epochKey(toEpoch))
-        .deleteRange(prefix(fromEpoch).toArray(), prefix(toEpoch).toArray());
+        .deleteRange(prefix(toEpoch - 1).toArray(), prefix(fromEpoch - 1).toArray());
   }
 
   private void scan(Page tile, long after, long sealedWindows, Predicate<Decoder> visitor) {
@@ -252,8 +253,11 @@ public final class UndoLog {
     return new Encoder().u8(EPOCH).i64(epoch).toArray();
   }
 
+  /**
+   * Newest first, so that no new file of the store spans the old epochs, and has them rewritten.
+   */
   private static Encoder prefix(long epoch) {
-    return new Encoder(32).u8(RECORD).i64(epoch);
+    return new Encoder(32).u8(RECORD).i64(Long.MAX_VALUE - epoch);
   }
 
   /** The window is counted from its epoch, and a scan may end a whole epoch on. */

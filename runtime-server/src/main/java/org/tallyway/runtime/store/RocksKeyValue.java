@@ -28,6 +28,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
+import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.tallyway.runtime.Halt;
@@ -61,7 +62,8 @@ public final class RocksKeyValue implements KeyValue {
 
   private final Path directory;
   private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
-  private final WriteOptions withoutLog = own(new WriteOptions().setDisableWAL(true));
+  private final WriteOptions writes = own(new WriteOptions());
+  private final boolean logged;
   private final RocksDB db;
 
   /** Shared by every use, because a native call on a closed store would crash the process. */
@@ -70,7 +72,9 @@ public final class RocksKeyValue implements KeyValue {
   private boolean closed;
   private volatile boolean refusesWrites;
 
-  private RocksKeyValue(Path directory, Memory memory, boolean compacts) {
+  private RocksKeyValue(Path directory, Memory memory, boolean compacts, boolean logged) {
+    this.logged = logged;
+    writes.setDisableWAL(!logged);
     this.directory = directory;
     try {
       Files.createDirectories(directory);
@@ -85,7 +89,7 @@ public final class RocksKeyValue implements KeyValue {
       owned.forEach(AbstractNativeReference::close);
       throw damageOrHalt(failure);
     } catch (DamagedException damage) {
-      withoutLog.close();
+      writes.close();
       throw damage;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -94,11 +98,23 @@ public final class RocksKeyValue implements KeyValue {
 
   /** Opens the store in a directory, or creates it there. It may throw {@link DamagedException}. */
   public static KeyValue open(Path directory, Memory memory) {
+    return open(directory, memory, false);
+  }
+
+  /**
+   * Opens a store that is flushed about every second. A flush then syncs a log, where a new table
+   * for each would have the store's top level rewritten after every fourth.
+   */
+  public static KeyValue openLogged(Path directory) {
+    return open(directory, Memory.SMALL, true);
+  }
+
+  private static KeyValue open(Path directory, Memory memory, boolean logged) {
     Path newer = directory.resolve(LayeredKeyValue.NEWER);
     if (!Files.isDirectory(newer)) {
-      return new RocksKeyValue(directory, memory, true);
+      return new RocksKeyValue(directory, memory, true, logged);
     }
-    var damaged = new RocksKeyValue(directory, memory, false);
+    var damaged = new RocksKeyValue(directory, memory, false, false);
     try {
       return new LayeredKeyValue(damaged, open(newer, memory));
     } catch (DamagedException damage) {
@@ -127,10 +143,13 @@ public final class RocksKeyValue implements KeyValue {
     options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
     return options
         .setCreateIfMissing(true)
+        // Only a torn last write may be dropped. A bad record before it is damage.
+        .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
         .setTableFormatConfig(tables)
         // Keys and values are mostly hashes, which do not compress.
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setWriteBufferSize(memory.writeBufferBytes())
+        .setTargetFileSizeBase(memory.writeBufferBytes())
         .setMaxWriteBufferNumber(3)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(0.05)
@@ -190,7 +209,7 @@ public final class RocksKeyValue implements KeyValue {
                 case Batch.DeleteRange(byte[] from, byte[] to) -> out.deleteRange(from, to);
               }
             }
-            db.write(withoutLog, out);
+            db.write(writes, out);
           }
           return true;
         });
@@ -211,6 +230,10 @@ public final class RocksKeyValue implements KeyValue {
   public void flush() {
     change(
         () -> {
+          if (logged) {
+            db.syncWal();
+            return true;
+          }
           try (var waiting = new FlushOptions().setWaitForFlush(true)) {
             db.flush(waiting);
           }

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 
 /**
  * Looks for the one kind of damage that RocksDB does not report. It reads the type of a manifest's
- * record before its checksum, and spins for ever on a type that belongs in a recycled log.
+ * or log's record before its checksum, and spins for ever on a type that belongs in a recycled log.
  */
 final class RocksManifests {
   /** The file is blocks of records, each a checksum, a length and a type, and then its bytes. */
@@ -27,7 +27,7 @@ final class RocksManifests {
 
   /** Throws a {@link DamagedException} for a store that must not be handed to RocksDB. */
   static void check(Path store) throws IOException {
-    try (DirectoryStream<Path> manifests = Files.newDirectoryStream(store, "MANIFEST-*")) {
+    try (DirectoryStream<Path> manifests = Files.newDirectoryStream(store, "{MANIFEST-*,*.log}")) {
       for (Path manifest : manifests) {
         try (InputStream in = Files.newInputStream(manifest)) {
           for (long left = Files.size(manifest); left > 0; left -= BLOCK_BYTES) {

@@ -48,7 +48,7 @@ final class DiskStore implements ArchiveStore, AutoCloseable {
   @Override
   public Archive open() {
     FileWork.orHalt("delete a damaged mirror", () -> FileTrees.delete(discarded));
-    Archive opened = withObjects.apply(Archive.openOnDisk(lane, directory, background));
+    Archive opened = withObjects.apply(Archive.openMirrorOnDisk(lane, directory, background));
     archive = opened;
     return opened;
   }

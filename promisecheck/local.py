@@ -23,6 +23,7 @@ from promisecheck.faults.outside import movable_clock, shorten_age_limit
 from promisecheck.faults.plans import ACTIONS, NEED_DISKS, NEED_NETWORK, Plan, action_of
 from promisecheck.faults.processes import twin_of
 from promisecheck.faults.refounding import keep_first_disks
+from promisecheck.faults.stores import open_stores
 from promisecheck.faults.stranding import forbid_fences
 from promisecheck.faults.terms import limit_for, limit_last_bank
 from promisecheck.faults.trial import Trial
@@ -103,6 +104,8 @@ class LocalRun:
             use_keys(deployment, deployment.banks[-1:])
         if actions & {"overdue", "oversleep"}:
             shorten_age_limit(deployment)
+        if "use-stores" in actions:
+            open_stores(cluster)
         if "refound" in actions:
             keep_first_disks(deployment)
         line = BankLine(deployment, self.port) if actions & {"lag", "throttle"} else None

@@ -17,9 +17,4 @@ public interface Catalog {
    * @throws RuntimeException if the list is closed or damaged; it is then asked again later
    */
   Optional<ObjectId> at(long number);
-
-  /** Whether the node needs these objects on its own disk, whatever the stores hold. */
-  default boolean staysLocal() {
-    return false;
-  }
 }

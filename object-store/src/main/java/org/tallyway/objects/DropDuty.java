@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
 
@@ -15,19 +16,30 @@ import org.tallyway.runtime.store.ObjectRead;
  */
 final class DropDuty implements Duty {
   private final Places places;
+  private final Counter dropped;
   private final BooleanSupplier storesAreIndependent;
   private final BiConsumer<Remote, ObjectId> onDamage;
 
   DropDuty(
       Places places, BooleanSupplier storesAreIndependent, BiConsumer<Remote, ObjectId> onDamage) {
     this.places = places;
+    dropped =
+        places
+            .world
+            .metrics()
+            .counter("tallyway_objects_dropped_total", "Local copies that were dropped.");
     this.storesAreIndependent = storesAreIndependent;
     this.onDamage = onDamage;
   }
 
   @Override
-  public CompletableFuture<Result> place(ObjectId id, Catalog catalog) {
-    if (catalog.staysLocal() || !places.world.local().has(id)) {
+  public Catalog partOf(Catalog whole) {
+    return new OlderObjects(whole);
+  }
+
+  @Override
+  public CompletableFuture<Result> place(ObjectId id, boolean isRecent) {
+    if (!places.world.local().has(id)) {
       return completedFuture(Result.SOUND);
     }
     if (!storesAreIndependent.getAsBoolean()) {
@@ -49,6 +61,7 @@ final class DropDuty implements Duty {
                 return Result.FAILED;
               }
               places.world.local().delete(id);
+              dropped.increment();
               return Result.CHANGED;
             },
             places.world.workers());

@@ -16,12 +16,20 @@ interface Duty {
     BLOCKED
   }
 
-  /** Sees that the object is where it belongs, without reading it if it seems to be. */
-  CompletableFuture<Result> place(ObjectId id, Catalog catalog);
+  /**
+   * Sees that the object is where it belongs, without reading it if it seems to be. {@code
+   * isRecent} if it is not among the {@link OlderObjects}.
+   */
+  CompletableFuture<Result> place(ObjectId id, boolean isRecent);
 
   /** The same, for an object that has been placed before. */
-  default CompletableFuture<Result> revisit(ObjectId id, Catalog catalog) {
-    return place(id, catalog);
+  default CompletableFuture<Result> revisit(ObjectId id, boolean isRecent) {
+    return place(id, isRecent);
+  }
+
+  /** The part of a catalog that this duty is for. */
+  default Catalog partOf(Catalog whole) {
+    return whole;
   }
 
   /** Reads the whole copy, and replaces it unless it has the hash. */

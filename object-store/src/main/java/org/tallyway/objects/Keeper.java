@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -92,7 +91,8 @@ final class Keeper {
     chores.repeat(BETWEEN_ROUNDS, () -> goRound(Walks::verifying, this::verify));
   }
 
-  void keep(String list, Catalog catalog) {
+  void keep(String list, Catalog whole) {
+    Catalog catalog = duty.partOf(whole);
     Function<String, Walk> walk =
         kind -> new Walk(kind + " " + list + " in " + name, catalog, progress);
     Walks before =
@@ -122,11 +122,9 @@ final class Keeper {
   }
 
   private CompletableFuture<Duration> placeNext() {
-    // A node cannot work without the objects that stay local, so those come first.
     return placeFirst(
         walks.values().stream()
             .map(Walks::placing)
-            .sorted(Comparator.comparing(walk -> !walk.catalog.staysLocal()))
             .flatMap(walk -> walk.peek().stream())
             .toList()
             .iterator());
@@ -137,7 +135,7 @@ final class Keeper {
       return completedFuture(IDLE);
     }
     Walk.Stop stop = stops.next();
-    return visit(stop, () -> duty.place(stop.id(), stop.walk().catalog), false)
+    return visit(stop, () -> duty.place(stop.id(), stop.isRecent()), false)
         .thenCompose(passed -> passed ? completedFuture(Duration.ZERO) : placeFirst(stops));
   }
 
@@ -155,7 +153,7 @@ final class Keeper {
   }
 
   private CompletableFuture<Duration> revisit(Walk.Stop stop) {
-    return visit(stop, () -> duty.revisit(stop.id(), stop.walk().catalog), wasPlaced(stop))
+    return visit(stop, () -> duty.revisit(stop.id(), stop.isRecent()), wasPlaced(stop))
         .thenApply(passed -> passed ? pace.revisit() : MOST_BETWEEN_RETRIES);
   }
 

@@ -20,16 +20,16 @@ final class LocalDuty implements Duty {
   }
 
   @Override
-  public CompletableFuture<Result> place(ObjectId id, Catalog catalog) {
+  public CompletableFuture<Result> place(ObjectId id, boolean isRecent) {
     if (local.has(id)) {
       return completedFuture(Result.SOUND);
     }
-    return mayBeDropped(catalog) ? fetchUnlessStored(id) : fetch(id);
+    return mayBeDropped(isRecent) ? fetchUnlessStored(id) : fetch(id);
   }
 
   @Override
-  public CompletableFuture<Result> revisit(ObjectId id, Catalog catalog) {
-    return mayBeDropped(catalog) ? completedFuture(Result.SOUND) : place(id, catalog);
+  public CompletableFuture<Result> revisit(ObjectId id, boolean isRecent) {
+    return mayBeDropped(isRecent) ? completedFuture(Result.SOUND) : place(id, isRecent);
   }
 
   @Override
@@ -50,8 +50,8 @@ final class LocalDuty implements Duty {
                 });
   }
 
-  private boolean mayBeDropped(Catalog catalog) {
-    return places.plan.dropLocalCopies() && !catalog.staysLocal();
+  private boolean mayBeDropped(boolean isRecent) {
+    return places.plan.dropLocalCopies() && !isRecent;
   }
 
   /** A node that came with an empty disk must not assume that its peers have uploaded all. */

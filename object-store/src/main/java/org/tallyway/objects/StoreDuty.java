@@ -25,7 +25,7 @@ final class StoreDuty implements Duty {
   }
 
   @Override
-  public CompletableFuture<Result> place(ObjectId id, Catalog catalog) {
+  public CompletableFuture<Result> place(ObjectId id, boolean isRecent) {
     return store.probe(id).thenCompose(read -> uploadUnlessSound(id, read));
   }
 

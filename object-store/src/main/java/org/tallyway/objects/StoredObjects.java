@@ -55,6 +55,7 @@ public final class StoredObjects {
   private final Map<String, Catalog> catalogs = new TreeMap<>();
   private final Map<ObjectId, CompletableFuture<Boolean>> downloads = new ConcurrentHashMap<>();
   private final Histogram coldReads;
+  private final Counter coldBytes;
   private final Counter failedReads;
   private volatile Places places;
   private volatile Optional<Upkeep> upkeep = Optional.empty();
@@ -68,6 +69,11 @@ public final class StoredObjects {
             .metrics()
             .histogram(
                 "tallyway_object_read_seconds", "Reads that the local folder could not serve.");
+    coldBytes =
+        world
+            .metrics()
+            .counter(
+                "tallyway_object_read_bytes_total", "Bytes that reads took from stores and peers.");
     failedReads =
         world
             .metrics()
@@ -160,6 +166,7 @@ public final class StoredObjects {
             read -> {
               coldReads.recordNanos(world.loop().nanoTime() - start);
               if (read instanceof ObjectRead.Found) {
+                coldBytes.add(length);
                 return read;
               }
               failedReads.increment();

@@ -7,6 +7,10 @@ import org.tallyway.runtime.store.ObjectId;
 final class Walk {
   /** An object, and where its catalog lists it. */
   record Stop(Walk walk, long number, ObjectId id) {
+    boolean isRecent() {
+      return number >= walk.end - OlderObjects.NEWEST_KEPT;
+    }
+
     /** An owner may give an object up. One whose list cannot be read now has not. */
     boolean isStillListed() {
       try {

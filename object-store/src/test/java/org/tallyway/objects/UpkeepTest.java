@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
 import org.tallyway.runtime.store.ObjectStore;
@@ -51,15 +52,16 @@ class UpkeepTest {
   private SimulatedLoop loop = clock.newLoop();
   private StoredObjects objects = restart();
 
-  private record Listed(List<ObjectId> ids, boolean staysLocal) implements Catalog {
+  /** Gaps after each object make even the last an older one. */
+  private record Listed(List<ObjectId> ids, int stride) implements Catalog {
     @Override
     public long end() {
-      return ids.size();
+      return (long) ids.size() * stride;
     }
 
     @Override
     public Optional<ObjectId> at(long number) {
-      return Optional.of(ids.get((int) number));
+      return number % stride == 0 ? Optional.of(ids.get((int) number / stride)) : Optional.empty();
     }
   }
 
@@ -76,18 +78,20 @@ class UpkeepTest {
 
   @ParameterizedTest
   @EnumSource(names = {"DOWN", "SILENT", "FULL", "FORGETFUL"})
-  void noLocalCopyGoesWhileOneStoreFailsAndAllGoOnceItWorks(Condition fault) {
+  void noLocalCopyGoesWhileOneStoreFailsAndTheOlderGoOnceItWorks(Condition fault) {
+    objects.keep("history", new Listed(ids, 1));
     run(DROP);
     b.set(fault);
-    add(3);
+    add(7);
     run(DROP);
     assertThat(ids).allMatch(this::isLocal).allMatch(a::holdsSound);
     assertThat(objects.concerns()).singleElement().asString().contains("Object store 2");
-    assertThat(objects.report()).extracting(PlaceReport::lacking).containsExactly(0L, 0L, 3L);
+    assertThat(objects.report()).extracting(PlaceReport::lacking).containsExactly(0L, 0L, 7L);
 
     b.set(Condition.WELL);
     run(DROP);
-    assertThat(ids).noneMatch(this::isLocal).allMatch(b::holdsSound);
+    assertThat(ids.subList(0, 3)).noneMatch(this::isLocal);
+    assertThat(ids).allMatch(b::holdsSound);
     assertThat(objects.concerns()).isEmpty();
   }
 
@@ -174,11 +178,17 @@ class UpkeepTest {
   }
 
   @Test
-  void objectsThatStayLocalAreUploadedAndNeverDropped() {
-    objects.keep("history", new Listed(ids, true));
-    add(2);
+  void theNewestObjectsStayLocalAndAnEmptyNodeFetchesOnlyThose() throws IOException {
+    objects.keep("history", new Listed(ids, 1));
+    add(7);
     run(DROP);
-    assertThat(ids).allMatch(this::isLocal).allMatch(a::holdsSound).allMatch(b::holdsSound);
+    assertThat(ids).filteredOn(this::isLocal).isEqualTo(ids.subList(3, 7));
+
+    FileTrees.delete(folder);
+    objects = restart();
+    objects.keep("history", new Listed(ids, 1));
+    run(DROP);
+    assertThat(ids).filteredOn(this::isLocal).isEqualTo(ids.subList(3, 7));
   }
 
   @Test
@@ -261,7 +271,7 @@ class UpkeepTest {
                 _ -> hasRoom,
                 StoredObjects.USUAL_STORE_CHECK_BYTES_PER_SECOND,
                 new Metrics()));
-    started.keep("history", new Listed(ids, false));
+    started.keep("history", new Listed(ids, OlderObjects.NEWEST_KEPT + 1));
     return started;
   }
 

@@ -49,6 +49,9 @@ public final class Simulate implements Callable<Integer> {
       description = "Make the payouts with an engine that pays anew whenever it is invited to.")
   boolean anew;
 
+  @Option(names = "--cold", description = "Keep closed history only in object stores, which fail.")
+  boolean cold;
+
   @Option(names = "--lanes", description = "Add lanes.")
   boolean lanes;
 
@@ -92,6 +95,9 @@ public final class Simulate implements Callable<Integer> {
     }
     if (site) {
       return Simulation.runRollingBackASite(seed, lines);
+    }
+    if (cold) {
+      return Simulation.runWithColdHistory(seed, lines);
     }
     if (lanes) {
       return Simulation.runAddingLanes(seed, lines);

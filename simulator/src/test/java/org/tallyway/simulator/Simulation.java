@@ -169,6 +169,11 @@ public final class Simulation {
     return run(seed, Defect.NONE, trace, Simulation::workAndRollBackASite);
   }
 
+  public static Result runWithColdHistory(long seed, Consumer<String> trace) {
+    return run(
+        seed, new ColdHistory(), trace, run -> run.workUnderFaults(false, () -> ColdHistory.RUN));
+  }
+
   public static Result runAddingLanes(long seed, Consumer<String> trace) {
     return run(seed, new LaneGrowth(), trace, run -> run.workUnderFaults(false, () -> GROWING_RUN));
   }

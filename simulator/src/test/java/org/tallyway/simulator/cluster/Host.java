@@ -263,6 +263,13 @@ public final class Host {
     };
   }
 
+  /** Whether this process has both dropped a local copy, and read beyond its own folder. */
+  public boolean hasReadDroppedHistory() {
+    return life != null
+        && life.metrics.counter("tallyway_objects_dropped_total", "").value() > 0
+        && life.metrics.counter("tallyway_object_read_bytes_total", "").value() > 0;
+  }
+
   public boolean wasRolledBack() {
     return rolledBack;
   }

@@ -64,7 +64,6 @@ import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.objects.ObjectRoute;
-import org.tallyway.objects.StorePlan;
 import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.Kind;
@@ -321,7 +320,7 @@ final class Shells {
     // Once only: opening it again would put a copy in its place, and lose the fork at a crash.
     Directory files = life.disk.directory(life.dataDir);
     StoredObjects objects = life.openObjects();
-    objects.follow(StorePlan.NONE);
+    objects.follow(life.cluster.taps.watchStores());
     var watch =
         new Watch(
             new Watch.World(

@@ -6,6 +6,7 @@ import org.tallyway.board.state.Head;
 import org.tallyway.client.board.wire.BoardTransport;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.log.book.PayoutRules;
+import org.tallyway.objects.StorePlan;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.rpc.Rpc;
@@ -33,6 +34,11 @@ public interface Taps {
   /** The size of a Raft log's files: so small that a short run fills and reuses them. */
   default int raftSegmentBytes() {
     return 16 << 10;
+  }
+
+  /** The stores of the watches. */
+  default StorePlan watchStores() {
+    return StorePlan.NONE;
   }
 
   /** Shown each watch as it starts. */

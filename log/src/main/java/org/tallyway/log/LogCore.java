@@ -61,9 +61,6 @@ import org.tallyway.runtime.rpc.Rpc;
 public final class LogCore {
   private static final Duration STEP_DOWN_PATIENCE = Duration.ofSeconds(2);
 
-  /** Makes a page of ids for an added lane 16,384 long, and very short in a simulation. */
-  private static final int PAGES_IN_RECENT_IDS = 8;
-
   /**
    * Where work runs. A simulation may give one loop for all of them.
    *
@@ -172,14 +169,7 @@ public final class LogCore {
           leaders.connect(working.added());
         });
     var earlier = new EarlierLanes(operator.genesis(), lane, leaders, world.metrics());
-    new Donor(
-            operator.genesis(),
-            lane,
-            keeper,
-            loop,
-            threads.readers(),
-            Math.ceilDiv(world.recentIds(), PAGES_IN_RECENT_IDS))
-        .serveOn(leaders);
+    new Donor(operator.genesis(), lane, keeper, loop, threads.readers()).serveOn(leaders);
     if (earlier.exist()) {
       new Copier(lane, working, leaders, threads.readers()).start(world.metrics());
     }

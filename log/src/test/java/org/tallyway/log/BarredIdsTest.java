@@ -236,7 +236,9 @@ class BarredIdsTest {
 
     rig.run(2);
     LaneMachine machine = rig.node(2).core.lane().machine().orElseThrow();
-    assertThatThrownBy(() -> machine.store().ids().find(List.of(new IdKey(1, 2)), Long.MAX_VALUE))
+    assertThat(machine.store().ids().statesOf(List.of(new IdKey(1, 2)), Long.MAX_VALUE).join())
+        .isEmpty();
+    assertThatThrownBy(machine.store().ids()::lastBarring)
         .hasMessageContaining("lacks ids that were barred");
     assertThatThrownBy(rig.node(2)::persist).hasMessageContaining("files are damaged");
   }

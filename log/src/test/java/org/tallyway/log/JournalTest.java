@@ -17,12 +17,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.journal.Journal;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.runtime.store.Batch;
-import org.tallyway.runtime.store.KeyValue;
 
 class JournalTest {
   static LongStream seeds() {
@@ -131,7 +131,7 @@ class JournalTest {
 
   private static void assertIsRebuiltAlike(Rig rig, Runnable meanwhile) {
     rig.nodes.forEach(RigNode::persist);
-    Map<String, String> lost = recordsOf(rig.node(0).ids);
+    Map<String, String> lost = recordsOf(rig.node(0));
     rig.nodes.forEach(RigNode::crash);
     rig.nodes.forEach(node -> node.idsUnopenable = true);
     rig.node(0).group.allowFlaws();
@@ -144,16 +144,27 @@ class JournalTest {
     assertThat(rig.nodes).noneMatch(node -> node.core.lane().isImpaired());
     rig.nodes.forEach(RigNode::persist);
     assertThat(lost).hasSizeGreaterThan(30);
-    rig.nodes.forEach(node -> assertThat(recordsOf(node.ids)).isEqualTo(lost));
+    rig.nodes.forEach(node -> assertThat(recordsOf(node)).isEqualTo(lost));
   }
 
-  private static Map<String, String> recordsOf(KeyValue index) {
+  /**
+   * The files of fingerprints and the newest ids' records depend on timing, so each id is asked
+   * for.
+   */
+  private static Map<String, String> recordsOf(RigNode node) {
     var records = new TreeMap<String, String>();
-    index.scan(
+    node.ids.scan(
         new byte[] {0},
         new byte[] {-1},
         (key, value) ->
-            records.put(HexFormat.of().formatHex(key), HexFormat.of().formatHex(value)) == null);
+            "FLT".indexOf(key[0]) >= 0
+                || records.put(HexFormat.of().formatHex(key), HexFormat.of().formatHex(value))
+                    == null);
+    StoredIds ids = node.core.lane().machine().orElseThrow().store().ids();
+    for (int i = 0; i < 200; i++) {
+      var id = List.of(IdKey.of(Decision.hashOfId("id-" + i)));
+      records.put("id-" + i, ids.statesOf(id, Long.MAX_VALUE).join().orElseThrow().toString());
+    }
     return records;
   }
 

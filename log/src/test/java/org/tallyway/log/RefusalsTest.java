@@ -170,6 +170,8 @@ class RefusalsTest {
   void aNewLeaderWithoutTheFileNeitherRefusesNorCapitalisesBeforeItHasHeardTheOthers() {
     rig = new Rig(1, 2, 0);
     caller = new Caller(rig);
+    var fileless = Map.of(Rig.BANK, new BankKey(rig.bankKey.secret(), AccountForm.USUAL));
+    rig.nodes.forEach(node -> node.operator.updateBanks(fileless));
     give(rig.node(4), "(acct_)?[A-Za-z0-9]+");
     for (int i = 0; i < 40; i++) {
       String account = i % 2 == 0 ? ACCOUNT : "1Nv0";

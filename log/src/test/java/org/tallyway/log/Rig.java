@@ -124,7 +124,9 @@ final class Rig {
   /** As in a lane that was upgraded, so that a rebuild needs more than the journal. */
   void beginJournalLate() {
     assertThat(decide(decision("before the journal"))).isInstanceOf(Issued.class);
-    var _ = clock.await(node(0).core.lane().replica().submit(new Command.BeginJournal().toBytes()));
+    var _ =
+        clock.await(
+            node(0).core.lane().replica().submit(new Command.BeginJournal(Hash.ZERO).toBytes()));
   }
 
   void rotateKey() {

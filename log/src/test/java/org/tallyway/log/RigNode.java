@@ -9,10 +9,14 @@ import org.tallyway.archive.Archive;
 import org.tallyway.archive.Salvage;
 import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.log.book.PayoutRules;
+import org.tallyway.log.ids.IdSizes;
+import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
 import org.tallyway.replication.StateMachine;
@@ -22,6 +26,7 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryFolders;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.testkit.SimulatedNetwork;
@@ -61,6 +66,9 @@ final class RigNode {
   private final SimulatedNetwork network;
   MemoryDirectory files = new MemoryDirectory();
   MemoryDirectory journal = new MemoryDirectory();
+  MemoryDirectory prints = new MemoryDirectory();
+  final LocalFolder folder = LocalFolder.withoutSyncs(MemoryFolders.create());
+  StoredObjects objects;
   private MemoryKeyValue archiveIndex = new MemoryKeyValue();
   MemoryKeyValue ids = new MemoryKeyValue();
 
@@ -91,6 +99,7 @@ final class RigNode {
   void crash() {
     files = files.afterCrash(rig.random);
     journal = journal.afterCrash(rig.random);
+    prints = prints.afterCrash();
     archiveIndex = archiveIndex.afterCrash(rig.random);
     ids = ids.afterCrash(rig.random);
     loop.crash();
@@ -220,6 +229,7 @@ final class RigNode {
   }
 
   private LogCore boot() {
+    objects = new StoredObjects(folder, loop, loop);
     return new LogCore(
         new LogCore.World(
             name,
@@ -232,6 +242,7 @@ final class RigNode {
             _ ->
                 new LaneStore(
                     new IdIndexPlace(),
+                    new IdWorld(lane, IdSizes.TINY, prints, objects, writers),
                     journal,
                     sealers -> Salvage.open(lane, files, new ArchiveIndex(), sealers),
                     bookkeeper,

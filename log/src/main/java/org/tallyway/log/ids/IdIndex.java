@@ -79,7 +79,7 @@ public final class IdIndex {
     // A forgotten bar may be at that very slot.
     IdState state =
         absentBelow <= remembered
-            ? stored.statesOf(List.of(id), remembered).getFirst()
+            ? stored.stateSince(id, absentBelow, remembered)
             : IdState.Unplaced.FREE;
     // After a crash the store may have a bar already. Later commands look for it only in memory.
     if (state == IdState.Unplaced.FREE || state == IdState.Unplaced.BARRED) {

@@ -19,7 +19,7 @@ public final class InheritedIds {
   private static final int PREFIX = 'h';
   private static final byte[] BOOKMARK_KEY = {'g'};
 
-  /** The copy is whole for the lanes below {@code lane}, and for its ids below {@code from}. */
+  /** The copy is whole for the lanes below {@code lane}, and for its pages before {@code from}. */
   public record Bookmark(int lane, IdKey from) implements Wire {
     public static Bookmark startOf(int lane) {
       return new Bookmark(lane, new IdKey(0, 0));

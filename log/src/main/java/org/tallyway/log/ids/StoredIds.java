@@ -1,70 +1,163 @@
 package org.tallyway.log.ids;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import org.tallyway.protocol.wire.Decoder;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.log.ids.prints.Fingerprints;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * Every id's placement or bar. One thread writes and any may read. New ids gather in memory and go
- * to the store together and in order, which costs it a fraction of what ids in random order do.
+ * Every id's placement or bar. The newest are in memory. The rest are in {@link Volumes}, which may
+ * lie in object stores, and have {@link Fingerprints} on this replica's own disk. One thread writes
+ * and any may read.
  *
- * <p>After a crash the store may be ahead of the lane, whose commands are then applied again. So a
- * reader names a slot, and placements from that slot on do not exist for it. A bar that is ahead
- * does no harm, since no command before it gave its id a slot.
+ * <p>A reader names a slot, and placements from that slot on do not exist for it.
  */
-public final class StoredIds {
-  private static final int PREFIX = 'i';
-  private static final int PLACEMENT_BYTES = 13;
-
-  /** A bar is stored among the placements, so it goes wherever they go. It has no fields. */
-  private static final byte[] BAR = {Wire.VERSION};
+public final class StoredIds implements AutoCloseable {
+  /** The count of a lane that keeps no volumes yet. */
+  public static final long NOT_BEGUN = -1;
 
   /** Holds the number of the last command that barred ids. */
   private static final byte[] BARRING_KEY = {'x'};
 
-  private static final int LEAST_GATHERED = 1 << 6;
+  /**
+   * With more volumes than this in memory, the writer does the merger's work, and so slows down.
+   */
+  private static final int MOST_HELD = 6;
 
-  /** In 24 MB. */
-  private static final int MOST_GATHERED = 1 << 19;
+  /** A batch's reads are dealt out in shares of this many, each about 3 ms of a cold disk. */
+  private static final int READS_IN_SHARE = 32;
 
-  /** They are written in this many batches, which keeps each small. */
-  private static final int PARTS = 64;
+  /** Keeps threads off the files once they are closed. */
+  public interface Guard {
+    /** For files that one thread has to itself. Damage is thrown. */
+    Guard NONE =
+        new Guard() {
+          @Override
+          public <T> Optional<T> read(Supplier<T> reader) {
+            return Optional.of(reader.get());
+          }
 
-  /** The screen takes at most one part in this many of the heap. */
-  private static final int HEAP_SHARES = 16;
+          @Override
+          public boolean isWanted() {
+            return true;
+          }
+        };
 
-  /** The ids that the store lacks. None has a slot below {@code baseSlot}. */
-  private record Gathered(long baseSlot, IdTable ids) {}
+    /** Empty if the files are closed, or the reader meets damage, which is then reported. */
+    <T> Optional<T> read(Supplier<T> reader);
 
-  private final KeyValue store;
-  private final IdScreen screen;
-  private volatile Gathered gathered;
-  private volatile long completeBelow;
+    /** False once long work should end. */
+    boolean isWanted();
+  }
+
+  private final KeyValue index;
+  private final IdWorld world;
+  private final Guard guard;
   private final AtomicLong barsWritten = new AtomicLong();
+  private final AtomicBoolean stepIsQueued = new AtomicBoolean();
+  private volatile @Nullable ClosedIds begun;
+  private volatile boolean opened;
+  private volatile long completeBelow;
 
-  public StoredIds(KeyValue store, long completeBelow) {
-    this.store = store;
-    screen = new IdScreen(this::storedFrom, Runtime.getRuntime().maxMemory() / HEAP_SHARES);
+  /** It answers nothing until it has been {@link #open}ed. */
+  public StoredIds(KeyValue index, IdWorld world, Guard guard, long completeBelow) {
+    this.index = index;
+    this.world = world;
+    this.guard = guard;
     this.completeBelow = completeBelow;
-    gathered = new Gathered(completeBelow, new IdTable(LEAST_GATHERED));
+  }
+
+  /** The same ids in another index, for one thread, which must itself run the merger's tasks. */
+  public StoredIds in(KeyValue other, Executor merger) {
+    return new StoredIds(
+        other,
+        new IdWorld(world.lane(), world.sizes(), world.prints(), world.objects(), merger),
+        Guard.NONE,
+        0);
+  }
+
+  /** The most with which an index can be {@link #open}ed. */
+  public static long countIn(KeyValue index) {
+    return Progress.in(index).isPresent() ? NewestIds.countIn(index) : NOT_BEGUN;
+  }
+
+  /**
+   * Goes back to what {@link #writeOut} gave at the lane's durable point. The commands that follow
+   * it will be applied again. It writes nothing, so an index that refuses writes can still be read.
+   *
+   * @throws DamagedException if the index cannot be brought to that point
+   */
+  public void open(long count) {
+    Optional<Progress> stored = Progress.in(index);
+    if (count != NOT_BEGUN) {
+      start(stored.orElseThrow(() -> new DamagedException("The id index is empty.")), count);
+    } else if (stored.filter(progress -> progress.old() > 0).isPresent()) {
+      throw new DamagedException("The id index is far newer than the archive.");
+    }
+    opened = true;
+  }
+
+  /** Begins to keep volumes, unless it does. Every replica must do so at the same command. */
+  public void begin(Hash secret, long nextSlot) {
+    if (begun == null) {
+      var progress = new Progress(secret, nextSlot, 0, 0, !isEmpty());
+      index.write(Fingerprints.forgetAll(progress.toWrite()));
+      start(progress, 0);
+    }
+  }
+
+  /** What it was first begun with. */
+  public Hash secret() {
+    return Objects.requireNonNull(begun).progress().secret();
+  }
+
+  private void start(Progress progress, long count) {
+    begun = new ClosedIds(index, world, progress, count, guard::isWanted, this::wake);
+  }
+
+  /**
+   * Whether it has none of an earlier release's records. It reads one, so a store of a newer
+   * version is refused when its lane opens.
+   */
+  public boolean isEmpty() {
+    return OldIds.from(index, IdKey.FIRST, 1).size() == 0;
+  }
+
+  /** Has it answer nothing more, since its index has turned out to lack ids. */
+  public void condemn() {
+    opened = false;
   }
 
   /** Every id with a slot below this one can be found. */
   public long completeBelow() {
     return completeBelow;
+  }
+
+  /** Says that every id below this slot has been added. */
+  public void completedBelow(long slot) {
+    completeBelow = slot;
   }
 
   /**
@@ -75,57 +168,113 @@ public final class StoredIds {
    * @param disk several threads that may wait for the disk
    */
   public CompletableFuture<Sifted> sift(List<IdKey> ids, Executor disk) {
-    long below = completeBelow;
-    var suspects = new BitSet();
-    try {
-      List<IdState> states = statesOf(ids, below);
+    var sifted = new Sifted(completeBelow, new BitSet());
+    ClosedIds closed = begun;
+    if (closed == null || !opened) {
+      sifted.suspects().set(0, ids.size());
+      return completedFuture(sifted);
+    }
+    for (IdList list : closed.newest.held().lists()) {
       for (int i = 0; i < ids.size(); i++) {
-        suspects.set(i, states.get(i) != IdState.Unplaced.FREE);
+        if (list.get(ids.get(i)) != null) {
+          sifted.suspects().set(i);
+        }
       }
-    } catch (DamagedException | IllegalStateException damagedOrClosed) {
-      suspects.set(0, ids.size());
     }
-    return CompletableFuture.completedFuture(new Sifted(below, suspects));
+    boolean oldLeft = closed.progress().oldLeft();
+    long[] prints = closed.secret.fingerprints(ids.size(), ids::get);
+    BitSet unsure = closed.prints.needingDisk(prints);
+    unsure.set(0, oldLeft ? ids.size() : 0);
+    unsure.andNot(sifted.suspects());
+    if (unsure.isEmpty()) {
+      return completedFuture(sifted);
+    }
+    IntPredicate isSuspect =
+        i -> (oldLeft && OldIds.get(index, ids.get(i)) != null) || closed.prints.mayHold(prints[i]);
+    return siftOnDisk(unsure.stream().toArray(), isSuspect, sifted, disk);
   }
 
-  /** The placement of each id that has one below the given slot. May read the disk. */
-  public List<Optional<Placement>> find(List<IdKey> ids, long below) {
-    return statesOf(ids, below).stream().map(IdState::placement).toList();
+  private CompletableFuture<Sifted> siftOnDisk(
+      int[] positions, IntPredicate isSuspect, Sifted sifted, Executor disk) {
+    var done = new CompletableFuture<Sifted>();
+    var left = new AtomicInteger(positions.length);
+    for (int from = 0; from < positions.length; from += READS_IN_SHARE) {
+      int[] share =
+          Arrays.copyOfRange(positions, from, Math.min(positions.length, from + READS_IN_SHARE));
+      disk.execute(
+          () -> {
+            for (int position : share) {
+              if (guard.read(() -> isSuspect.test(position)).orElse(true)) {
+                synchronized (done) {
+                  sifted.suspects().set(position);
+                }
+              }
+            }
+            if (left.addAndGet(-share.length) == 0) {
+              done.complete(sifted);
+            }
+          });
+    }
+    return done;
   }
 
-  /** The same, telling barred ids from free ones. */
-  public List<IdState> statesOf(List<IdKey> ids, long below) {
-    screen.help(ids.size());
-    // Taken first, since an id leaves it only once the store and the screen have it.
-    Gathered newest = gathered;
-    // Short loops of their own let the processor fetch many ids' memory at once.
-    long[] packed = new long[ids.size()];
-    for (int i = 0; i < packed.length; i++) {
-      packed[i] = newest.ids().get(ids.get(i));
-    }
-    boolean[] mayBeStored = new boolean[ids.size()];
-    for (int i = 0; i < packed.length; i++) {
-      mayBeStored[i] = screen.mayBeStored(ids.get(i));
-    }
-    List<IdState> found = new ArrayList<>(ids.size());
-    for (int i = 0; i < packed.length; i++) {
-      IdState state = IdState.Unplaced.FREE;
-      if (packed[i] != IdTable.ABSENT) {
-        state = Placement.unpack(packed[i], newest.baseSlot());
-      } else if (mayBeStored[i]) {
-        byte[] stored = store.get(key(ids.get(i)));
-        state = stored == null ? state : decode(stored);
-      }
-      found.add(
-          state instanceof Placement at && at.slot() >= below ? IdState.Unplaced.FREE : state);
-    }
-    return found;
+  /**
+   * The state of each id as of a slot. It reads the disk, and may then wait for an object store
+   * without holding the thread. The answer is absent unless it is certain for every id.
+   */
+  public CompletableFuture<Optional<List<IdState>>> statesOf(List<IdKey> ids, long below) {
+    return guard.read(() -> lookUp(ids, 0, below)).orElse(completedFuture(Optional.empty()));
   }
 
-  private static IdState decode(byte[] stored) {
-    return Arrays.equals(stored, BAR)
-        ? IdState.Unplaced.BARRED
-        : Decoder.parse(stored, Placement::decode);
+  /**
+   * The same for an id that has no slot or bar below {@code absentBelow}. Memory answers that,
+   * unless a whole volume has filled since.
+   *
+   * @throws DamagedException if this replica's own files cannot answer
+   */
+  IdState stateSince(IdKey id, long absentBelow, long below) {
+    return lookUp(List.of(id), absentBelow, below)
+        .getNow(Optional.empty())
+        .orElseThrow(() -> new DamagedException("A recent volume of ids cannot be read."))
+        .getFirst();
+  }
+
+  private CompletableFuture<Optional<List<IdState>>> lookUp(
+      List<IdKey> ids, long absentBelow, long below) {
+    ClosedIds closed = begun;
+    if (!opened) {
+      throw new DamagedException("The id index is lost.");
+    }
+    CompletableFuture<Optional<List<IdState>>> found =
+        closed == null
+            ? completedFuture(Optional.of(ids.stream().map(this::oldStateOf).toList()))
+            : new LookUp(closed, index, ids, absentBelow).confirm();
+    UnaryOperator<IdState> asOfThen =
+        state ->
+            state instanceof Placement at && at.slot() >= below ? IdState.Unplaced.FREE : state;
+    return found.thenApply(all -> all.map(states -> states.stream().map(asOfThen).toList()));
+  }
+
+  private IdState oldStateOf(IdKey id) {
+    return Objects.requireNonNullElse(OldIds.get(index, id), IdState.Unplaced.FREE);
+  }
+
+  /** The page that begins at a place, if it can be had now. It reads as {@link #statesOf} does. */
+  public CompletableFuture<Optional<IdPage>> page(IdKey place) {
+    return Optional.ofNullable(begun)
+        .filter(_ -> opened)
+        .flatMap(closed -> guard.read(() -> IdPage.at(place, closed, world.sizes())))
+        .orElse(completedFuture(Optional.empty()));
+  }
+
+  /** Adds the ids of one signed batch. */
+  public void add(long firstSlot, List<IdKey> ids) {
+    add(firstSlot, ids, 0);
+  }
+
+  /** The same, for a batch whose ids before a position it has already. */
+  public void add(long firstSlot, List<IdKey> ids, int from) {
+    take(ids, from, firstSlot, ids.size());
   }
 
   /**
@@ -134,20 +283,32 @@ public final class StoredIds {
    * @param barring how many commands have barred ids, with this one
    */
   public void bar(long barring, List<IdKey> ids) {
-    store.write(bars(barring, ids));
-    screen.stored(ids);
+    take(ids, 0, 0, 0);
+    index.write(new Batch().put(BARRING_KEY, new Encoder().i64(barring).toArray()));
     barsWritten.addAndGet(ids.size());
   }
 
-  /** For a store that is being rebuilt, and has every placement that came before the bars. */
-  public static void barThoseFree(KeyValue store, long barring, List<IdKey> ids) {
-    store.write(bars(barring, ids.stream().filter(id -> store.get(key(id)) == null).toList()));
-  }
-
-  private static Batch bars(long barring, List<IdKey> ids) {
-    var write = new Batch().put(BARRING_KEY, new Encoder().i64(barring).toArray());
-    ids.forEach(id -> write.put(key(id), BAR));
-    return write;
+  private void take(List<IdKey> ids, int from, long batchStart, int batchSize) {
+    ClosedIds closed = begun;
+    if (closed == null) {
+      var write = new Batch();
+      for (int i = from; i < ids.size(); i++) {
+        OldIds.put(write, ids.get(i), IdList.stateOf(batchStart, batchSize, i));
+      }
+      index.write(write);
+      return;
+    }
+    long volume = closed.newest.count() / world.sizes().volumeIds();
+    for (int i = from; i < ids.size(); i++) {
+      IdKey id = ids.get(i);
+      closed.newest.add(id.high(), id.low(), batchStart, batchSize, batchSize == 0 ? 0 : i);
+    }
+    if (closed.newest.count() / world.sizes().volumeIds() > volume) {
+      wake();
+      for (boolean more = true; more && closed.newest.held().lists().size() > MOST_HELD; ) {
+        more = step(closed);
+      }
+    }
   }
 
   /** How many ids were given to {@link #bar} since the store opened. */
@@ -157,97 +318,84 @@ public final class StoredIds {
 
   /** The last number that was given to {@link #bar}, in any life of the store. */
   public long lastBarring() {
-    byte[] stored = store.get(BARRING_KEY);
+    byte[] stored = index.get(BARRING_KEY);
     return stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
   }
 
-  private List<IdKey> storedFrom(IdKey first, int limit) {
-    List<IdKey> ids = new ArrayList<>(limit);
-    store.scan(
-        key(first),
-        new byte[] {PREFIX + 1},
-        (key, _) -> ids.add(IdKey.decode(new Decoder(key, 1, IdKey.BYTES))) && ids.size() < limit);
-    return ids;
+  /** Gives the index every id that was added, and returns the count to {@link #open} it with. */
+  public long writeOut() {
+    ClosedIds closed = begun;
+    if (closed == null) {
+      return NOT_BEGUN;
+    }
+    closed.newest.writeOut();
+    return closed.newest.count();
   }
 
-  /** Every id with a slot below this one can be listed. */
-  public long listableBelow() {
-    return gathered.baseSlot();
+  /** Flushes the index, and deletes the files that it no longer needs. */
+  public void flush() {
+    Optional.ofNullable(begun).ifPresentOrElse(closed -> closed.prints.flush(), index::flush);
   }
 
-  /** The first ids that the store has from this one on, in the order of their bytes. */
-  public List<IdKey> list(IdKey from, int most) {
-    List<IdKey> ids = new ArrayList<>();
-    store.scan(
-        key(from),
-        new byte[] {PREFIX + 1},
-        (key, _) -> {
-          ids.add(IdKey.decode(new Decoder(key, 1, IdKey.BYTES)));
-          return ids.size() < most;
+  /** Says that it will never be opened with less than this count. Any thread. */
+  public void noteDurable(long count) {
+    Optional.ofNullable(begun).ifPresent(closed -> closed.noteDurable(count));
+    wake();
+  }
+
+  /** Hard-links the index into one directory, and the fingerprints that go with it into another. */
+  public void export(Path indexTarget, Path printsTarget) {
+    Runnable copy = () -> index.checkpoint(indexTarget);
+    Optional.ofNullable(begun)
+        .ifPresentOrElse(closed -> closed.prints.export(printsTarget, copy), copy);
+  }
+
+  /** Whether some fingerprints are damaged. They are made again in the background. Any thread. */
+  public boolean isFlawed() {
+    ClosedIds closed = begun;
+    return closed != null && closed.prints.isFlawed();
+  }
+
+  /** Has a few more fingerprints checked, and any repair taken up. Call it every second. */
+  public void scrub() {
+    inBackground(
+        closed -> {
+          wake();
+          closed.scrub();
         });
-    return ids;
   }
 
-  /** It reads one placement, so a store of a newer version is refused when its lane opens. */
-  public boolean isEmpty() {
-    var empty = new AtomicBoolean(true);
-    store.scan(
-        new byte[] {PREFIX},
-        new byte[] {PREFIX + 1},
-        (_, value) -> {
-          var _ = decode(value);
-          empty.set(false);
-          return false;
-        });
-    return empty.get();
+  @Override
+  public void close() {
+    Optional.ofNullable(begun).ifPresent(closed -> closed.prints.close());
   }
 
-  /** Adds the ids of one signed batch. */
-  public void add(long firstSlot, List<IdKey> ids) {
-    for (int i = 0; i < ids.size(); i++) {
-      if (gathered.ids().full()) {
-        writeOut();
-      }
-      var placement = new Placement(firstSlot, ids.size(), i);
-      gathered.ids().add(ids.get(i), placement.packed(gathered.baseSlot()));
+  private void wake() {
+    if (stepIsQueued.compareAndSet(false, true)) {
+      world.merger().execute(() -> stepIsQueued.set(false));
+      inBackground(
+          closed -> {
+            if (step(closed)) {
+              wake();
+            }
+          });
     }
   }
 
-  /** Gives the store every id that was added. It still has to flush them. */
-  public void writeOut() {
-    Gathered full = gathered;
-    for (int part = 0; part < PARTS; part++) {
-      var write = new Batch();
-      List<IdKey> written = new ArrayList<>();
-      full.ids()
-          .forEachIn(
-              part,
-              PARTS,
-              (id, packed) -> {
-                put(write, id, Placement.unpack(packed, full.baseSlot()));
-                written.add(id);
-              });
-      if (!written.isEmpty()) {
-        store.write(write);
-        screen.stored(written);
-      }
+  private static boolean step(ClosedIds closed) {
+    try {
+      return closed.step();
+    } catch (CancellationException closing) {
+      return false;
     }
-    int room =
-        Math.clamp(4L * Integer.highestOneBit(full.ids().size()), LEAST_GATHERED, MOST_GATHERED);
-    gathered = new Gathered(completeBelow, new IdTable(room));
   }
 
-  /** Adds an id, in its stored form, to a write. */
-  public static void put(Batch write, IdKey id, Placement placement) {
-    write.put(key(id), new Encoder(PLACEMENT_BYTES).u8(Wire.VERSION).put(placement).toArray());
-  }
-
-  /** Says that every id below this slot has been added. */
-  public void completedBelow(long slot) {
-    completeBelow = slot;
-  }
-
-  private static byte[] key(IdKey id) {
-    return new Encoder(1 + IdKey.BYTES).u8(PREFIX).put(id).toArray();
+  private void inBackground(Consumer<ClosedIds> work) {
+    Supplier<Boolean> working =
+        () -> {
+          Optional.ofNullable(begun).filter(_ -> opened && guard.isWanted()).ifPresent(work);
+          return true;
+        };
+    world.merger().execute(() -> guard.read(working));
   }
 }

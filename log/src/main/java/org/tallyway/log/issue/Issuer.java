@@ -15,7 +15,6 @@ import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.PayoutRules;
-import org.tallyway.log.ids.IdState;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Cession;
 import org.tallyway.log.state.Command;
@@ -205,22 +204,28 @@ public final class Issuer {
 
   /** Sends known ids to be repeated, and the others to the loop. */
   private void sort(LaneStore store, List<Ticket> tickets, Priority priority, Executor front) {
-    long below = store.ids().completeBelow();
-    var found = repeats.find(store, tickets, below);
-    if (found.isEmpty()) {
-      finish(tickets, NoReceiptResults::noLeader);
-      return;
-    }
-    List<Ticket> fresh = new ArrayList<>(tickets.size());
-    List<Ticket> known = new ArrayList<>();
 
-    for (int i = 0; i < tickets.size(); i++) {
-      if (found.get().get(i) != IdState.Unplaced.FREE) {
-        known.add(tickets.get(i));
-      } else {
-        fresh.add(tickets.get(i));
-      }
-    }
+    Repeats.IfFree issuing = (free, below) -> prepare(store, free, below, priority, front);
+    var _ =
+        store
+            .ids()
+            .sift(Repeats.idsOf(tickets), store.fetchers())
+            .thenAccept(
+                sifted -> {
+                  List<Ticket> fresh = new ArrayList<>(tickets.size());
+                  List<Ticket> suspects = new ArrayList<>();
+                  for (int i = 0; i < tickets.size(); i++) {
+                    (sifted.suspects().get(i) ? suspects : fresh).add(tickets.get(i));
+                  }
+                  issuing.take(fresh, sifted.absentBelow());
+                  if (!suspects.isEmpty()) {
+                    repeats.answerKnown(store, suspects, issuing);
+                  }
+                });
+  }
+
+  private void prepare(
+      LaneStore store, List<Ticket> fresh, long below, Priority priority, Executor front) {
     if (!fresh.isEmpty()) {
       Rows rows = Rows.of(fresh);
       afterCounts(
@@ -228,9 +233,6 @@ public final class Issuer {
           rows,
           diskFor(store, priority, front),
           () -> admit(fresh, rows, below, priority, front));
-    }
-    if (!known.isEmpty()) {
-      repeats.answer(store, known, ticket -> NoReceiptResults.noLeader(ticket.id()));
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.state.Operator;
@@ -27,37 +28,57 @@ final class Repeats {
     this.readers = readers;
   }
 
-  /** The state of each ticket's id, as of the given slot. Empty if the store failed. */
-  Optional<List<IdState>> find(LaneStore store, List<Ticket> tickets, long below) {
-    return store.read(
-        () ->
-            store
-                .ids()
-                .statesOf(tickets.stream().map(ticket -> ticket.draft().id()).toList(), below));
+  /** Takes the tickets whose ids have no slot or bar below a slot. There may be none. */
+  interface IfFree {
+    void take(List<Ticket> free, long absentBelow);
+  }
+
+  static List<IdKey> idsOf(List<Ticket> tickets) {
+    return tickets.stream().map(ticket -> ticket.draft().id()).toList();
   }
 
   /** Finishes the tickets on a reader thread. {@code ifFree} answers an id that is free. */
   void answer(LaneStore store, List<Ticket> tickets, Function<Ticket, DecisionResult> ifFree) {
+    answerKnown(store, tickets, (free, _) -> free.forEach(each -> each.finish(ifFree.apply(each))));
+  }
+
+  /** The same, except that it leaves the free ones unfinished. */
+  void answerKnown(LaneStore store, List<Ticket> tickets, IfFree ifFree) {
     readers.execute(
         () -> {
-          var found = find(store, tickets, store.ids().completeBelow());
-          List<Asks.Asking> askings = new ArrayList<>();
-          for (int i = 0; i < tickets.size(); i++) {
-            Ticket ticket = tickets.get(i);
-            if (found.isEmpty()) {
-              ticket.finish(NoReceiptResults.noLeader(ticket.id()));
-            } else if (found.get().get(i) instanceof Placement at) {
-              repeat(store, ticket, at, askings);
-            } else if (found.get().get(i) == IdState.Unplaced.BARRED) {
-              ticket.finish(NoReceiptResults.barred(ticket.id()));
-            } else {
-              ticket.finish(ifFree.apply(ticket));
-            }
-          }
-          if (!askings.isEmpty()) {
-            asks.record(askings);
-          }
+          long below = store.ids().completeBelow();
+          var _ =
+              store
+                  .ids()
+                  .statesOf(idsOf(tickets), below)
+                  .thenAccept(
+                      found ->
+                          readers.execute(
+                              () -> ifFree.take(finishKnown(store, tickets, found), below)));
         });
+  }
+
+  /** Returns the others. */
+  private List<Ticket> finishKnown(
+      LaneStore store, List<Ticket> tickets, Optional<List<IdState>> found) {
+    List<Asks.Asking> askings = new ArrayList<>();
+    List<Ticket> free = new ArrayList<>();
+    for (int i = 0; i < tickets.size(); i++) {
+      Ticket ticket = tickets.get(i);
+      if (found.isEmpty()) {
+        ticket.finish(NoReceiptResults.noLeader(ticket.id()));
+      } else if (found.get().get(i) instanceof Placement at) {
+        repeat(store, ticket, at, askings);
+      } else if (found.get().get(i) == IdState.Unplaced.BARRED) {
+        ticket.finish(NoReceiptResults.barred(ticket.id()));
+      } else {
+        free.add(ticket);
+      }
+    }
+    if (!askings.isEmpty()) {
+      asks.record(askings);
+    }
+    return free;
   }
 
   private void repeat(LaneStore store, Ticket ticket, Placement at, List<Asks.Asking> askings) {

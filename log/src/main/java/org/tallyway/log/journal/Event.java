@@ -22,7 +22,7 @@ import org.tallyway.protocol.wire.Wire;
 public sealed interface Event extends Wire {
   static Event decode(Decoder in) {
     return switch (in.u8()) {
-      case Begun.KIND -> new Begun(in.number(), in.number());
+      case Begun.KIND -> new Begun(in.number(), in.number(), in.number(), Hash.decode(in));
       case Opened.KIND -> new Opened(ReservedWindow.decode(in));
       case Placed.KIND -> Placed.decode(in);
       case Barred.KIND -> new Barred(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
@@ -39,13 +39,17 @@ public sealed interface Event extends Wire {
     return this instanceof Barred || this instanceof Agreed || this instanceof Tenured;
   }
 
-  /** The first event: how far the lane had come before it kept a journal. */
-  record Begun(long nextSlot, long barrings) implements Event {
+  /**
+   * The first event: how far the lane had come before this journal.
+   *
+   * @param ids how many it had given to volumes, whose key is the {@code secret}
+   */
+  record Begun(long nextSlot, long barrings, long ids, Hash secret) implements Event {
     private static final int KIND = 0;
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).number(nextSlot).number(barrings);
+      out.u8(KIND).number(nextSlot).number(barrings).number(ids).put(secret);
     }
   }
 
@@ -115,8 +119,7 @@ public sealed interface Event extends Wire {
   }
 
   /**
-   * Bars each of the ids that has no slot. Which those are is left out, since a replica that
-   * applies the command again after a crash finds them barred already.
+   * The ids that one command barred.
    *
    * @param barring how many commands have barred ids, with this one
    */

@@ -5,12 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
+import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
-import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.runtime.Loop;
 
@@ -27,14 +29,14 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
    * @param ids none that an earlier lane may hold
    */
   public CompletableFuture<?> attempt(List<IdKey> ids) {
-    Optional<Command.Bar> command =
-        lane.machine()
-            .flatMap(machine -> machine.store().read(() -> forFree(machine.store(), ids)))
-            .filter(bar -> !bar.ids().isEmpty());
-    return command.isEmpty()
-        ? CompletableFuture.completedFuture(null)
-        : CompletableFuture.supplyAsync(() -> submit(command.get()), replicaLoop)
-            .thenCompose(submitted -> submitted);
+    return lane.machine()
+        .map(machine -> forFree(machine.store().ids(), ids))
+        .orElse(completedFuture(Optional.empty()))
+        .thenCompose(
+            command ->
+                command.isEmpty()
+                    ? completedFuture(null)
+                    : completedFuture(command.get()).thenComposeAsync(this::submit, replicaLoop));
   }
 
   /**
@@ -49,11 +51,23 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
             replicaLoop);
   }
 
-  private static Command.Bar forFree(LaneStore store, List<IdKey> ids) {
-    long below = store.ids().completeBelow();
-    var states = store.ids().statesOf(ids, below).iterator();
-    return new Command.Bar(
-        below, ids.stream().filter(_ -> states.next() == IdState.Unplaced.FREE).toList());
+  private static CompletableFuture<Optional<Command.Bar>> forFree(
+      StoredIds stored, List<IdKey> ids) {
+    long below = stored.completeBelow();
+    Function<List<IdState>, List<IdKey>> free =
+        states ->
+            IntStream.range(0, ids.size())
+                .filter(i -> states.get(i) == IdState.Unplaced.FREE)
+                .mapToObj(ids::get)
+                .toList();
+    return stored
+        .statesOf(ids, below)
+        .thenApply(
+            found ->
+                found
+                    .map(free)
+                    .filter(some -> !some.isEmpty())
+                    .map(some -> new Command.Bar(below, some)));
   }
 
   private CompletableFuture<?> submit(Command.Bar command) {

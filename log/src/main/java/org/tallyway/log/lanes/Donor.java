@@ -1,13 +1,18 @@
 package org.tallyway.log.lanes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.IdPage;
 import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.InheritedIds.Bookmark;
 import org.tallyway.log.ids.StoredIds;
@@ -15,7 +20,6 @@ import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Terms;
-import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.IdLanes;
@@ -75,20 +79,16 @@ public final class Donor {
   private final WindowKeeper keeper;
   private final Loop loop;
   private final Executor readers;
-  private final int pageIds;
 
   /**
    * @param loop the replica's
-   * @param pageIds how many of its ids the lane goes through for one page of a copy
    */
-  public Donor(
-      Genesis genesis, Lane lane, WindowKeeper keeper, Loop loop, Executor readers, int pageIds) {
+  public Donor(Genesis genesis, Lane lane, WindowKeeper keeper, Loop loop, Executor readers) {
     this.lane = lane;
     firstHeir = Math.max(genesis.lanes(), lane.number() + 1);
     this.keeper = keeper;
     this.loop = loop;
     this.readers = readers;
-    this.pageIds = pageIds;
   }
 
   public void serveOn(Leaders leaders) {
@@ -114,48 +114,48 @@ public final class Donor {
     onceCeded(
         request,
         question.heir(),
-        machine ->
-            machine
-                .store()
-                .whenFindable(machine.cession().slot())
-                .thenAccept(
-                    ready ->
-                        reply(request, ready, machine.store(), () -> held(machine, question))));
+        machine -> reply(request, machine, () -> held(machine, question)));
   }
 
-  private Held held(LaneMachine machine, Question question) {
+  private CompletableFuture<Optional<Held>> held(LaneMachine machine, Question question) {
     StoredIds stored = machine.store().ids();
-    var states = stored.statesOf(question.ids(), stored.completeBelow()).iterator();
-    return new Held(
-        question.ids().stream().filter(_ -> states.next() != IdState.Unplaced.FREE).toList(),
-        Bookmark.startOf(lane.number()),
-        machine.terms());
+    Function<Iterator<IdState>, Held> answer =
+        states ->
+            new Held(
+                question.ids().stream()
+                    .filter(_ -> states.next() != IdState.Unplaced.FREE)
+                    .toList(),
+                Bookmark.startOf(lane.number()),
+                machine.terms());
+    return stored
+        .statesOf(question.ids(), stored.completeBelow())
+        .thenApply(found -> found.map(List::iterator).map(answer));
   }
 
-  /** The question's one id is where the page begins. */
+  /** The question's one id is where the page begins; see {@link IdPage#next}. */
   private void page(RpcRequest request) {
     Question question = Decoder.parse(request.body(), Question::decode);
-    require(question.ids().size() == 1, "a page begins at one id");
+    require(question.ids().size() == 1, "a page begins at one place");
     onceCeded(
         request,
         question.heir(),
-        machine ->
-            machine
-                .store()
-                .whenListable(machine.cession().slot())
-                .thenAccept(
-                    ready ->
-                        reply(request, ready, machine.store(), () -> page(machine, question))));
+        machine -> reply(request, machine, () -> page(machine, question)));
   }
 
-  private Held page(LaneMachine machine, Question question) {
-    List<IdKey> listed = machine.store().ids().list(question.ids().getFirst(), pageIds + 1);
-    Bookmark next =
-        listed.size() > pageIds
-            ? new Bookmark(lane.number(), listed.removeLast())
-            : Bookmark.startOf(lane.number() + 1);
-    listed.removeIf(id -> !IdLanes.takes(question.heir(), id.low()));
-    return new Held(listed, next, machine.terms());
+  private CompletableFuture<Optional<Held>> page(LaneMachine machine, Question question) {
+    Function<IdPage, Held> answer =
+        page ->
+            new Held(
+                page.ids().stream().filter(id -> IdLanes.takes(question.heir(), id.low())).toList(),
+                page.next()
+                    .map(next -> new Bookmark(lane.number(), next))
+                    .orElse(Bookmark.startOf(lane.number() + 1)),
+                machine.terms());
+    return machine
+        .store()
+        .ids()
+        .page(question.ids().getFirst())
+        .thenApply(found -> found.map(answer));
   }
 
   private void onceCeded(RpcRequest request, int heir, Consumer<LaneMachine> then) {
@@ -185,15 +185,20 @@ public final class Donor {
         .ifPresentOrElse(then, () -> request.reply(NOT_CEDED.toBytes()));
   }
 
-  private void reply(RpcRequest request, boolean ready, LaneStore store, Supplier<Held> reader) {
-    readers.execute(
-        () ->
-            store
-                .read(reader)
-                .filter(_ -> ready)
-                .<Wire>map(held -> out -> out.optional(Optional.of(held)))
-                .ifPresentOrElse(
-                    answer -> request.reply(answer.toBytes()),
-                    () -> request.decline("this replica cannot read its files")));
+  private void reply(
+      RpcRequest request, LaneMachine machine, Supplier<CompletableFuture<Optional<Held>>> reader) {
+    var _ =
+        machine
+            .store()
+            .whenFindable(machine.cession().slot())
+            .thenComposeAsync(
+                ready -> ready ? reader.get() : completedFuture(Optional.empty()), readers)
+            .thenAccept(
+                found ->
+                    found
+                        .<Wire>map(held -> out -> out.optional(Optional.of(held)))
+                        .ifPresentOrElse(
+                            answer -> request.reply(answer.toBytes()),
+                            () -> request.decline("this replica cannot read its ids now")));
   }
 }

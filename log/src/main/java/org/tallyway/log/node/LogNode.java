@@ -24,6 +24,8 @@ import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.board.marks.RosterMarks;
 import org.tallyway.log.LogCore;
+import org.tallyway.log.ids.IdSizes;
+import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.WarmUp;
 import org.tallyway.log.payout.PayoutRoutes;
@@ -74,8 +76,8 @@ public final class LogNode {
   /** Lets a trial run with a heap that is smaller than the reserve. */
   private static final long MIN_ACCOUNT_LIMIT = 20_000;
 
-  /** Each waits for one read of the disk at a time. */
-  private static final int COUNTS_FETCHERS = 4;
+  /** Each waits for one read of the disk at a time, of counts or of fingerprints. */
+  private static final int FETCHERS = 16;
 
   /** The parts of a node that a program embedding it may wrap. */
   public interface Parts {
@@ -270,18 +272,25 @@ public final class LogNode {
 
   private static Function<Path, LaneStore> stores(
       NodeContext context, Parts parts, StoredObjects objects) {
+    Executor merger = context.newWorker("log-merge");
     var writers =
         new LaneStore.Writers(
             context.newWorker("log-ids"),
             context.newWorker("log-archive"),
             context.newWorkers("log-seal", 2),
-            context.newWorkers("log-counts", COUNTS_FETCHERS),
+            context.newWorkers("log-fetch", FETCHERS),
             context.newWorker("log-rebuild"));
     int lane = context.config().group();
     Executor packer = context.newWorker("log-pack");
     return directory ->
         new LaneStore(
             Salvage.IndexPlace.onDisk(directory.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE),
+            new IdWorld(
+                lane,
+                IdSizes.USUAL,
+                DiskDirectory.mendingHeaders(directory.resolve(LaneStore.FINGERPRINTS)),
+                objects,
+                merger),
             DiskDirectory.mendingHeaders(directory.resolve(LaneStore.JOURNAL)),
             sealers ->
                 Salvage.openOnDisk(lane, directory.resolve(LaneStore.ARCHIVE), sealers)

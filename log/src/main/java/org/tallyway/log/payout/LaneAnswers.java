@@ -141,10 +141,7 @@ final class LaneAnswers {
       List<OptionalInt> claims,
       RpcMethod method) {
 
-    whenCurrent(
-        request,
-        _ -> true,
-        (store, _) -> store.ids().statesOf(keys, store.ids().completeBelow()),
+    BiConsumer<List<IdState>, Boolean> answering =
         (states, whole) -> {
           if (!whole && states.contains(IdState.Unplaced.FREE)) {
             request.decline(PARTIAL);
@@ -184,7 +181,18 @@ final class LaneAnswers {
           } else {
             answer.run();
           }
-        });
+        };
+    whenCurrent(
+        request,
+        _ -> true,
+        (store, _) -> store.ids().statesOf(keys, store.ids().completeBelow()),
+        (reading, whole) ->
+            reading.thenAcceptAsync(
+                found ->
+                    found.ifPresentOrElse(
+                        states -> answering.accept(states, whole),
+                        () -> request.decline(UNREADABLE)),
+                world.loop()));
   }
 
   private void whenBarsLast(RpcRequest request, Runnable then) {

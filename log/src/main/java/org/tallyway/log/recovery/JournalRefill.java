@@ -12,6 +12,7 @@ import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.archive.JournalPiece;
+import org.tallyway.protocol.crypto.Hash;
 
 /**
  * Refills the journal from a watch's copy, or gives it up if nobody has what it lacks. Used on the
@@ -46,7 +47,7 @@ record JournalRefill(Lane lane, OutgoingPieces keys, Helpers helpers) {
       LOG.log(
           System.Logger.Level.ERROR,
           "No replica or watch has a part of the journal of ids, so the lane begins a new one. Take a new backup: an older one can no longer catch up.");
-      var _ = lane.replica().submit(new Command.BeginJournal().toBytes());
+      var _ = lane.replica().submit(new Command.BeginJournal(Hash.ZERO).toBytes());
     }
   }
 

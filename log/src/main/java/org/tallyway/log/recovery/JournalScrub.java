@@ -10,8 +10,8 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.runtime.store.DamagedException;
 
 /**
- * Reads the journal and the index's export slowly and for ever. Nothing else reads them until the
- * day that they are the last copy. Used on the replica's loop.
+ * Reads the fingerprints, the journal and the index's export slowly and for ever. Little else reads
+ * them until the day that they are the last copy. Used on the replica's loop.
  */
 final class JournalScrub {
   private static final Duration STEP_PAUSE = Duration.ofSeconds(1);
@@ -31,9 +31,20 @@ final class JournalScrub {
   void start() {
     helpers
         .loop()
+        .every(
+            STEP_PAUSE, () -> lane.machine().ifPresent(machine -> machine.store().ids().scrub()));
+    awaitPass();
+  }
+
+  private void awaitPass() {
+    helpers
+        .loop()
         .schedule(
             PASS_PAUSE,
-            () -> lane.machine().map(LaneMachine::store).ifPresentOrElse(this::pass, this::start));
+            () ->
+                lane.machine()
+                    .map(LaneMachine::store)
+                    .ifPresentOrElse(this::pass, this::awaitPass));
   }
 
   /** A bad record of the journal becomes a flaw, which {@link Mending} takes up. */
@@ -51,7 +62,7 @@ final class JournalScrub {
             repeat(
                 store,
                 () -> !current.equals(store.journal()) || journal.check(STEP_BYTES),
-                this::start));
+                this::awaitPass));
   }
 
   private static boolean checkExport(LaneStore store, Scrubber export) {

@@ -64,6 +64,7 @@ final class Mending {
   private final Helpers helpers;
   private int flawedPeriods;
   private boolean busy;
+  private boolean mendsItself;
   private int vainTries;
   private int answeredTries;
 
@@ -101,7 +102,11 @@ final class Mending {
     if (hasGaps(store)) {
       lane.reportFlaw("a file of history is cut short or lost");
     }
-    if (vainTries > 0 && !isFlawed(store)) {
+    if (store.ids().isFlawed()) {
+      lane.reportFlaw("some fingerprints of ids are damaged, and are being made again");
+      mendsItself = true;
+    } else if ((mendsItself || vainTries > 0) && !isFlawed(store)) {
+      mendsItself = false;
       vainTries = 0;
       answeredTries = 0;
       if (!store.hasDamageAside()) {

@@ -45,7 +45,7 @@ record PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers hel
             .filter(Event.Placed.class::isInstance)
             .map(Event.Placed.class::cast)
             .toList();
-    if (events.getFirst() instanceof Event.Begun(long nextSlot, long barrings)) {
+    if (events.getFirst() instanceof Event.Begun(long nextSlot, long barrings, _, _)) {
       Uncovered.unless(
           machine.nextSlot() >= nextSlot && machine.barrings() >= barrings,
           "its disks are older than the journal");
@@ -75,9 +75,12 @@ record PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers hel
     return commands;
   }
 
-  private static Optional<byte[]> commandFor(Event event) {
+  /** A barred id was free when its window began. */
+  private Optional<byte[]> commandFor(Event event) {
     return switch (event) {
-      case Event.Barred(_, var ids) -> Optional.of(new Command.Bar(0, ids).toBytes());
+      case Event.Barred(_, var ids) ->
+          Optional.of(
+              new Command.Bar(Windows.firstSlot(machine.schedule().closed()), ids).toBytes());
       case Event.Booked(_, Bytes command) -> Optional.of(command.array());
       case Event.Agreed(Bytes command) -> Optional.of(command.array());
       case Event.Begun _, Event.Opened _, Event.Placed _, Event.Tenured _, Event.Closed _ ->

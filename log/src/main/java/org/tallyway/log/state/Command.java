@@ -8,6 +8,7 @@ import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -46,7 +47,7 @@ public sealed interface Command extends Wire {
       case Agree.KIND -> new Agree(Terms.decode(in));
       case Restore.KIND -> new Restore(in.list(Integer.MAX_VALUE, Restore.Run::decode));
       case AdoptTenure.KIND -> new AdoptTenure(Tenure.decode(in));
-      case BeginJournal.KIND -> new BeginJournal();
+      case BeginJournal.KIND -> new BeginJournal(Hash.decode(in));
       default -> throw new InvalidException("a log command's kind is unknown");
     };
   }
@@ -224,13 +225,18 @@ public sealed interface Command extends Wire {
     }
   }
 
-  /** Begins the lane's journal, so that every replica's begins at the same command. */
-  record BeginJournal() implements Command {
+  /**
+   * Begins a journal in place of any earlier one, at the same command on every replica. The first
+   * also begins the volumes of ids.
+   *
+   * @param secret the key for those volumes; only the first counts
+   */
+  record BeginJournal(Hash secret) implements Command {
     private static final int KIND = 18;
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND);
+      out.u8(KIND).put(secret);
     }
   }
 

@@ -243,7 +243,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         store.record(new Event.Agreed(Bytes.wrap(bytes)));
       }
       case Command.Raise raise -> level = Math.max(level, raise.level());
-      case Command.BeginJournal() -> store.beginJournal(barrings);
+      case Command.BeginJournal(var secret) -> store.beginJournal(secret, barrings);
       case Command.BeginTenure(Tenure next) -> takeIf(next.number() == tenure.number() + 1, next);
       case Command.AdoptTenure(Tenure lost) -> takeIf(lost.number() >= tenure.number(), lost);
       case Command.SetPaused(boolean paused) ->
@@ -262,7 +262,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         barred.add(id);
       }
     }
-    store.bar(new Event.Barred(++barrings, own), barred);
+    store.bar(new Event.Barred(++barrings, barred));
     tenureOwed = schedule.inHand().isEmpty() ? tenure.number() + 1 : 0;
   }
 
@@ -281,7 +281,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     run.handlings().addAll(lost.handlings());
     for (Draft draft : lost.drafts()) {
       // The seal has settled that the id has this slot.
-      var _ = ids.claim(draft.id(), nextSlot, 0);
+      var _ = ids.claim(draft.id(), nextSlot, Long.MAX_VALUE);
       place(draft, run);
     }
     bookEntries.incrementAndGet();

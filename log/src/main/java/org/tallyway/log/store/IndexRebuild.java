@@ -1,12 +1,14 @@
 package org.tallyway.log.store;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.tallyway.log.book.Book;
-import org.tallyway.log.ids.Placement;
+import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.journal.Event;
 import org.tallyway.log.journal.IndexExport;
@@ -29,6 +31,7 @@ record IndexRebuild(
     IndexExport export,
     Journal journal,
     Journal.Mark end,
+    StoredIds lost,
     BiConsumer<Event.Booked, Book> news,
     BooleanSupplier wanted) {
   private static final long UNFINISHED = -1;
@@ -43,8 +46,12 @@ record IndexRebuild(
         && journal.replay(end, _ -> wanted.getAsBoolean());
   }
 
-  /** Fills an empty index up to the mark's next slot, and returns whether it got there. */
-  boolean fill(KeyValue index, long nextSlot) {
+  /**
+   * Fills an empty index up to the mark's next slot, and returns whether it got there.
+   *
+   * @param lastingIds the least count of ids with which it may be opened
+   */
+  boolean fill(KeyValue index, long nextSlot, long lastingIds) {
     index.write(IndexKeys.flushed(new Batch(), UNFINISHED));
     boolean loaded =
         readExport(
@@ -55,28 +62,43 @@ record IndexRebuild(
     if (!loaded) {
       return false;
     }
-    var book = new Book(index);
-    boolean replayed =
-        journal.replay(
-            end,
-            event -> {
-              apply(event, index, book);
-              return wanted.getAsBoolean();
-            });
-    if (replayed) {
-      book.writeOut();
-      index.write(IndexKeys.flushed(new Batch(), nextSlot));
-      index.flush();
+    Deque<Runnable> merges = new ArrayDeque<>();
+    try (StoredIds ids = lost.in(index, merges::add)) {
+      var replay = new Replay(index, ids, lastingIds);
+      boolean replayed =
+          journal.replay(
+              end,
+              event -> {
+                replay.apply(event);
+                while (!merges.isEmpty() && wanted.getAsBoolean()) {
+                  merges.removeFirst().run();
+                }
+                return wanted.getAsBoolean();
+              });
+      if (replayed) {
+        replay.book.writeOut();
+        var _ = ids.writeOut();
+        index.write(IndexKeys.flushed(new Batch(), nextSlot));
+        ids.flush();
+      }
+      return replayed;
     }
-    return replayed;
+  }
+
+  private Event.Begun first() {
+    List<Event> first = new ArrayList<>();
+    var _ = journal.replay(end, event -> !first.add(event));
+    if (first.isEmpty()) {
+      throw new DamagedException("The lane has no journal of ids.");
+    }
+    return (Event.Begun) first.getFirst();
   }
 
   /** A journal that is as old as its lane needs no export. */
   private boolean readExport(Predicate<Batch> reader) {
 
-    List<Event> first = new ArrayList<>();
-    var _ = journal.replay(end, event -> !first.add(event));
-    if (first.equals(List.of(new Event.Begun(0, 0)))) {
+    Event.Begun first = first();
+    if (first.nextSlot() == 0 && first.barrings() == 0) {
       return true;
     } else if (!export.suits(journal)) {
       throw new DamagedException("The ids from before the journal were never exported in full.");
@@ -84,22 +106,45 @@ record IndexRebuild(
     return export.read(reader);
   }
 
-  private void apply(Event event, KeyValue index, Book book) {
-    switch (event) {
-      case Event.Opened(ReservedWindow window) -> index.write(IndexKeys.reservation(window));
-      case Event.Placed(long firstSlot, long utcMs, _, var ids, var handlings) -> {
-        var write = new Batch();
-        for (int i = 0; i < ids.size(); i++) {
-          StoredIds.put(write, ids.get(i), new Placement(firstSlot, ids.size(), i));
+  private final class Replay {
+    private final KeyValue index;
+    private final StoredIds ids;
+    private final Book book;
+
+    /** So many of the ids to come are in the export. */
+    private long exported;
+
+    Replay(KeyValue index, StoredIds ids, long lastingIds) {
+      this.index = index;
+      this.ids = ids;
+      book = new Book(index);
+      Event.Begun first = first();
+      ids.open(StoredIds.countIn(index));
+      ids.begin(first.secret(), first.nextSlot());
+      ids.noteDurable(lastingIds);
+      exported = ids.writeOut() - first.ids();
+    }
+
+    void apply(Event event) {
+      switch (event) {
+        case Event.Opened(ReservedWindow window) -> index.write(IndexKeys.reservation(window));
+        case Event.Placed(long firstSlot, long utcMs, _, var placed, var handlings) -> {
+          ids.add(firstSlot, placed, skip(placed));
+          if (!handlings.isEmpty()) {
+            book.add(firstSlot, handlings, utcMs);
+          }
         }
-        index.write(write);
-        if (!handlings.isEmpty()) {
-          book.add(firstSlot, handlings, utcMs);
-        }
+        case Event.Barred(long barring, var barred) ->
+            ids.bar(barring, barred.subList(skip(barred), barred.size()));
+        case Event.Booked booked -> news.accept(booked, book);
+        case Event.Begun _, Event.Agreed _, Event.Tenured _, Event.Closed _ -> {}
       }
-      case Event.Barred(long barring, var ids) -> StoredIds.barThoseFree(index, barring, ids);
-      case Event.Booked booked -> news.accept(booked, book);
-      case Event.Begun _, Event.Agreed _, Event.Tenured _, Event.Closed _ -> {}
+    }
+
+    private int skip(List<IdKey> next) {
+      int skipped = (int) Math.min(exported, next.size());
+      exported -= skipped;
+      return skipped;
     }
   }
 }

@@ -14,9 +14,11 @@ import org.tallyway.archive.Salvage;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.log.book.Book;
+import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.journal.Event;
 import org.tallyway.log.journal.IndexExport;
 import org.tallyway.log.journal.Journal;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.KeyValue;
 
@@ -37,8 +39,12 @@ final class Journalling implements Stored {
   private final Pipeline pipeline;
   private final Executor background;
   private final AtomicBoolean busy = new AtomicBoolean();
-  private volatile Journal.Mark durable;
+  private final StoredIds ids;
+  private volatile IndexMark durable;
   private volatile long durableSlot;
+
+  /** The count of ids with which the next store may open. */
+  private volatile long lastingIds;
 
   /** For the index's writer. */
   private boolean begun;
@@ -46,25 +52,30 @@ final class Journalling implements Stored {
   /** {@code nextSlot} is the durable point's, like the mark. */
   Journalling(
       Directory directory,
-      Journal.Mark mark,
+      IndexMark mark,
       long window,
       long nextSlot,
       GuardedIndex index,
+      StoredIds ids,
       Pipeline pipeline,
       Executor background) {
     this.index = index;
+    this.ids = ids;
     this.pipeline = pipeline;
     this.background = background;
-    journal = new Journal(directory, mark, window);
+    journal = new Journal(directory, mark.journal(), window);
     journal.deleteOthers();
     export = new IndexExport(directory);
     durable = mark;
+    lastingIds = mark.ids();
     durableSlot = nextSlot;
-    begun = mark.size() > 0;
+    begun = mark.journal().size() > 0;
   }
 
   /** Begins a journal, in place of any earlier one. The index must hold all that came before. */
-  void begin(Event.Begun first) {
+  void begin(Hash secret, long nextSlot, long barrings) {
+    ids.begin(secret, nextSlot);
+    var first = new Event.Begun(nextSlot, barrings, ids.writeOut(), ids.secret());
     if (!journal.holdsOnly(first)) {
       if (begun) {
         givenUp.add(journal);
@@ -85,16 +96,28 @@ final class Journalling implements Stored {
     }
   }
 
-  /** Takes up an export that a crash or a copy of the files has cut short. */
-  void exportIfAbsent() {
+  /** Takes up the background work, once the index has passed every check. */
+  void start() {
+    ids.noteDurable(lastingIds);
+    exportIfAbsent();
+  }
+
+  /** Says that the lane has a durable point with this {@link SavedMarker}. Any thread. */
+  void noteDurable(byte[] marker) {
+    lastingIds = SavedMarker.parse(marker).index().ids();
+    ids.noteDurable(lastingIds);
+  }
+
+  /** A crash or a copy of the files may have cut an export short. */
+  private void exportIfAbsent() {
     if (begun && !export.suits(journal)) {
       exportAgain();
     }
   }
 
   /** Syncs the journal. A rebuild goes this far, which is never behind the lane's durable point. */
-  Journal.Mark save(long nextSlot) {
-    durable = journal.save();
+  IndexMark save(long nextSlot) {
+    durable = new IndexMark(journal.save(), ids.writeOut());
     durableSlot = nextSlot;
     return durable;
   }
@@ -125,7 +148,8 @@ final class Journalling implements Stored {
       Salvage.IndexPlace place, BiConsumer<Event.Booked, Book> news) {
     return alone(
         () -> {
-          var rebuild = new IndexRebuild(export, journal, durable, news, pipeline::isWanted);
+          var rebuild =
+              new IndexRebuild(export, journal, durable.journal(), ids, news, pipeline::isWanted);
           LOG.log(
               Level.WARNING,
               "No replica has a sound index of ids, so this one rebuilds it from its journal");
@@ -133,6 +157,7 @@ final class Journalling implements Stored {
             LOG.log(Level.ERROR, "The journal of ids is not whole, so the index is left as it is");
             return false;
           }
+
           pipeline.alone(index::giveUp);
           return pipeline.read(() -> refill(place, rebuild)).orElse(false);
         });
@@ -141,7 +166,7 @@ final class Journalling implements Stored {
   private boolean refill(Salvage.IndexPlace place, IndexRebuild rebuild) {
     place.clear();
     try (KeyValue empty = place.open()) {
-      return rebuild.fill(empty, durableSlot);
+      return rebuild.fill(empty, durableSlot, lastingIds);
     }
   }
 

@@ -27,7 +27,7 @@ import org.tallyway.archive.store.Stored;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.StoredHandlings;
-import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.ids.InheritedIds;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.journal.Event;
@@ -60,6 +60,7 @@ public final class LaneStore {
   public static final String ARCHIVE = "archive";
 
   public static final String IDS = "ids";
+  public static final String FINGERPRINTS = "fingerprints";
   public static final String JOURNAL = "journal";
 
   /** Decisions go to the writers in lots of this many, so that no command has to wake a thread. */
@@ -113,6 +114,7 @@ public final class LaneStore {
    */
   public LaneStore(
       Salvage.IndexPlace indexPlace,
+      IdWorld idWorld,
       Directory journalFiles,
       Function<Executor, Archive> openArchive,
       Function<Archive, Bookkeeper> bookkeepers,
@@ -124,27 +126,29 @@ public final class LaneStore {
     index = GuardedIndex.open(indexPlace::open);
     openWindow = archive.openWindow();
     nextSlot = archive.nextSlot();
-    ids = new StoredIds(index, nextSlot);
+    SavedMarker saved = SavedMarker.parse(archive.marker());
+    ids = new StoredIds(index, idWorld, new IdsGuard(pipeline), nextSlot);
     handlings = new StoredHandlings(index);
     book =
         orCondemnIndex(
             () -> {
               requireIndexAsNewAsArchive();
+              ids.open(saved.index().ids());
               return new Book(index);
             });
     inherited =
         orCondemnIndex(() -> new InheritedIds(index)).orElseGet(() -> InheritedIds.lost(index));
     bookkeeper = bookkeepers.apply(archive);
-    SavedMarker saved = SavedMarker.parse(archive.marker());
-    keepsJournal = saved.journal().size() > 0;
+    keepsJournal = saved.index().journal().size() > 0;
     openingMarker = saved.machine();
     journalling =
         new Journalling(
             journalFiles,
-            saved.journal(),
+            saved.index(),
             openWindow,
             nextSlot,
             index,
+            ids,
             pipeline,
             writers.rebuilder());
   }
@@ -155,6 +159,7 @@ public final class LaneStore {
     } catch (DamagedException damage) {
       if (!pipeline.isImpaired()) {
         index.condemn(damage);
+        ids.condemn();
         pipeline.impair(damage);
       }
       return Optional.empty();
@@ -187,7 +192,7 @@ public final class LaneStore {
               }
               return count;
             });
-    journalling.exportIfAbsent();
+    journalling.start();
   }
 
   /** The listeners run on any thread. Damage stops the writers; a flaw has only failed a read. */
@@ -268,7 +273,7 @@ public final class LaneStore {
    * @throws DamagedException at the first bad one
    */
   public static void checkJournal(byte[] archiveMarker, Directory files) {
-    try (var journal = new Journal(files, SavedMarker.parse(archiveMarker).journal(), 0);
+    try (var journal = new Journal(files, SavedMarker.parse(archiveMarker).index().journal(), 0);
         var export = new IndexExport(files)) {
       new Scrubber(Stored.filesOf(List.of(journal, export))).check(Long.MAX_VALUE);
     }
@@ -322,16 +327,15 @@ public final class LaneStore {
     return keepsJournal;
   }
 
-  /** Begins the journal, unless it has begun. */
-  public void beginJournal(long barrings) {
+  /** Begins a journal, in place of any earlier one. */
+  public void beginJournal(Hash secret, long barrings) {
     keepsJournal = true;
     writeLot();
-    var first = new Event.Begun(nextSlot, barrings);
+    long slot = nextSlot;
     pipeline.add(
         () -> {
-          ids.writeOut();
           writeOutBook();
-          journalling.begin(first);
+          journalling.begin(secret, slot, barrings);
         },
         () -> {},
         _ -> {});
@@ -343,13 +347,13 @@ public final class LaneStore {
     pipeline.add(() -> journalling.add(event), () -> {}, _ -> {});
   }
 
-  /** See {@link StoredIds#bar}. {@code barred} are those of the event's ids that were free. */
-  public void bar(Event.Barred event, List<IdKey> barred) {
+  /** See {@link StoredIds#bar}. */
+  public void bar(Event.Barred event) {
     writeLot();
     unwrittenBarrings.incrementAndGet();
     pipeline.add(
         () -> {
-          ids.bar(event.barring(), barred);
+          ids.bar(event.barring(), event.ids());
           journalling.add(event);
         },
         () -> {},
@@ -382,20 +386,13 @@ public final class LaneStore {
   public CompletableFuture<Boolean> whenFindable(long slot) {
     return ids.completeBelow() >= slot && unwrittenBarrings.get() == 0
         ? CompletableFuture.completedFuture(true)
-        : afterWriting(() -> {});
+        : afterWriting();
   }
 
-  /** The same, for ids that are to be listed. */
-  public CompletableFuture<Boolean> whenListable(long slot) {
-    return ids.listableBelow() >= slot && unwrittenBarrings.get() == 0
-        ? CompletableFuture.completedFuture(true)
-        : afterWriting(ids::writeOut);
-  }
-
-  private CompletableFuture<Boolean> afterWriting(Runnable onIndex) {
+  private CompletableFuture<Boolean> afterWriting() {
     writeLot();
     var written = new CompletableFuture<Boolean>();
-    pipeline.add(onIndex, () -> {}, written::complete);
+    pipeline.add(() -> {}, () -> {}, written::complete);
     return written;
   }
 
@@ -449,14 +446,17 @@ public final class LaneStore {
   }
 
   public CompletableFuture<Void> persist(byte[] marker) {
-    return save(marker, index::flush, archive::persist);
+    return save(
+        marker,
+        ids::flush,
+        saved -> archive.persist(saved).thenRun(() -> journalling.noteDurable(saved)));
   }
 
   public CompletableFuture<Void> export(byte[] marker, Path target) {
     return save(
         marker,
         () -> {
-          index.checkpoint(target.resolve(IDS));
+          ids.export(target.resolve(IDS), target.resolve(FINGERPRINTS));
           journalling.export(target.resolve(JOURNAL));
         },
         saved -> archive.export(saved, target.resolve(ARCHIVE)));
@@ -505,6 +505,7 @@ public final class LaneStore {
     pipeline.close();
     archive.close();
     journalling.close();
+    ids.close();
     index.close();
   }
 
@@ -572,10 +573,9 @@ public final class LaneStore {
     writeLot();
     var saved = new CompletableFuture<Boolean>();
     long slot = nextSlot;
-    var mark = new AtomicReference<>(Journal.Mark.EMPTY);
+    var mark = new AtomicReference<>(IndexMark.EMPTY);
     pipeline.add(
         () -> {
-          ids.writeOut();
           writeOutBook();
           index.write(IndexKeys.flushed(new Batch(), slot));
           mark.set(journalling.save(slot));

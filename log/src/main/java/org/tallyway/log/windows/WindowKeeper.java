@@ -20,6 +20,7 @@ import org.tallyway.log.state.Operator;
 import org.tallyway.log.state.Schedule;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.TenureBid;
@@ -321,7 +322,7 @@ public final class WindowKeeper implements AutoCloseable {
       return;
     }
     if (!machine.store().keepsJournal()) {
-      submit(new Command.BeginJournal());
+      submit(new Command.BeginJournal(Hash.random(around.random())));
       return;
     }
     boolean ripe = current >= 0 && loop.nanoTime() - fillingSinceNanos >= WINDOW_NANOS;

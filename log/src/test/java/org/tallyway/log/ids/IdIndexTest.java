@@ -6,22 +6,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallyway.testkit.MemoryKeyValue;
 
 class IdIndexTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void anIdIsClaimedOnceHoweverStaleItsLookUpAndHoweverLateTheWriter(long seed) {
     var random = new SplittableRandom(seed);
-    var store = new MemoryKeyValue();
-    var stored = new StoredIds(store, 0);
+    var rig = new IdsRig(seed).begun();
+    var stored = rig.ids;
     var index = new IdIndex(stored, 8);
     List<IdKey> ids =
         Stream.generate(() -> new IdKey(random.nextLong(), random.nextLong())).limit(500).toList();
@@ -38,6 +36,7 @@ class IdIndexTest {
       if (random.nextInt(40) == 0) {
         int from = (int) stored.completeBelow();
         stored.add(from, bySlot.subList(from, bySlot.size()));
+        rig.merge(random.nextInt(20));
         stored.completedBelow(bySlot.size());
       }
     }
@@ -47,14 +46,14 @@ class IdIndexTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void aBarHoldsHoweverFewSlotsFollowItAndThroughRestarts(long seed) {
     var random = new SplittableRandom(seed);
-    var store = new MemoryKeyValue();
-    var stored = new StoredIds(store, 0);
+    var rig = new IdsRig(seed).begun();
+    var stored = rig.ids;
     var index = new IdIndex(stored, 4);
     List<IdKey> ids =
         Stream.generate(() -> new IdKey(random.nextLong(), random.nextLong())).limit(900).toList();
     Map<IdKey, Integer> takenAt = new HashMap<>();
     List<IdKey> bySlot = new ArrayList<>();
-    List<IdKey> unwrittenBars = new ArrayList<>();
+    List<Consumer<StoredIds>> unwritten = new ArrayList<>();
 
     for (int i = 0; i < 3000; i++) {
       IdKey id = ids.get(random.nextInt(ids.size()));
@@ -66,18 +65,23 @@ class IdIndexTest {
               ? index.bar(id, bySlot.size(), lookedBelow)
               : index.claim(id, bySlot.size(), lookedBelow);
       assertThat(taken).isEqualTo(takenAt.putIfAbsent(id, bySlot.size()) == null);
-      if (taken) {
-        (barring ? unwrittenBars : bySlot).add(id);
+      int slot = bySlot.size();
+      if (taken && barring) {
+        unwritten.add(writer -> writer.bar(slot, List.of(id)));
+      } else if (taken) {
+        bySlot.add(id);
+        unwritten.add(writer -> writer.add(slot, List.of(id)));
       }
       if (random.nextInt(40) == 0) {
-        stored.bar(i, unwrittenBars);
-        unwrittenBars.clear();
-        int from = (int) stored.completeBelow();
-        stored.add(from, bySlot.subList(from, bySlot.size()));
+        unwritten.forEach(write -> write.accept(rig.ids));
+        unwritten.clear();
+        rig.merge(random.nextInt(20));
         stored.completedBelow(bySlot.size());
         if (random.nextInt(4) == 0) {
-          stored.writeOut();
-          stored = new StoredIds(store, bySlot.size());
+          rig.persist();
+          rig.crashAndRestart();
+          stored = rig.ids;
+          stored.completedBelow(bySlot.size());
           index = new IdIndex(stored, 4);
         }
       }
@@ -86,35 +90,15 @@ class IdIndexTest {
 
   @Test
   void aBarThatTheStoreHasAheadOfTheLaneHoldsWhenItsCommandsAreAppliedAgain() {
-    var store = new MemoryKeyValue();
+    StoredIds stored = new IdsRig(1).ids;
     var id = new IdKey(1, 1);
-    new StoredIds(store, 0).bar(1, List.of(id));
-    var replaying = new IdIndex(new StoredIds(store, 0), 8);
+    stored.bar(1, List.of(id));
+    var replaying = new IdIndex(stored, 8);
 
     assertThat(replaying.claim(new IdKey(2, 2), 0, 0)).isTrue();
     var _ = replaying.bar(id, 1, 0);
 
     // This decision was looked up after the first slot was given, and before the bar.
     assertThat(replaying.claim(id, 1, 1)).isFalse();
-  }
-
-  @Test
-  void aPlacementIsTheSameBeforeAndAfterTheStoreHasIt() {
-    var random = new SplittableRandom(1);
-    var store = new MemoryKeyValue();
-    long first = 1L << 52;
-    var stored = new StoredIds(store, first);
-    List<IdKey> ids =
-        Stream.generate(() -> new IdKey(random.nextLong(), random.nextLong())).limit(257).toList();
-    stored.add(first, ids.subList(0, 256));
-    stored.add(first + (1 << 30), ids.subList(256, 257));
-    var expected = new ArrayList<Optional<Placement>>();
-    IntStream.range(0, 256).forEach(i -> expected.add(Optional.of(new Placement(first, 256, i))));
-    expected.add(Optional.of(new Placement(first + (1 << 30), 1, 0)));
-
-    assertThat(stored.find(ids, Long.MAX_VALUE)).isEqualTo(expected);
-    assertThat(stored.find(ids, first + (1 << 30)).getLast()).isEmpty();
-    stored.writeOut();
-    assertThat(new StoredIds(store, 0).find(ids, Long.MAX_VALUE)).isEqualTo(expected);
   }
 }

@@ -1,7 +1,6 @@
 package org.tallyway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,16 +13,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.Salvage;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.IdSizes;
+import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
-import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.RocksKeyValue;
@@ -41,6 +43,7 @@ class FullWindowTest {
   void aCommandThatFillsItsWindowGoesOnInTheNextAndSurvivesAnExport(@TempDir Path directory)
       throws IOException {
     LaneMachine machine = open(directory.resolve("first"));
+    machine.apply(++index, new Command.BeginJournal(Hash.ZERO).toBytes());
     machine.apply(
         ++index, new Command.Steer(List.of(window(0), window(1)), 0, Grant.NONE).toBytes());
     issue(machine, drafts(COMMAND - 3));
@@ -64,8 +67,8 @@ class FullWindowTest {
     assertThat(copy.schedule().closed()).isEqualTo(1);
     assertThat(copy.store().seals(0).getFirst().used()).isEqualTo(Windows.SIZE);
     assertThat(
-            copy.store().ids().find(List.of(straddling.getLast().id()), Long.MAX_VALUE).getFirst())
-        .contains(new Placement(Windows.SIZE, 2, 1));
+            copy.store().ids().statesOf(List.of(straddling.getLast().id()), Long.MAX_VALUE).join())
+        .contains(List.of(new Placement(Windows.SIZE, 2, 1)));
     assertThat(copy.apply(++index, new Command.Issue(0, 0, straddling).toBytes()))
         .containsOnly(Fate.Passed.OVER);
     assertThat(slot(issue(copy, drafts(1)).getFirst())).isEqualTo(Windows.SIZE + 2);
@@ -76,6 +79,7 @@ class FullWindowTest {
   void anIdIndexThatIsOlderThanItsArchiveOrMissingIsDamage(@TempDir Path directory)
       throws IOException {
     LaneMachine machine = open(directory.resolve("live"));
+    machine.apply(++index, new Command.BeginJournal(Hash.ZERO).toBytes());
     machine.apply(++index, new Command.Steer(List.of(window(0)), 0, Grant.NONE).toBytes());
     for (String copy : List.of("early", "late")) {
       issue(machine, drafts(1));
@@ -94,8 +98,17 @@ class FullWindowTest {
 
   private static void assertThatItsIdsAreNotUsed(LaneMachine machine) {
     assertThat(machine.store().isImpaired()).isTrue();
-    assertThatThrownBy(() -> machine.store().ids().find(List.of(new IdKey(1, 2)), Long.MAX_VALUE))
-        .isInstanceOf(DamagedException.class);
+    assertThat(machine.store().ids().statesOf(List.of(new IdKey(1, 2)), Long.MAX_VALUE).join())
+        .isEmpty();
+    assertThat(
+            machine
+                .store()
+                .ids()
+                .sift(List.of(new IdKey(1, 2)), Runnable::run)
+                .join()
+                .suspects()
+                .get(0))
+        .isTrue();
     machine.store().giveUpIfImpaired();
     assertThat(machine.persist()).isCompletedExceptionally();
     machine.close();
@@ -105,6 +118,13 @@ class FullWindowTest {
     var store =
         new LaneStore(
             Salvage.IndexPlace.onDisk(directory.resolve(LaneStore.IDS), RocksKeyValue.Memory.SMALL),
+            new IdWorld(
+                0,
+                IdSizes.USUAL,
+                new DiskDirectory(directory.resolve(LaneStore.FINGERPRINTS)),
+                StoredObjects.localOnly(
+                    LocalFolder.open(directory.resolveSibling(LocalFolder.NAME))),
+                Runnable::run),
             new DiskDirectory(directory.resolve(LaneStore.JOURNAL)),
             sealers -> Archive.openOnDisk(0, directory.resolve(LaneStore.ARCHIVE), sealers),
             Bookkeeper::of,

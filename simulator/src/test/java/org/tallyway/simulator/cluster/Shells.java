@@ -1,5 +1,7 @@
 package org.tallyway.simulator.cluster;
 
+import org.tallyway.log.ids.IdSizes;
+import org.tallyway.log.ids.IdWorld;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -202,6 +204,7 @@ final class Shells {
                 directory ->
                     new LaneStore(
                         undamaged(life, directory.resolve(LaneStore.IDS)),
+ new IdWorld(lane, IdSizes.TINY, life.disk.directory(directory.resolve(LaneStore.FINGERPRINTS)), objects, writers.rebuilder()),
                         life.disk.directory(directory.resolve(LaneStore.JOURNAL)),
                         sealers ->
                             openArchive(

@@ -1,5 +1,6 @@
 package org.tallyway.sandbox.scale.preload;
 
+import org.tallyway.log.ids.OldIds;
 import java.util.SplittableRandom;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.Placement;
@@ -23,7 +24,7 @@ final class IdFiller {
       var write = new Batch();
       for (long i = from; i < Math.min(history.ids(), from + IDS_PER_WRITE); i++) {
         var id = new IdKey(i * stretch + random.nextLong(stretch), random.nextLong());
-        StoredIds.put(
+        OldIds.put(
             write, id, new Placement(history.slot(random.nextLong(history.leaves())), 1, 0));
       }
       index.write(write);

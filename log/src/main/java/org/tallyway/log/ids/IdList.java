@@ -1,0 +1,143 @@
+package org.tallyway.log.ids;
+
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+
+/**
+ * One volume's ids in memory, in the order in which the lane took them. One thread adds, and any
+ * may read.
+ */
+final class IdList {
+  /** Sees stored ids in order. */
+  interface Visitor {
+    /** {@code batchSize} is 0 for a barred id. */
+    void visit(long high, long low, long batchStart, int batchSize, int position);
+  }
+
+  /** The id's two halves, and its batch's first slot. */
+  private static final int WORDS = 3;
+
+  private final long[] words;
+
+  /** The size of each id's batch in the upper half, and its position there in the lower. */
+  private final int[] places;
+
+  /** One more than an id's number, under a few bits of the id. So a miss reads nothing else. */
+  private final int[] cells;
+
+  private final int numberMask;
+  private volatile int size;
+
+  /** {@code capacity} is a power of two. */
+  IdList(int capacity) {
+    words = new long[capacity * WORDS];
+    places = new int[capacity];
+    cells = new int[2 * capacity];
+    numberMask = 2 * capacity - 1;
+  }
+
+  static IdState stateOf(long batchStart, int batchSize, int position) {
+    return batchSize == 0
+        ? IdState.Unplaced.BARRED
+        : new Placement(batchStart, batchSize, position);
+  }
+
+  /** Goes through what {@link #encode} made. */
+  static void decode(byte[] bytes, Visitor visitor) {
+    long batchStart = 0;
+    for (var in = new Decoder(bytes); in.remaining() > 0; ) {
+      batchStart ^= in.number();
+      int batchSize = in.number(BatchHeader.MAX_COUNT);
+      int position = in.number(BatchHeader.MAX_COUNT);
+      for (int left = in.number(Integer.MAX_VALUE); left > 0; left--) {
+        visitor.visit(in.i64(), in.i64(), batchStart, batchSize, position);
+        position += Integer.signum(batchSize);
+      }
+    }
+  }
+
+  /** The ids with these numbers. Those that follow each other in one batch share a header. */
+  byte[] encode(int from, int to) {
+    var out = new Encoder((to - from) * (IdKey.BYTES + 1));
+    long batchStart = 0;
+    for (int first = from, end; first < to; first = end) {
+      int step = Integer.signum(places[first]);
+      end = first + 1;
+      while (end < to && startOf(end) == startOf(first) && places[end] == places[end - 1] + step) {
+        end++;
+      }
+      out.number(batchStart ^ startOf(first)).number(places[first] >>> Short.SIZE);
+      out.number((short) places[first]).number(end - first);
+      batchStart = startOf(first);
+      for (int number = first; number < end; number++) {
+        out.i64(words[number * WORDS]).i64(words[number * WORDS + 1]);
+      }
+    }
+    return out.toArray();
+  }
+
+  int size() {
+    return size;
+  }
+
+  boolean isFull() {
+    return size == places.length;
+  }
+
+  IdKey id(int number) {
+    return new IdKey(words[number * WORDS], words[number * WORDS + 1]);
+  }
+
+  /** Nothing in an earlier volume happened after this slot was given. */
+  long firstSlot() {
+    for (int number = 0, known = size; number < known; number++) {
+      if (places[number] != 0) {
+        return startOf(number) + (short) places[number];
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** See {@link Visitor}. */
+  void add(long high, long low, long batchStart, int batchSize, int position) {
+    int number = size;
+    words[number * WORDS] = high;
+    words[number * WORDS + 1] = low;
+    words[number * WORDS + 2] = batchStart;
+    places[number] = (batchSize << Short.SIZE) | position;
+    int cell = homeOf(high);
+    while (cells[cell] != 0) {
+      cell = (cell + 1) & numberMask;
+    }
+    cells[cell] = tagOf(low) | (number + 1);
+    size = number + 1;
+  }
+
+  @Nullable IdState get(IdKey id) {
+    int known = size;
+    for (int cell = homeOf(id.high()), held;
+        (held = cells[cell]) != 0;
+        cell = (cell + 1) & numberMask) {
+      int number = (held & numberMask) - 1;
+      if ((held & ~numberMask) == tagOf(id.low()) && number < known && id(number).equals(id)) {
+        return stateOf(startOf(number), places[number] >>> Short.SIZE, (short) places[number]);
+      }
+    }
+    return null;
+  }
+
+  private long startOf(int number) {
+    return words[number * WORDS + 2];
+  }
+
+  /** Ids of an earlier release come in the order of their first bits, so those would crowd. */
+  private int homeOf(long high) {
+    return (int) high & numberMask;
+  }
+
+  private int tagOf(long low) {
+    return (int) low & ~numberMask;
+  }
+}

@@ -1,0 +1,78 @@
+package org.tallyway.log.ids;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
+import org.tallyway.log.ids.prints.Fingerprints;
+import org.tallyway.protocol.crypto.Domain;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.BodyCipher;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.Halt;
+
+/**
+ * The lane's key for its ids. Ids can be guessed, so without it a caller could choose some that all
+ * need an object store, and a store could tell which ids exist. Any thread may use it.
+ */
+final class IdSecret {
+  private final Hash secret;
+  private final SecretKeySpec printKey;
+  private final Queue<Cipher> idle = new ConcurrentLinkedQueue<>();
+
+  IdSecret(Hash secret) {
+    this.secret = secret;
+    printKey = new SecretKeySpec(Domain.ID.hmac(secret, new byte[0]).raw(), "AES");
+  }
+
+  /** An id is one block of AES, so a whole batch takes one call. */
+  long[] fingerprints(int count, IntFunction<IdKey> ids) {
+    ByteBuffer plain = ByteBuffer.allocate(count * IdKey.BYTES);
+    for (int i = 0; i < count; i++) {
+      IdKey id = ids.apply(i);
+      plain.putLong(id.high()).putLong(id.low());
+    }
+    ByteBuffer mixed = ByteBuffer.wrap(mix(plain.array()));
+    long[] prints = new long[count];
+    for (int i = 0; i < count; i++) {
+      prints[i] = mixed.getLong(i * IdKey.BYTES) >>> (Long.SIZE - Fingerprints.BITS);
+    }
+    return prints;
+  }
+
+  /** Every replica makes the same bytes. The key follows from the text, so none is used twice. */
+  byte[] encrypt(int block, byte[] text) {
+    Hash salt = Domain.SALT.hmac(secret, text);
+    return new Encoder().put(salt).raw(BodyCipher.encrypt(keyOf(block, salt), text)).toArray();
+  }
+
+  /** Refuses bytes that were changed, or were made for another block or lane. */
+  byte[] decrypt(int block, byte[] stored) {
+    var in = new Decoder(stored);
+    return BodyCipher.decrypt(keyOf(block, Hash.decode(in)), in.raw(in.remaining()));
+  }
+
+  private Hash keyOf(int block, Hash salt) {
+    return Domain.KEY.hmac(secret, new Encoder().i32(block).put(salt).toArray());
+  }
+
+  @SuppressWarnings("InsecureCryptoUsage") // Equal ids must have equal fingerprints.
+  private byte[] mix(byte[] ids) {
+    try {
+      Cipher cipher = idle.poll();
+      if (cipher == null) {
+        cipher = Cipher.getInstance("AES/ECB/NoPadding");
+        cipher.init(Cipher.ENCRYPT_MODE, printKey);
+      }
+      byte[] mixed = cipher.doFinal(ids);
+      idle.add(cipher);
+      return mixed;
+    } catch (GeneralSecurityException impossible) {
+      throw Halt.because("AES failed", impossible);
+    }
+  }
+}

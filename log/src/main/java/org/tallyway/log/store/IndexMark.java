@@ -1,0 +1,25 @@
+package org.tallyway.log.store;
+
+import org.tallyway.log.ids.StoredIds;
+import org.tallyway.log.journal.Journal;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * Where the journal and the ids stand at one of the lane's durable points.
+ *
+ * @param ids see {@link StoredIds#writeOut}
+ */
+public record IndexMark(Journal.Mark journal, long ids) implements Wire {
+  static final IndexMark EMPTY = new IndexMark(Journal.Mark.EMPTY, StoredIds.NOT_BEGUN);
+
+  static IndexMark decode(Decoder in) {
+    return new IndexMark(Journal.Mark.decode(in), in.i64());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.put(journal).i64(ids);
+  }
+}

@@ -11,8 +11,8 @@ from promisecheck.faults.trial import Trial
 
 PAST_A_SEAL_S = 33
 NOTICE_S = 10
-FIRST_ENTRY_AT = 40
-"""A byte of the lane's first entry, past the headers of the file and of its record."""
+FIRST_ROW_AT = 40
+"""A byte of the first window's root, past the headers of the file and of its record. It is never packed."""
 CLOSED_PORT = 699
 """From the cluster's first port. No node listens there."""
 
@@ -31,12 +31,12 @@ def restart_beside_loss(trial: Trial) -> None:
         trial.hold(PAST_A_SEAL_S, PAST_A_SEAL_S)
 
 
-def _flip_first_entry(trial: Trial, node: Node) -> None:
-    entries = min((trial.cluster.deployment.data_dir(node) / "state").rglob("entries-*.seg"))
-    with entries.open("r+b") as file:
-        file.seek(FIRST_ENTRY_AT)
+def _flip_first_root(trial: Trial, node: Node) -> None:
+    rows = min((trial.cluster.deployment.data_dir(node) / "state").rglob("windows-*.seg"))
+    with rows.open("r+b") as file:
+        file.seek(FIRST_ROW_AT)
         byte = file.read(1)[0]
-        file.seek(FIRST_ENTRY_AT)
+        file.seek(FIRST_ROW_AT)
         file.write(bytes([byte ^ 1]))
 
 
@@ -49,13 +49,13 @@ def shared_damage(trial: Trial) -> None:
     first = {"slots": [{"lane": trial.group[0].group, "slot": 0}]}
     with trial.logged([], "every replica is damaged"):
         for node in trial.group:
-            _flip_first_entry(trial, node)
+            _flip_first_root(trial, node)
         for node in trial.group:
             trial.cluster.ask(node, "/v1/proofs", first)
             wait_until(f"{node.name} reported its damage", partial(_reports_damage, trial, node))
         trial.hold(PAST_A_SEAL_S, PAST_A_SEAL_S)
     with trial.stopped(trial.group[:1]):
-        _flip_first_entry(trial, trial.group[0])
+        _flip_first_root(trial, trial.group[0])
     with trial.logged([], "repairing"):
         wait_until("all were mended", lambda: not any(_reports_damage(trial, node) for node in trial.group))
         trial.cluster.wait_until_ready(trial.group)

@@ -54,7 +54,11 @@ class SecondFaultTest {
   void damageIsNotCopiedAndStopsNothingOnceEveryReplicaHasIt() throws Exception {
     try (var cluster = Cluster.up("--gateways", "1")) {
       List<LocalNode> log = cluster.nodes(Role.LOG);
-      List<String> ids = Payroll.ids("old", DECISIONS);
+      // These fill an object, after which nothing reads their place in the file. The next do not.
+      cluster.payroll().decide(Payroll.ids("packed", DECISIONS));
+      assertSealingGoesOn(cluster);
+      long firstEntry = Files.size(entries(cluster, log.getFirst())) + 32;
+      List<String> ids = Payroll.ids("old", DECISIONS / 2);
       long slot =
           cluster.payroll().decide(ids).jsonLines().stream()
               .mapToLong(line -> line.number("slot"))
@@ -68,7 +72,7 @@ class SecondFaultTest {
       int sound = byteAt(unnoticed, far);
       flip(unnoticed, far);
       for (LocalNode node : log.subList(1, 3)) {
-        flip(entries(cluster, node), 40);
+        flip(entries(cluster, node), firstEntry);
         askForProof(node, slot);
         Web.until("it has a copy", () -> metric(node, "copies_total") > 0);
         assertThat(byteAt(entries(cluster, node), far)).isEqualTo(sound);
@@ -82,7 +86,7 @@ class SecondFaultTest {
                   .allMatch(node -> Web.get(node.node().url(), "/health", "").status() == 200));
 
       for (LocalNode node : log) {
-        flip(entries(cluster, node), 40);
+        flip(entries(cluster, node), firstEntry);
       }
       log.forEach(node -> askForProof(node, slot));
       Files.writeString(

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.counts.Borrowing;
+import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.store.SegmentedFile;
@@ -176,6 +177,19 @@ class PackingTest {
     packed.store.set(SimulatedStore.Condition.WELL);
     packed.store.plant(first, sound.value());
     assertThat(packed.prove(prover -> prover.slot(0))).isPresent();
+  }
+
+  @Test
+  void neighboursThatAreReadOneByOneShareOneRequest() {
+    fillAndPack();
+    packed.dropLocalCopies();
+
+    for (Entry entry : lane.entries.subList(0, Block.SLOTS)) {
+      assertThat(packed.prove(prover -> prover.leaf(entry.leaf().slot())))
+          .contains(entry.leaf().bytes());
+    }
+
+    assertThat(packed.store.gets()).isOne();
   }
 
   @Test

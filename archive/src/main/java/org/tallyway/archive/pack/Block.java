@@ -25,7 +25,7 @@ import org.tallyway.protocol.wire.Decoder;
  * Up to 128 neighbouring slots of one window, with the hashes that join them to its root. So one
  * request to a store gives an entry and its proof. docs/archive.md has the layout.
  *
- * <p>Only the tiles that are asked for are decoded and hashed. For one thread.
+ * <p>Only the tiles that are asked for are decoded and hashed. Any thread may use it.
  */
 public final class Block {
   static final int HEIGHT = 7;
@@ -93,14 +93,14 @@ public final class Block {
   }
 
   /** Its slots from {@code from} up to but not {@code to}. */
-  List<PackedSlot> slots(long from, long to) {
+  synchronized List<PackedSlot> slots(long from, long to) {
     return LongStream.range(from, to)
         .mapToObj(slot -> slot(Math.toIntExact(slot - firstSlot)))
         .toList();
   }
 
   /** The slot whose entry includes a position. */
-  PackedSlot around(long position) {
+  synchronized PackedSlot around(long position) {
     require(
         position >= positions[0] && position < positions[positions.length - 1],
         "a block lacks a position");

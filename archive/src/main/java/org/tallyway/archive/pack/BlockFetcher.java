@@ -32,12 +32,18 @@ final class BlockFetcher {
   final StoredObjects objects;
   private final PackedWindows.Home home;
   private final SlotCache cache;
+  private final BlockCache opened;
   private final LongFunction<PackedSlot> slotAround;
   private final Map<ColdRead, FetchQueue> queues = new ConcurrentHashMap<>();
 
-  BlockFetcher(PackedWindows.Home home, SlotCache cache, LongFunction<PackedSlot> slotAround) {
+  BlockFetcher(
+      PackedWindows.Home home,
+      SlotCache cache,
+      BlockCache opened,
+      LongFunction<PackedSlot> slotAround) {
     this.home = home;
     this.cache = cache;
+    this.opened = opened;
     this.slotAround = slotAround;
     objects = home.objects();
   }
@@ -88,7 +94,7 @@ final class BlockFetcher {
       BlockPlace place = wants.getFirst().place();
       Function<byte[], List<List<PackedSlot>>> check =
           bytes -> {
-            Block block = place.open(bytes);
+            Block block = opened.open(place, bytes);
             return wants.stream().map(want -> want.part().apply(block)).toList();
           };
       return objects

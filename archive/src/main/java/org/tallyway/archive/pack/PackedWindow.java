@@ -16,8 +16,9 @@ final class PackedWindow implements WindowSlots, Windows.Filled {
   private final long firstSlot;
   private final int used;
   private final TreeMap<Long, PackedSlot> loaded = new TreeMap<>();
-  private @Nullable BlockPlace lastPlace;
-  private Optional<Block> lastBlock = Optional.empty();
+
+  /** The last block that turned out not to be local. */
+  private @Nullable BlockPlace lacked;
 
   PackedWindow(PackedWindows packed, long window, int used) {
     this.packed = packed;
@@ -87,12 +88,19 @@ final class PackedWindow implements WindowSlots, Windows.Filled {
   }
 
   private List<PackedSlot> read(long from, long to) {
-    if (lastPlace == null || !lastPlace.holds(from)) {
-      lastPlace = packed.lastBlockWhere(row -> row.firstSlot() <= from);
-      lastBlock = packed.local(lastPlace);
+    Optional<Block> open = packed.opened.holding(from);
+    if (open.isPresent()) {
+      return PackedWindows.part(open.get(), block -> block.slots(from, to));
+    }
+    BlockPlace place = lacked;
+    Optional<Block> local = Optional.empty();
+    if (place == null || !place.holds(from)) {
+      place = packed.lastBlockWhere(row -> row.firstSlot() <= from);
+      local = packed.local(place);
+      lacked = local.isEmpty() ? place : null;
     }
     return packed.part(
-        lastBlock, new NotFetched.Want(lastPlace, block -> block.slots(from, to), _ -> false));
+        local, new NotFetched.Want(place, block -> block.slots(from, to), _ -> false));
   }
 
   private static int blockEnd(int index) {

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class PackedWindows implements Stored {
   private record Attached(Home home, BlockFetcher fetcher) {}
 
   final SlotCache cache = new SlotCache();
+  final BlockCache opened = new BlockCache();
   private final Table objects;
   private final Table blocks;
   private final LongFunction<Hash> windowRoots;
@@ -62,7 +64,8 @@ public final class PackedWindows implements Stored {
   public void keepIn(Home home) {
     attached =
         new Attached(
-            home, new BlockFetcher(home, cache, position -> slotAround(position, _ -> false)));
+            home,
+            new BlockFetcher(home, cache, opened, position -> slotAround(position, _ -> false)));
     home.objects().keep(ObjectRow.folderOf(home.lane()), new Listed(home));
   }
 
@@ -131,7 +134,7 @@ public final class PackedWindows implements Stored {
             .read(place.object(), place.row().offset(), place.row().length());
     try {
       return read instanceof ObjectRead.Found<byte[]>(var bytes)
-          ? Optional.of(place.open(bytes))
+          ? Optional.of(opened.open(place, bytes))
           : Optional.empty();
     } catch (InvalidException damaged) {
       return Optional.empty();
@@ -139,13 +142,16 @@ public final class PackedWindows implements Stored {
   }
 
   List<PackedSlot> part(Optional<Block> local, NotFetched.Want want) {
+    return part(
+        local.orElseThrow(() -> new NotFetched(attached().fetcher(), List.of(want))), want.part());
+  }
+
+  /** The block is the one that its row names, so a fault here is not a store's. */
+  static List<PackedSlot> part(Block block, Function<Block, List<PackedSlot>> part) {
     try {
-      return local
-          .map(want.part())
-          .orElseThrow(() -> new NotFetched(attached().fetcher(), List.of(want)));
+      return part.apply(block);
     } catch (InvalidException wrong) {
-      throw new DamagedException(
-          "The table of blocks does not fit " + want.place().object(), wrong);
+      throw new DamagedException("The table of blocks does not fit the windows.", wrong);
     }
   }
 

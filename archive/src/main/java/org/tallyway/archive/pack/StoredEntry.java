@@ -15,9 +15,6 @@ import org.tallyway.protocol.wire.Encoder;
  * @param previous that entry's {@link #linkTo link}, or 0
  */
 public record StoredEntry(long previous, RawEntry raw) {
-  /** Room for an ordinary entry, so that encoding it allocates once. */
-  private static final int USUAL_BYTES = 384;
-
   public static long linkTo(long position) {
     return position + 1;
   }
@@ -32,7 +29,7 @@ public record StoredEntry(long previous, RawEntry raw) {
   }
 
   public byte[] toRecord() {
-    return new Encoder(USUAL_BYTES).number(previous).put(raw).toArray();
+    return new Encoder(span() - SegmentedFile.span(0)).number(previous).put(raw).toArray();
   }
 
   /** The bytes that its record takes in the stream of entries. */

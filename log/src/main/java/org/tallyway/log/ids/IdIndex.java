@@ -18,7 +18,7 @@ public final class IdIndex {
    *
    * @param barsBefore how many ids the earlier generations barred
    */
-  private record Generation(long firstSlot, long barsBefore, IdTable ids) {}
+  private record Generation(long firstSlot, long barsBefore, IdList ids) {}
 
   /** A command's look-up is seldom older than this, and then its ids are read from the store. */
   private static final long OLDEST_LOOK_UP_SLOTS = 32L * Windows.SIZE;
@@ -30,10 +30,6 @@ public final class IdIndex {
   private final IdRing newest;
   private long bars;
 
-  /** Written only so that the compiler keeps the reads. */
-  @SuppressWarnings("UnusedVariable")
-  private long touched;
-
   /** {@code generationSize} is a power of two. At least that many ids stay in memory. */
   public IdIndex(StoredIds stored, int generationSize) {
     this(stored, generationSize, RecentIds.none(stored.completeBelow()));
@@ -44,7 +40,7 @@ public final class IdIndex {
     this.stored = stored;
     this.generationSize = generationSize;
     newest = new IdRing(Math.min(generationSize, RecentIds.MAX_COUNT), recent.firstSlot());
-    generations.add(new Generation(recent.firstSlot(), 0, new IdTable(generationSize)));
+    generations.add(new Generation(recent.firstSlot(), 0, new IdList(generationSize)));
     recent.ids().forEach(id -> remember(id, stored.completeBelow()));
   }
 
@@ -55,13 +51,7 @@ public final class IdIndex {
 
   /** Makes {@link #claim} quicker for these ids, by fetching their memory all at once. */
   public void expect(List<IdKey> ids) {
-    long sum = 0;
-    for (Generation generation : generations) {
-      for (IdKey id : ids) {
-        sum += generation.ids().touch(id);
-      }
-    }
-    touched = sum;
+    generations.forEach(generation -> generation.ids().expect(ids));
   }
 
   /**
@@ -71,7 +61,7 @@ public final class IdIndex {
    */
   public boolean claim(IdKey id, long slot, long absentBelow) {
     for (Generation generation : generations) {
-      if (generation.ids().get(id) != IdTable.ABSENT) {
+      if (generation.ids().get(id) != null) {
         return false;
       }
     }
@@ -89,10 +79,10 @@ public final class IdIndex {
   }
 
   private void remember(IdKey id, long slot) {
-    if (generations.getLast().ids().full()) {
+    if (generations.getLast().ids().isFull()) {
       generations.add(new Generation(slot, bars, emptyTable()));
     }
-    generations.getLast().ids().add(id, slot);
+    generations.getLast().ids().add(id.high(), id.low(), 0, 0, 0);
     newest.add(id, slot);
   }
 
@@ -107,8 +97,8 @@ public final class IdIndex {
   }
 
   /** Forgets old generations that are wholly on disk, and reuses the memory of one. */
-  private IdTable emptyTable() {
-    IdTable spare = null;
+  private IdList emptyTable() {
+    IdList spare = null;
     while (generations.size() > 1) {
       Generation oldest = generations.removeFirst();
       Generation next = generations.getFirst();
@@ -119,7 +109,7 @@ public final class IdIndex {
       spare = oldest.ids();
     }
     if (spare == null) {
-      return new IdTable(generationSize);
+      return new IdList(generationSize);
     }
     spare.clear();
     return spare;

@@ -1,13 +1,18 @@
 package org.tallyway.log.ids;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.log.ids.prints.Prefetch;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 
 /**
- * One volume's ids in memory, in the order in which the lane took them. One thread adds, and any
- * may read.
+ * A fixed number of ids in memory, in the order in which the lane took them. One thread adds, and
+ * any may read.
  */
 final class IdList {
   /** Sees stored ids in order. */
@@ -28,7 +33,7 @@ final class IdList {
   private final int[] cells;
 
   private final int numberMask;
-  private volatile int size;
+  private final AtomicInteger size = new AtomicInteger();
 
   /** {@code capacity} is a power of two. */
   IdList(int capacity) {
@@ -51,8 +56,9 @@ final class IdList {
       batchStart ^= in.number();
       int batchSize = in.number(BatchHeader.MAX_COUNT);
       int position = in.number(BatchHeader.MAX_COUNT);
-      for (int left = in.number(Integer.MAX_VALUE); left > 0; left--) {
-        visitor.visit(in.i64(), in.i64(), batchStart, batchSize, position);
+      for (var ids = ByteBuffer.wrap(in.raw(in.number(in.remaining()) * IdKey.BYTES));
+          ids.hasRemaining(); ) {
+        visitor.visit(ids.getLong(), ids.getLong(), batchStart, batchSize, position);
         position += Integer.signum(batchSize);
       }
     }
@@ -79,11 +85,11 @@ final class IdList {
   }
 
   int size() {
-    return size;
+    return size.get();
   }
 
   boolean isFull() {
-    return size == places.length;
+    return size() == places.length;
   }
 
   IdKey id(int number) {
@@ -92,7 +98,7 @@ final class IdList {
 
   /** Nothing in an earlier volume happened after this slot was given. */
   long firstSlot() {
-    for (int number = 0, known = size; number < known; number++) {
+    for (int number = 0, known = size(); number < known; number++) {
       if (places[number] != 0) {
         return startOf(number) + (short) places[number];
       }
@@ -102,7 +108,7 @@ final class IdList {
 
   /** See {@link Visitor}. */
   void add(long high, long low, long batchStart, int batchSize, int position) {
-    int number = size;
+    int number = size.getPlain();
     words[number * WORDS] = high;
     words[number * WORDS + 1] = low;
     words[number * WORDS + 2] = batchStart;
@@ -112,11 +118,26 @@ final class IdList {
       cell = (cell + 1) & numberMask;
     }
     cells[cell] = tagOf(low) | (number + 1);
-    size = number + 1;
+    size.setRelease(number + 1);
+  }
+
+  /** Makes work on these ids quicker, by fetching their memory all at once. */
+  void expect(List<IdKey> ids) {
+    int sum = 0;
+    for (int i = 0; i < ids.size(); i++) {
+      sum += cells[homeOf(ids.get(i).high())];
+    }
+    Prefetch.keep(sum);
+  }
+
+  /** Only for a list that no other thread reads. */
+  void clear() {
+    Arrays.fill(cells, 0);
+    size.set(0);
   }
 
   @Nullable IdState get(IdKey id) {
-    int known = size;
+    int known = size();
     for (int cell = homeOf(id.high()), held;
         (held = cells[cell]) != 0;
         cell = (cell + 1) & numberMask) {

@@ -1,5 +1,7 @@
 package org.tallyway.log.ids.prints;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A Bloom filter that gives each fingerprint five bits of one word, so a test reads memory once.
  */
@@ -14,6 +16,21 @@ final class Filter {
 
   void add(long print) {
     words[range.partOf(print, words.length)] |= bitsOf(print);
+  }
+
+  /** Makes {@link #mayHold} quicker for each fingerprint that has a filter beside it. */
+  static void expect(@Nullable Filter[] filters, long[] prints) {
+    int[] places = new int[prints.length];
+    for (int i = 0; i < prints.length; i++) {
+      Filter filter = filters[i];
+      places[i] = filter == null ? 0 : filter.range.partOf(prints[i], filter.words.length);
+    }
+    long sum = 0;
+    for (int i = 0; i < prints.length; i++) {
+      Filter filter = filters[i];
+      sum += filter == null ? 0 : filter.words[places[i]];
+    }
+    Prefetch.keep(sum);
   }
 
   boolean mayHold(long print) {

@@ -70,10 +70,17 @@ public final class Fingerprints implements AutoCloseable {
     var needing = new BitSet();
     Losses before = losses;
     @Nullable PrintFile[][] now = files.now();
-    // Short loops with no branch on what they read let the processor fetch many words at once.
+    @Nullable Filter[] filters = new Filter[prints.length];
     boolean[] needs = new boolean[prints.length];
     for (int tier = 0; tier < now.length; tier++) {
       Tier each = tiers.get(tier);
+      if (each.filterBits() > 0) {
+        for (int i = 0; i < prints.length; i++) {
+          PrintFile file = now[tier][each.fileOf(prints[i])];
+          filters[i] = file == null ? null : file.filter();
+        }
+        Filter.expect(filters, prints);
+      }
       for (int i = 0; i < prints.length; i++) {
         PrintFile file = now[tier][each.fileOf(prints[i])];
         if (file != null) {
@@ -167,7 +174,7 @@ public final class Fingerprints implements AutoCloseable {
     }
     for (FileSet.Place place : files.places()) {
       int bits = tiers.get(place.tier()).filterBits();
-      Optional<PrintFile> bare = files.at(place).filter(file -> bits > 0 && !file.hasFilter());
+      Optional<PrintFile> bare = files.at(place).filter(file -> bits > 0 && file.filter() == null);
       if (bare.isPresent()) {
         bare.get().makeFilter(bits);
         return true;

@@ -32,6 +32,11 @@ final class Merge {
   private int pages;
   private long count;
 
+  /** An entry below this fingerprint surely fits the page, while that has fewer than so many. */
+  private long safeBelow;
+
+  private int safeCount;
+
   private Merge(
       Range range,
       Page page,
@@ -104,14 +109,27 @@ final class Merge {
   }
 
   private void add(long print, int block) {
+    if (print >= safeBelow || inPage >= safeCount) {
+      makeRoomFor(print);
+    }
+
+    prints[inPage] = print;
+    blocks[inPage++] = block;
+  }
+
+  private void makeRoomFor(long print) {
     for (int home = range.partOf(print, homes); pages < home; ) {
       endPage(false);
     }
     if (inPage > 0 && page.bitsFor(inPage + 1L, print - prints[0]) > Page.ROOM_BITS) {
       endPage(true);
     }
-    prints[inPage] = print;
-    blocks[inPage++] = block;
+    long homeEnd = range.from() + range.size() / homes * Math.min(homes, pages + 1);
+    long spareBits =
+        Page.ROOM_BITS
+            - page.bitsFor(0, Math.max(print, homeEnd) - (inPage == 0 ? print : prints[0]));
+    safeBelow = homeEnd;
+    safeCount = (int) (spareBits / page.bitsFor(1, 0));
   }
 
   private void endPage(boolean spills) {

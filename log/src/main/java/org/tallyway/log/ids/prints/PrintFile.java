@@ -86,8 +86,8 @@ final class PrintFile implements AutoCloseable {
     }
   }
 
-  boolean hasFilter() {
-    return filter != null;
+  @Nullable Filter filter() {
+    return filter;
   }
 
   void makeFilter(int bitsEach) {

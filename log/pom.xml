@@ -23,6 +23,10 @@
     </dependency>
     <dependency>
       <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-ledger-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
       <artifactId>tallyway-testkit</artifactId>
       <scope>test</scope>
     </dependency>

@@ -160,6 +160,20 @@ class FactsTest extends WitnessedShard {
     assertThat(news()).extracting(Fact::kind).containsExactly(Fact.Kind.RETURNED);
   }
 
+  @Test
+  void aReturnFromBeforeARollbackIsNotToldOnceAPersonHasUndoneIt() {
+    end(1, Ending.EXECUTED);
+    record(new Return(slot(1), true));
+    Runnable putBack = snapshotOfTheSite();
+    record(new Return(slot(1), false));
+    putBack.run();
+    pause();
+    resume();
+    record(new Return(slot(1), false));
+
+    assertThat(news()).isNotEmpty().noneMatch(Fact::tellsOfMoneyBack);
+  }
+
   private void act(long slot, SplittableRandom dice) {
     switch (dice.nextInt(8)) {
       case 0, 1, 2 -> end(slot, Ending.EXECUTED);

@@ -99,7 +99,7 @@ class FeedTest {
     var commands = new AtomicInteger();
     rig.commands =
         command -> {
-          if (Decoder.parse(command, Command::decode) instanceof Command.TakeNotes) {
+          if (Decoder.parse(command, Command::decode) instanceof Command.ForBook) {
             commands.incrementAndGet();
           }
           return command;

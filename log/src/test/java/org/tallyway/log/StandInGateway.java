@@ -21,17 +21,20 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.gateway.ReportJson;
-import org.tallyway.client.gateway.ReturnChanges;
+import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.log.payout.Gateways;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.spend.Fact;
 import org.tallyway.testkit.ScriptedHttp;
 
 /** One gateway and its ledger, whose banks a test can take down. */
@@ -60,18 +63,18 @@ final class StandInGateway {
 
   int presented;
   int askedAbout;
-  private final List<ReturnChanges.Change> returns = new ArrayList<>();
+  final StandInFacts facts = new StandInFacts();
 
   /** Changes what came back of a payment in the first lane. */
   void recordReturn(long slot, PaymentReport after) {
     reports.put(slot, after);
-    returns.add(new ReturnChanges.Change(returns.size() + 1, slot, after, false));
+    facts.add(slotOf(slot), Fact.ofReturn(slotOf(slot), after, ""));
   }
 
   void recordExecution(long slot) {
     var paid = PaymentReport.of(PaymentOutcome.PAID);
     reports.put(slot, paid);
-    returns.add(new ReturnChanges.Change(returns.size() + 1, slot, paid, true));
+    facts.add(slotOf(slot), Fact.of(slotOf(slot), Fact.Kind.EXECUTED));
   }
 
   Gateways forNode() {
@@ -101,12 +104,12 @@ final class StandInGateway {
   }
 
   private byte[] answer(Request request) {
-    if (request.path().startsWith(ReturnChanges.PATH + "?lane=0&")) {
-      String after = request.path().substring(request.path().lastIndexOf('=') + 1);
-      int seen = after.isEmpty() ? 0 : Integer.parseInt(after);
-      return Json.object(
-          new ReturnChanges(returns.subList(seen, returns.size()), "" + returns.size(), false)
-              ::writeFields);
+    if (request.path().startsWith(FactPage.PATH) && !ledgerDown) {
+      reports.forEach((key, report) -> facts.see(slotOf(key), report));
+      paidSlots.stream()
+          .filter(key -> !reports.containsKey(key))
+          .forEach(key -> facts.see(slotOf(key), PaymentReport.of(PaymentOutcome.PAID)));
+      return facts.answer(request.path());
     }
     return switch (request.path()) {
       case "/v1/payments" ->
@@ -155,6 +158,10 @@ final class StandInGateway {
   /** For the first lane, it is the slot itself. */
   private static long key(int lane, long slot) {
     return (long) lane << 53 | slot;
+  }
+
+  private static SlotId slotOf(long key) {
+    return new SlotId((int) (key >> 53), key & Decoder.MAX_NUMBER);
   }
 
   private PaymentReport report(long slot) {

@@ -71,6 +71,10 @@ public record Fact(long number, long utcMs, Run run, BitSet offsets, Kind kind, 
         .with(new Detail(after.returnedMinor(), after.bankCode(), actor, ""));
   }
 
+  public boolean tellsOfMoneyBack() {
+    return kind == Kind.RETURNED || detail.returnedMinor() > 0;
+  }
+
   public Fact numbered(long given, long atUtcMs) {
     return new Fact(given, atUtcMs, run, offsets, kind, detail);
   }

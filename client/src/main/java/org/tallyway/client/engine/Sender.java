@@ -12,7 +12,6 @@ import java.util.random.RandomGenerator;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
-import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
@@ -20,15 +19,13 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.BatchFrame;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Greeter;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
-import org.tallyway.runtime.json.Json;
-import org.tallyway.runtime.json.JsonException;
-import org.tallyway.runtime.json.JsonValue;
 
 /**
  * Sends decisions and receipts from one loop, with retries and failover, and reports each item as
@@ -170,20 +167,9 @@ public final class Sender {
     checkIdleLogs();
   }
 
-  /**
-   * Asks one gateway, once, for the next changes to a lane's returns. Empty if it gives no list.
-   */
-  public void returnChanges(
-      int lane, String after, Duration timeout, Consumer<Optional<ReturnChanges>> done) {
-    read(
-        ReturnChanges.PATH + "?lane=" + lane + "&after=" + after,
-        timeout,
-        ReturnChanges::read,
-        done);
-  }
-
-  private <T> void read(
-      String path, Duration timeout, Function<JsonValue, T> reader, Consumer<Optional<T>> done) {
+  /** Asks one gateway, once. Empty if it gives no answer that can be read. */
+  public <T> void readFromGateway(
+      String path, Duration timeout, Function<byte[], T> reader, Consumer<Optional<T>> done) {
     Server gateway = outcomes.gateways().pick();
     gateway.send(
         Request.get(gateway.url(), path, timeout).withToken(outcomes.token()),
@@ -191,12 +177,12 @@ public final class Sender {
         result -> done.accept(bodyOf(result, reader)));
   }
 
-  private static <T> Optional<T> bodyOf(HttpResult result, Function<JsonValue, T> reader) {
+  private static <T> Optional<T> bodyOf(HttpResult result, Function<byte[], T> reader) {
     try {
       return result instanceof HttpResult.Answered(Response reply) && reply.status() == 200
-          ? Optional.of(reader.apply(Json.parse(reply.body())))
+          ? Optional.of(reader.apply(reply.body()))
           : Optional.empty();
-    } catch (JsonException garbled) {
+    } catch (InvalidException garbled) {
       return Optional.empty();
     }
   }

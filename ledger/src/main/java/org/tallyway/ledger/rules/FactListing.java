@@ -41,7 +41,11 @@ public record FactListing(ClaimStore store, Spending spending, LongPredicate wit
                 return false;
               }
               records.add(closed);
-              read.addAll(closed.facts());
+              // A return from before a rollback is in doubt, or has had a new fact since.
+              boolean isOld = closed.end().epoch() <= store.history().generation();
+              closed.facts().stream()
+                  .filter(fact -> !(isOld && fact.tellsOfMoneyBack()))
+                  .forEach(read::add);
               return read.size() < IN_PAGE;
             });
     return new ShardFacts(

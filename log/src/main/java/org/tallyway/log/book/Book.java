@@ -1,16 +1,20 @@
 package org.tallyway.log.book;
 
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.tallyway.client.payout.Remarks;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.protocol.decision.PaymentOutcome;
-import org.tallyway.protocol.wire.Wire;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.spend.Fact;
+import org.tallyway.spend.Offsets;
+import org.tallyway.spend.OutcomeRule;
 
 /**
  * What became of each of a lane's decisions, and the feed of changes. It is part of the replicated
@@ -37,10 +41,11 @@ public final class Book {
   private final Groups groups;
   private final Map<Long, Open> changed = new TreeMap<>();
   private Batch unwritten = new Batch();
+  private Events announced = new Events();
   private long appliedIndex;
   private long writtenIndex;
   private long events;
-  private String returns;
+  private String cursor;
   private long uncheckedFrom;
 
   public Book(KeyValue store) {
@@ -51,7 +56,7 @@ public final class Book {
     appliedIndex = position.appliedIndex();
     writtenIndex = appliedIndex;
     events = position.events();
-    returns = position.returns();
+    cursor = position.cursor();
     uncheckedFrom = position.uncheckedFrom();
     if (!position.grouped()) {
       groupAll();
@@ -90,7 +95,6 @@ public final class Book {
     if (!isNew(index)) {
       return;
     }
-    List<Change> changes = new ArrayList<>();
     for (Ask ask : asks) {
       long slot = ask.placement().slot();
       Page page = toChange(slot);
@@ -99,16 +103,15 @@ public final class Book {
             unwritten, new StoredHandlings.Span(ask.placement(), List.of(ask.handling())));
       }
       page.ask(slot, ask.handling(), utcMs);
-      page.takeEarly(slot).ifPresent(change -> takeReturn(change, changes));
+      page.takeEarly(slot).ifPresent(change -> takeReturn(change));
     }
-    publish(changes);
+    publish();
   }
 
   public void take(long index, List<Note> notes, long utcMs) {
     if (isNew(index)) {
-      List<Change> changes = new ArrayList<>();
-      notes.forEach(note -> toChange(note.slot()).take(note, utcMs).ifPresent(changes::add));
-      publish(changes);
+      notes.forEach(note -> toChange(note.slot()).take(note, utcMs).ifPresent(this::announce));
+      publish();
     }
   }
 
@@ -118,7 +121,6 @@ public final class Book {
    */
   public void takeUndated(long index, List<Note> notes) {
     if (isNew(index)) {
-      List<Change> changes = new ArrayList<>();
       for (Note note : notes) {
         Page page = toChange(note.slot());
         boolean cameBack =
@@ -129,29 +131,58 @@ public final class Book {
             cameBack
                 ? page.finish(new Change(note.slot(), note.outcome()))
                 : page.take(note, Page.UNDATED);
-        change.ifPresent(changes::add);
+        change.ifPresent(this::announce);
       }
-      publish(changes);
+      publish();
     }
   }
 
   /**
-   * Takes the ledger's changes to returns between two cursors, if they are the next. So each is
-   * taken once and in order, whichever leader read it.
+   * Takes the ledger's facts between two cursors, if they are the next. So each is taken once and
+   * in order, whichever leader read it.
    */
+  public void takeFacts(long index, String from, String to, List<Fact> facts) {
+    if (isNew(index) && from.equals(cursor)) {
+      cursor = to;
+      facts.forEach(this::takeFact);
+      publish();
+    }
+  }
+
+  private void takeFact(Fact fact) {
+    PaymentReport report = OutcomeRule.reportOf(fact);
+    Remarks remarks = Remarks.of(report);
+    long first = fact.run().slot(0).slot();
+    if (fact.kind() == Fact.Kind.RETURNED || fact.kind() == Fact.Kind.PART_RETURNED) {
+      fact.offsets().stream()
+          .mapToObj(at -> new Change(first + at, report.outcome(), remarks))
+          .forEach(
+              change -> {
+                takeExecution(change.slot());
+                takeReturn(change);
+                follow(change);
+              });
+      return;
+    }
+    BitSet ended = toChange(first).end(fact, report.outcome(), remarks);
+    if (!ended.isEmpty()) {
+      announce(fact.run().number(), ended, report.outcome(), remarks);
+    }
+  }
+
+  /** The same for the changes to returns that an older release read, and for disputed returns. */
   public void takeReturns(long index, String from, String to, List<Change> news) {
-    if (isNew(index) && from.equals(returns)) {
-      returns = to;
-      List<Change> changes = new ArrayList<>();
+    if (isNew(index) && from.equals(cursor)) {
+      cursor = to;
       for (Change change : news) {
         if (change.isExecution()) {
-          takeExecution(change.slot(), changes);
+          takeExecution(change.slot());
         } else {
-          takeReturn(change, changes);
+          takeReturn(change);
         }
       }
       news.forEach(this::follow);
-      publish(changes);
+      publish();
     }
   }
 
@@ -163,15 +194,15 @@ public final class Book {
   }
 
   /** A return that the book has stands, since a rollback may have made the ledger lose it. */
-  private void takeExecution(long slot, List<Change> changes) {
+  private void takeExecution(long slot) {
     switch (outcomeOf(slot)) {
       case UNKNOWN, PAID, RETURNED, RECORDED -> {}
       case NOT_SENT, AT_BANK, IN_DOUBT, REJECTED, CANCELLED ->
-          takeReturn(new Change(slot, PaymentOutcome.PAID), changes);
+          takeReturn(new Change(slot, PaymentOutcome.PAID));
     }
   }
 
-  private void takeReturn(Change change, List<Change> changes) {
+  private void takeReturn(Change change) {
     Page page = toChange(change.slot());
     if (page.get(change.slot()).isEmpty()) {
       // Release 0.1.0 logged it, and it may yet be asked for.
@@ -180,13 +211,13 @@ public final class Book {
     }
     // Only a payment that was executed can come back, and the feed says so first.
     page.take(new Note(change.slot(), PaymentOutcome.PAID, Note.Next.NO_CHANGE), Page.UNDATED)
-        .ifPresent(changes::add);
+        .ifPresent(this::announce);
     PaymentOutcome outcome = outcomeOf(change.slot());
     // A bank may also have paid what was rejected or cancelled.
     if (outcome == PaymentOutcome.PAID
         || outcome == PaymentOutcome.RETURNED
-        || (Tracked.isFinal(outcome) && change.outcome() == PaymentOutcome.PAID)) {
-      page.finish(change).ifPresent(changes::add);
+        || (OutcomeRule.hasEnded(outcome) && change.outcome() == PaymentOutcome.PAID)) {
+      page.finish(change).ifPresent(this::announce);
     }
   }
 
@@ -226,9 +257,9 @@ public final class Book {
     return groups.sizes();
   }
 
-  /** The cursor from which {@link #takeReturns} goes on. */
-  public String returnsCursor() {
-    return returns;
+  /** The cursor from which {@link #takeFacts} goes on. */
+  public String cursor() {
+    return cursor;
   }
 
   /**
@@ -259,14 +290,33 @@ public final class Book {
     return toChange(slot).get(slot).map(Tracked::outcome).orElse(PaymentOutcome.UNKNOWN);
   }
 
-  private void publish(List<Change> changes) {
-    for (int from = 0; from < changes.size(); from += CHANGES_IN_RECORD) {
-      List<Change> part = changes.subList(from, Math.min(changes.size(), from + CHANGES_IN_RECORD));
-      Wire record = out -> Change.encodeAll(out, part);
-      events += part.size();
-      unwritten.put(Keys.CHANGES.of(events), record.toBytes());
+  private void announce(Change change) {
+    announce(
+        Page.numberOf(change.slot()),
+        Offsets.only((int) (change.slot() % Page.SLOTS)),
+        change.outcome(),
+        change.remarks());
+  }
+
+  private void announce(long page, BitSet offsets, PaymentOutcome outcome, Remarks remarks) {
+    announced.add(page, offsets, outcome, remarks);
+    if (announced.size() >= CHANGES_IN_RECORD) {
+      endRecord();
+    }
+  }
+
+  /** Ends a command. */
+  private void publish() {
+    if (announced.size() > 0) {
+      endRecord();
     }
     limitMemory();
+  }
+
+  private void endRecord() {
+    events += announced.size();
+    unwritten.put(Keys.CHANGES.of(events), announced.toBytes());
+    announced = new Events();
   }
 
   private void put(Open open) {
@@ -282,7 +332,7 @@ public final class Book {
   }
 
   private void write() {
-    var position = new Position(appliedIndex, events, returns, uncheckedFrom, true);
+    var position = new Position(appliedIndex, events, cursor, uncheckedFrom, true);
     store.write(unwritten.put(Keys.POSITION.of(0), position.toBytes()));
     unwritten = new Batch();
     writtenIndex = appliedIndex;

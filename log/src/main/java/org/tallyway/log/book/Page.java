@@ -1,6 +1,7 @@
 package org.tallyway.log.book;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,16 +14,20 @@ import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.spend.Fact;
+import org.tallyway.spend.Offsets;
+import org.tallyway.spend.OutcomeRule;
 
 /**
  * Where 1,024 consecutive slots stand: a byte for each, its bank while it is unfinished, and more
  * for the few that need it.
  */
 final class Page implements Wire {
-  static final int SLOTS = 1024;
+  static final int SLOTS = Run.SLOTS;
 
   /** The time of news that format version 2 logged, which has none. */
   static final long UNDATED = 0;
@@ -53,6 +58,12 @@ final class Page implements Wire {
 
   /** How payments that the book does not have yet stand, if some of their money came back. */
   private final Map<Integer, Change> early = new TreeMap<>();
+
+  /** The unfinished slots that are {@linkplain Handling#plain plain}. */
+  private final BitSet plain = new BitSet();
+
+  /** Those in {@link Stage#EXECUTED}. */
+  private final BitSet executed = new BitSet();
 
   private int used;
   private long loggedUtcMs;
@@ -86,6 +97,10 @@ final class Page implements Wire {
       if (in.remaining() > 0) {
         Change.decodeAll(in).forEach(page::keepEarly);
       }
+      if (in.remaining() > 0) {
+        page.plain.or(Offsets.decode(in));
+        page.executed.or(Offsets.decode(in));
+      }
     }
     return page;
   }
@@ -111,8 +126,13 @@ final class Page implements Wire {
     }
     out.number(remarks.size());
     remarks.forEach((at, given) -> out.number(at).put(given));
-    if (!early.isEmpty()) {
+    boolean flagged = !plain.isEmpty() || !executed.isEmpty();
+    if (flagged || !early.isEmpty()) {
       Change.encodeAll(out, List.copyOf(early.values()));
+    }
+    if (flagged) {
+      Offsets.encode(out, plain);
+      Offsets.encode(out, executed);
     }
   }
 
@@ -122,6 +142,16 @@ final class Page implements Wire {
 
   Optional<Tracked> get(long slot) {
     return states[index(slot)] == 0 ? Optional.empty() : Optional.of(tracked(index(slot)));
+  }
+
+  BitSet unfinished() {
+    var found = new BitSet(used);
+    for (int at = 0; at < used; at++) {
+      if (isUnfinished(at)) {
+        found.set(at);
+      }
+    }
+    return found;
   }
 
   /** Does nothing to a slot that it has, so a command may be applied again. */
@@ -158,7 +188,7 @@ final class Page implements Wire {
           ? finish(new Change(note.slot(), PaymentOutcome.PAID, remarks(at).with(Optional.empty())))
           : Optional.empty();
     }
-    if (Tracked.isFinal(note.outcome())) {
+    if (OutcomeRule.hasEnded(note.outcome())) {
       return finish(new Change(note.slot(), note.outcome(), note.remarks()));
     }
     Change before = standing(at);
@@ -168,6 +198,7 @@ final class Page implements Wire {
             : note.outcome() != outcome(at);
     if (isNews && note.outcome() != PaymentOutcome.UNKNOWN) {
       flag(at, note.outcome().ordinal(), OUTCOME & ~note.outcome().ordinal());
+      executed.clear(at);
       remarks.remove(at);
       markedUtcMs.remove(at);
     }
@@ -180,6 +211,23 @@ final class Page implements Wire {
       markedUtcMs.putIfAbsent(at, utcMs);
     }
     return Optional.of(standing(at)).filter(after -> !after.equals(before));
+  }
+
+  /** Takes a fact that ends payments, and gives the slots whose outcome it has changed. */
+  BitSet end(Fact fact, PaymentOutcome outcome, Remarks given) {
+    var ended = new BitSet(fact.offsets().length());
+    for (int at = fact.offsets().nextSetBit(0); at >= 0; at = fact.offsets().nextSetBit(at + 1)) {
+      if (states[at] == 0 || !OutcomeRule.replaces(fact.kind(), outcome(at))) {
+        continue;
+      }
+      if (fact.kind() == Fact.Kind.EXECUTED && isUnfinished(at) && !plain.get(at)) {
+        executed.set(at);
+      } else {
+        finish(at, outcome, given);
+        ended.set(at);
+      }
+    }
+    return ended;
   }
 
   private void follow(int at, Note.Next next, long utcMs) {
@@ -231,15 +279,28 @@ final class Page implements Wire {
     if (!isUnfinished(at) && standing(at).equals(change)) {
       return Optional.empty();
     }
-    states[at] = (byte) ((states[at] & ASKED) | change.outcome().ordinal());
-    sinceUtcMs.remove(at);
-    markedUtcMs.remove(at);
-    if (change.remarks().equals(Remarks.NONE)) {
-      remarks.remove(at);
-    } else {
-      remarks.put(at, change.remarks());
-    }
+    finish(at, change.outcome(), change.remarks());
     return Optional.of(change);
+  }
+
+  private void finish(int at, PaymentOutcome outcome, Remarks given) {
+    states[at] = (byte) ((states[at] & ASKED) | outcome.ordinal());
+    plain.clear(at);
+    executed.clear(at);
+    forget(sinceUtcMs, at);
+    forget(markedUtcMs, at);
+    if (given.equals(Remarks.NONE)) {
+      forget(remarks, at);
+    } else {
+      remarks.put(at, given);
+    }
+  }
+
+  /** The maps are nearly always empty, and then the key need not be boxed. */
+  private static void forget(Map<Integer, ?> bySlot, int at) {
+    if (!bySlot.isEmpty()) {
+      bySlot.remove(at);
+    }
   }
 
   boolean isFinished() {
@@ -298,6 +359,8 @@ final class Page implements Wire {
   private Stage stage(int at) {
     if (!isUnfinished(at)) {
       return Stage.FINISHED;
+    } else if (executed.get(at)) {
+      return Stage.EXECUTED;
     } else if (outcome(at) != PaymentOutcome.NOT_SENT) {
       return outcome(at) == PaymentOutcome.AT_BANK ? Stage.AT_BANK : Stage.IN_DOUBT;
     } else if (!has(at, ASKED)) {
@@ -322,6 +385,7 @@ final class Page implements Wire {
       banks.add(handling.bank());
     }
     states[at] = (byte) (PaymentOutcome.NOT_SENT.ordinal() | flagsOf(handling));
+    plain.set(at, handling.plain());
     used = Math.max(used, at + 1);
     return true;
   }
@@ -347,7 +411,7 @@ final class Page implements Wire {
   }
 
   private boolean isUnfinished(int at) {
-    return states[at] != 0 && !Tracked.isFinal(outcome(at));
+    return states[at] != 0 && !OutcomeRule.hasEnded(outcome(at));
   }
 
   private boolean has(int at, int flag) {

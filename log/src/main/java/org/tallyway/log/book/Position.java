@@ -8,11 +8,11 @@ import org.tallyway.protocol.wire.Wire;
  * How far the book has got.
  *
  * @param appliedIndex that of the last command with news
- * @param returns the cursor after the last of the ledger's changes to returns that it has
+ * @param cursor the place after the last of the ledger's facts that it has
  * @param uncheckedFrom see {@link Book#uncheckedFrom}
  * @param grouped false if format version 2 wrote it, which kept no {@link Groups}
  */
-record Position(long appliedIndex, long events, String returns, long uncheckedFrom, boolean grouped)
+record Position(long appliedIndex, long events, String cursor, long uncheckedFrom, boolean grouped)
     implements Wire {
   static final Position START = new Position(0, 0, "", Book.ALL_CHECKED, true);
 
@@ -30,6 +30,6 @@ record Position(long appliedIndex, long events, String returns, long uncheckedFr
 
   @Override
   public void encode(Encoder out) {
-    out.number(appliedIndex).number(events).text(returns).i64(uncheckedFrom);
+    out.number(appliedIndex).number(events).text(cursor).i64(uncheckedFrom);
   }
 }

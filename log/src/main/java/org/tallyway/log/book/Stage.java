@@ -19,7 +19,11 @@ public enum Stage {
   /** As {@link #TO_CARRY}, for an instant payout. It has a round of its own, beside any file's. */
   TO_HURRY,
   /** It has a final outcome, which a person must still see to. */
-  FINISHED;
+  FINISHED,
+  /**
+   * It was executed, and may have taken money for a payment that had come back. The leader looks.
+   */
+  EXECUTED;
 
   /**
    * Whether the leader presents its payouts to a gateway. A gateway keeps no receipt, so where a

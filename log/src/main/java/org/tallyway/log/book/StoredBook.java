@@ -1,6 +1,7 @@
 package org.tallyway.log.book;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,11 @@ public final class StoredBook {
     return search(pages, page -> page.open(fromSlot).map(this::withBank).filter(wanted), limit);
   }
 
+  /** The offsets of the unfinished decisions in this slot's page. */
+  public BitSet unfinishedAround(long slot) {
+    return page(Page.numberOf(slot)).unfinished();
+  }
+
   Tracked withBank(Tracked decision) {
     return decision.isFinished()
         ? new StoredHandlings(store)
@@ -86,7 +92,7 @@ public final class StoredBook {
         store,
         seen + 1,
         (key, value) -> {
-          List<Change> stored = Decoder.parse(value, Change::decodeAll);
+          List<Change> stored = Events.parse(value);
           long skipped = Math.max(0, seen - (Keys.numberIn(key) - stored.size()));
           stored.stream().skip(skipped).limit(limit - found.size()).forEach(found::add);
           return found.size() < limit;

@@ -2,6 +2,8 @@ package org.tallyway.log.book;
 
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.spend.OutcomeRule;
 
 /**
  * One decision, as the book has it.
@@ -27,7 +29,7 @@ public record Tracked(
     long sinceUtcMs,
     long markedUtcMs) {
   public boolean isFinished() {
-    return isFinal(outcome);
+    return OutcomeRule.hasEnded(outcome);
   }
 
   Tracked withBank(String name) {
@@ -60,10 +62,8 @@ public record Tracked(
     return isFinished() || (asked && outcome != PaymentOutcome.NOT_SENT);
   }
 
-  public static boolean isFinal(PaymentOutcome outcome) {
-    return switch (outcome) {
-      case PAID, REJECTED, CANCELLED, RETURNED, RECORDED -> true;
-      case UNKNOWN, NOT_SENT, AT_BANK, IN_DOUBT -> false;
-    };
+  /** Its outcome as the ledger would put it. */
+  public PaymentReport report() {
+    return PaymentReport.of(outcome, remarks.returnedMinor(), remarks.bankCode());
   }
 }

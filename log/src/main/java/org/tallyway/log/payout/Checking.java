@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.log.book.Group;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.book.Stage;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.state.Lane;
@@ -24,6 +25,7 @@ final class Checking implements Errand {
   private final Notes notes;
   private final RefSifting sifting;
   private final Parking parking;
+  private final AwaitedFacts awaited;
   private final Group group;
   private final long inheritedBelow;
   private long nextSlot;
@@ -33,8 +35,10 @@ final class Checking implements Errand {
       Lane lane,
       Notes notes,
       RefSifting sifting,
+      AwaitedFacts awaited,
       Group group,
       long inheritedBelow) {
+    this.awaited = awaited;
     this.sifting = sifting;
     this.world = world;
     this.lane = lane;
@@ -54,12 +58,17 @@ final class Checking implements Errand {
                     group,
                     from,
                     share -> isDue(share.firstSlot(), share.sinceUtcMs()),
-                    decision -> isDue(decision.slot(), decision.sinceUtcMs()),
+                    this::isDue,
                     AT_ONCE),
             (_, found) -> found,
             world.loop())
         .thenComposeAsync(
             found -> found.map(some -> check(some, readUtcMs)).orElse(NOTHING), world.loop());
+  }
+
+  private boolean isDue(Tracked decision) {
+    return isDue(decision.slot(), decision.sinceUtcMs())
+        && (group.stage() == Stage.EXECUTED || !awaited.has(decision.slot()));
   }
 
   private boolean isDue(long slot, long sinceUtcMs) {

@@ -21,7 +21,6 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Note;
-import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -186,12 +185,7 @@ final class Courier {
     public void executed(BitSet positions) {
       refused = false;
       inHand.addAndGet(-positions.cardinality());
-      notes.send(
-          header.lane(),
-          positions.stream()
-              .mapToObj(
-                  at -> new Note(header.firstSlot() + at, PaymentOutcome.PAID, Note.Next.NO_CHANGE))
-              .toList());
+      notes.executed(header.firstSlot(), positions);
       listener.executed(positions);
     }
 
@@ -246,9 +240,6 @@ final class Courier {
     return loads.stream().map(Load::receipt).toList();
   }
 
-  /** One lane's executed holds and claw-backs that have a ref. */
-  private record Taken(List<Note> notes, Map<Long, Decision> decisions) {}
-
   /** One call's loads, until each has ended. */
   private final class Trip {
     private final Loop loop;
@@ -257,7 +248,6 @@ final class Courier {
     private final long deadline;
     private final Listener listener;
     private final Map<Integer, List<Note>> unsent = new TreeMap<>();
-    private final Map<Integer, Taken> takings = new TreeMap<>();
 
     /** Those with a ref, which may be presented again, but only on a new verdict. */
     private final Map<Integer, Load> followers = new HashMap<>();
@@ -311,19 +301,7 @@ final class Courier {
       }
       SlotId slot = slots.get(index);
       Note note = delivered.note(slot.slot(), urgency == Urgency.INSTANT);
-      Optional<Decision> taking =
-          note.outcome() == PaymentOutcome.PAID && followers.containsKey(index)
-              ? follower(index).follower().filter(RefRule::takesMoney)
-              : Optional.empty();
-      if (taking.isPresent()) {
-        Taken taken =
-            takings.computeIfAbsent(
-                slot.lane(), _ -> new Taken(new ArrayList<>(), new TreeMap<>()));
-        taken.notes().add(note);
-        taken.decisions().put(slot.slot(), taking.get());
-      } else {
-        unsent.computeIfAbsent(slot.lane(), _ -> new ArrayList<>()).add(note);
-      }
+      unsent.computeIfAbsent(slot.lane(), _ -> new ArrayList<>()).add(note);
       if ((urgency == Urgency.INSTANT || urgency == Urgency.BULK)
           && outcome instanceof Outcome.Answered<PaymentReply>(PaymentReply reply)
           && reply.result() instanceof PaymentResult.AlreadySpent) {
@@ -336,12 +314,7 @@ final class Courier {
     private void flush() {
       unsent.forEach(this::report);
       unsent.clear();
-      takings.forEach(
-          (lane, taken) ->
-              new LateTakings(refs)
-                  .checked(taken.notes(), taken.decisions(), _ -> false)
-                  .thenAccept(checked -> notes.send(lane, checked)));
-      takings.clear();
+
       if (!spent.isEmpty()) {
         askWhatCameBack(List.copyOf(spent));
         spent.clear();

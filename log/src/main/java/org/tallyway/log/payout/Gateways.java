@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -13,8 +15,10 @@ import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.engine.Sender;
+import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
 
 /** The way to the gateways from each of a log node's loops. It follows changes to their list. */
@@ -83,6 +87,21 @@ public final class Gateways {
         QUERY_PATIENCE,
         progress -> from(loop).park(slots, parked, QUERY_PATIENCE, progress),
         done);
+  }
+
+  /** A lane's facts after a cursor, if a gateway gives any. It completes on the loop. */
+  CompletableFuture<Optional<FactPage>> facts(Loop loop, int lane, String after, boolean patient) {
+    if (!areKnown()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    var heard = new CompletableFuture<Optional<FactPage>>();
+    from(loop)
+        .readFromGateway(
+            FactPage.PATH + "?lane=" + lane + "&patient=" + (patient ? 1 : 0) + "&after=" + after,
+            QUERY_PATIENCE,
+            body -> Decoder.parse(body, FactPage::decode),
+            heard::complete);
+    return heard;
   }
 
   private void ask(

@@ -47,6 +47,7 @@ import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.spend.OutcomeRule;
 
 /**
  * A leader's answers to questions about its lane's payouts. The book says which decisions to look
@@ -77,9 +78,12 @@ final class LaneAnswers {
   private final EarlierLanes earlier;
   private final WindowKeeper keeper;
   private final Barring barring;
+  private final AwaitedFacts awaited;
   private final Loop replicaLoop;
 
-  LaneAnswers(PayoutWorld world, Lane lane, EarlierLanes earlier, Barring barring) {
+  LaneAnswers(
+      PayoutWorld world, Lane lane, EarlierLanes earlier, Barring barring, AwaitedFacts awaited) {
+    this.awaited = awaited;
     this.barring = barring;
     keeper = barring.keeper();
     this.earlier = earlier;
@@ -352,6 +356,8 @@ final class LaneAnswers {
   private void withOutcomes(List<Stored> stored, RpcMethod method, Consumer<List<Payout>> done) {
     List<SlotId> slots =
         stored.stream().map(each -> new SlotId(lane.number(), each.slot())).toList();
+    // Before the ledger is asked, since a fact that arrives meanwhile is awaited no more.
+    List<PaymentReport> known = stored.stream().map(this::known).toList();
     world
         .gateways()
         .reports(
@@ -361,47 +367,31 @@ final class LaneAnswers {
             outcomes ->
                 done.accept(
                     IntStream.range(0, stored.size())
-                        .mapToObj(i -> payout(stored.get(i), outcomes.get(i)))
+                        .mapToObj(
+                            i ->
+                                payout(
+                                    stored.get(i),
+                                    OutcomeRule.toTell(known.get(i), outcomes.get(i))))
                         .toList()));
   }
 
-  /**
-   * Whether the book has more money back than a report of paid. An undo soon reaches the book, and
-   * a return that a rollback lost waits for a person.
-   */
-  private static boolean hasMoreBack(Tracked had, PaymentReport report) {
-    return report.outcome() == PaymentOutcome.PAID
-        && (had.outcome() == PaymentOutcome.RETURNED
-            || had.remarks().returnedMinor() > report.returnedMinor());
+  private PaymentReport known(Stored stored) {
+    PaymentReport inBook = stored.tracked().map(Tracked::report).orElse(PaymentReport.UNKNOWN);
+    return !OutcomeRule.hasEnded(inBook.outcome()) && awaited.has(stored.slot())
+        ? PaymentReport.of(PaymentOutcome.PAID)
+        : inBook;
   }
 
-  private Payout payout(Stored stored, PaymentReport heard) {
+  private Payout payout(Stored stored, PaymentReport report) {
     Optional<Tracked> tracked = stored.tracked();
-    PaymentReport fromLedger =
-        tracked.filter(had -> hasMoreBack(had, heard)).isPresent() ? PaymentReport.UNKNOWN : heard;
-    // The ledger hears of an execution a moment after the log does, and of a return before it.
-    // So "paid" needs at least its word that nothing has come back.
-    // An engine pays anew on every other ending, and an undo or a bank's late settlement can
-    // overturn those. So only the ledger may tell of one, unless a rollback has made it forget.
-    Optional<Tracked> ahead =
-        tracked.filter(
-            had ->
-                switch (had.outcome()) {
-                  case PAID ->
-                      had.remarks().returnedMinor() == 0
-                          && heard.outcome() != PaymentOutcome.UNKNOWN
-                          && !Tracked.isFinal(fromLedger.outcome());
-                  case REJECTED, CANCELLED -> fromLedger.outcome() == PaymentOutcome.IN_DOUBT;
-                  default -> false;
-                });
-    PaymentOutcome outcome = ahead.map(Tracked::outcome).orElse(fromLedger.outcome());
+    PaymentOutcome outcome = report.outcome();
     // The book's reason stands unless the ledger knows that the payout has moved on.
     Remarks remarks =
         tracked
             .filter(had -> had.outcome() == outcome || outcome == PaymentOutcome.UNKNOWN)
-            .filter(had -> had.needsPerson() || ahead.isPresent())
+            .filter(Tracked::needsPerson)
             .map(Tracked::remarks)
-            .orElse(Remarks.of(fromLedger));
+            .orElse(Remarks.of(report));
     return new Payout(
         stored.id(),
         lane.number(),

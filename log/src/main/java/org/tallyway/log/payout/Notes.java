@@ -2,6 +2,7 @@ package org.tallyway.log.payout;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import org.tallyway.log.book.Note;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.replication.Outcome;
@@ -19,8 +21,9 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcMethod;
 
 /**
- * Takes news of payments to each lane's leader, which replicates it. News that is lost costs only
- * time, since the leader asks again about whatever stays unfinished.
+ * Takes a sender's news of payouts to each lane's leader, which replicates all but executions.
+ * Those come as the ledger's facts. News that is lost costs only time, since the leader asks again
+ * about whatever stays unfinished.
  */
 final class Notes {
   private static final RpcMethod NOTE = RpcMethod.of("log.notes", Role.LOG);
@@ -38,18 +41,37 @@ final class Notes {
   private final Loop replicaLoop;
   private final Leaders leaders;
   private final Calendar clock;
+  private final AwaitedFacts awaited;
   private final Map<Integer, Tray> byLane = new ConcurrentHashMap<>();
 
-  Notes(Lane lane, Loop replicaLoop, Leaders leaders, Calendar clock) {
+  Notes(Lane lane, Loop replicaLoop, Leaders leaders, Calendar clock, AwaitedFacts awaited) {
     this.lane = lane;
     this.replicaLoop = replicaLoop;
     this.leaders = leaders;
     this.clock = clock;
+    this.awaited = awaited;
     leaders.serve(
         NOTE,
         request ->
-            enter(Decoder.parse(request.body(), in -> in.list(IN_COMMAND, Note::decode)))
+            hear(Decoder.parse(request.body(), in -> in.list(IN_COMMAND, Note::decode)))
                 .thenAccept(entered -> request.reply(entered ? TAKEN : new byte[0])));
+  }
+
+  /** Of a batch that this node has signed. Call it before any caller is answered. Any thread. */
+  void executed(long firstSlot, BitSet positions) {
+    awaited.expect(firstSlot, positions);
+  }
+
+  private CompletableFuture<Boolean> hear(List<Note> notes) {
+    List<Note> news = new ArrayList<>();
+    for (Note note : notes) {
+      if (note.outcome() == PaymentOutcome.PAID) {
+        awaited.expect(note.slot(), 1);
+      } else if (!awaited.has(note.slot())) {
+        news.add(note);
+      }
+    }
+    return news.isEmpty() ? CompletableFuture.completedFuture(true) : enter(news);
   }
 
   /** Says whether this node, as the leader, has had them replicated. Any thread. */

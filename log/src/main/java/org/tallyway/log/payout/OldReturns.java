@@ -37,8 +37,7 @@ record OldReturns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
     return book.uncheckedFrom() == Book.ALL_CHECKED
         ? Optional.empty()
         : Optional.of(
-            new Read(
-                book.returnsCursor(), book.written().oldReturns(book.uncheckedFrom(), AT_ONCE)));
+            new Read(book.cursor(), book.written().oldReturns(book.uncheckedFrom(), AT_ONCE)));
   }
 
   private CompletableFuture<Step> check(Read read) {

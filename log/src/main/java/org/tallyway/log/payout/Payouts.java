@@ -77,7 +77,8 @@ public final class Payouts {
     var room = new Stage.Limits(world.inHandLimit() / 2, MAX_BULK_WAITING);
     bulk = new Stage(world.loop()::nanoTime, BULK_PATIENCE, room, room);
     genesis = world.operator().genesis();
-    var notes = new Notes(lane, replicaLoop, leaders, world.rules().clock());
+    var awaited = new AwaitedFacts();
+    var notes = new Notes(lane, replicaLoop, leaders, world.rules().clock(), awaited);
     questions = new Questions(working, leaders);
     var refs = new RefLookUp(questions, world.operator(), leaders.loop());
     courier =
@@ -92,12 +93,19 @@ public final class Payouts {
                     new Frames(world, courier, plain.get().allowance()),
                     this::startCarefully)
                 ::pay;
-    var answers = new LaneAnswers(world, lane, earlier, barring);
+
+    var answers = new LaneAnswers(world, lane, earlier, barring, awaited);
     answers.serveOn(leaders);
     resuming = new Resuming(world, lane.number(), notes, questions, working);
     resuming.serveOn(leaders, answers);
     following = new Followers.Helpers(world, refs, notes);
-    var reconciler = new Reconciler(world, lane, courier, notes, following.refs());
+    var facts =
+        new FactFollower(
+            world,
+            lane,
+            notes,
+            () -> CompletableFuture.supplyAsync(barring.keeper()::holdsWholeHistory, replicaLoop));
+    var reconciler = new Reconciler(world, lane, courier, notes, following.refs(), awaited, facts);
     attention = new Attention(lane.number(), reconciler::sizes, metrics);
     metrics.gauge(
         "tallyway_log_payouts_in_hand",

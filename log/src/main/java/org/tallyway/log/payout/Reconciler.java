@@ -24,6 +24,9 @@ final class Reconciler {
   /** Makes the longest pause 2 s, which is how late a bank's return to work is noticed. */
   private static final int MOST_DOUBLINGS = 3;
 
+  /** For so long after the book has changed, facts are read at every beat. */
+  private static final int BUSY_BEATS = 8;
+
   private record Try(long beat, Errand errand, int misses, Tour tour) {}
 
   /** The errands of one group, or of the lane, which end together. */
@@ -36,23 +39,36 @@ final class Reconciler {
   private final Courier courier;
   private final Notes notes;
   private final RefSifting sifting;
+  private final AwaitedFacts awaited;
+  private final FactFollower facts;
   private final PriorityQueue<Try> tries = new PriorityQueue<>(Comparator.comparingLong(Try::beat));
   private final Map<Group, Tour> tours = new HashMap<>();
   private volatile Map<Group, Long> sizes = Map.of();
   private Tour term = new Tour();
   private long beat;
+  private long lastBusyBeat;
   private long entriesSeen = -1;
   private boolean surveying;
 
   /** The last leader had most of these slots in hand, and may be dead. Negative while following. */
   private long inheritedBelow = -1;
 
-  Reconciler(PayoutWorld world, Lane lane, Courier courier, Notes notes, RefLookUp refs) {
+  Reconciler(
+      PayoutWorld world,
+      Lane lane,
+      Courier courier,
+      Notes notes,
+      RefLookUp refs,
+      AwaitedFacts awaited,
+      FactFollower facts) {
+    this.awaited = awaited;
+    this.facts = facts;
     sifting = new RefSifting(world, lane, refs, courier, notes);
     this.world = world;
     this.lane = lane;
     this.courier = courier;
     this.notes = notes;
+    new LateFacts(world, lane, awaited, courier, sifting, notes).start();
     world.loop().every(BEAT, this::beat);
   }
 
@@ -71,14 +87,17 @@ final class Reconciler {
 
   private void beat() {
     beat++;
+
     if (!lane.replica().leading() || !world.rules().clock().isSettled()) {
       standDown();
       return;
     }
     long entries = lane.machine().map(LaneMachine::bookEntries).orElse(entriesSeen);
     if (entries != entriesSeen && !surveying) {
+      lastBusyBeat = beat;
       survey(entries);
     }
+    facts.beat(beat - lastBusyBeat < BUSY_BEATS);
     while (!tries.isEmpty() && tries.peek().beat() <= beat) {
       run(tries.remove());
     }
@@ -105,7 +124,7 @@ final class Reconciler {
                 entriesSeen = entries;
                 if (inheritedBelow < 0) {
                   inheritedBelow = found.get().getKey();
-                  run(new Try(beat, new Returns(world, lane, notes), 0, term));
+
                   run(new Try(beat, new OldReturns(world, lane, notes), 0, term));
                 }
                 follow(found.get().getValue());
@@ -123,9 +142,9 @@ final class Reconciler {
       var tour = new Tour();
       if (group.stage() != Stage.FINISHED && tours.putIfAbsent(group, tour) == null) {
         List<Errand> errands = new ArrayList<>();
-        errands.add(new Checking(world, lane, notes, sifting, group, inheritedBelow));
+        errands.add(new Checking(world, lane, notes, sifting, awaited, group, inheritedBelow));
         if (group.stage().isCarried()) {
-          errands.add(new Sending(world, lane, courier, sifting, group));
+          errands.add(new Sending(world, lane, courier, sifting, awaited, group));
         }
         errands.forEach(errand -> run(new Try(beat, errand, 0, tour)));
       }

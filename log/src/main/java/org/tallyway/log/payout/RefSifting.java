@@ -111,7 +111,11 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
     if (paid.isEmpty()) {
       return CompletableFuture.completedFuture(news);
     }
-    return decisionsIn(paid, RefRule::takesMoney)
+    return lane.consult(
+            _ -> paid,
+            (store, _) -> decisionsIn(store, notPlain(store, paid), RefRule::takesMoney),
+            world.readers())
+        .thenApply(found -> found.orElse(Map.of()))
         .thenCompose(takings -> new LateTakings(refs).checked(news, takings, overdue));
   }
 
@@ -134,6 +138,11 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
           .ifPresent(decision -> followers.put(slot, decision));
     }
     return followers;
+  }
+
+  private List<Long> notPlain(LaneStore store, List<Long> slots) {
+    var receipts = new StoredReceipts(store, world.operator());
+    return slots.stream().filter(slot -> !receipts.isPlain(slot)).toList();
   }
 
   private CompletableFuture<Set<Long>> thatMayGo(Map<Long, Decision> followers) {

@@ -40,6 +40,7 @@ final class Sending implements Errand {
   private final Lane lane;
   private final Courier courier;
   private final RefSifting sifting;
+  private final AwaitedFacts awaited;
   private final Group group;
   private final Set<Long> onTheWay = ConcurrentHashMap.newKeySet();
   private CompletableFuture<Boolean> roomMade = new CompletableFuture<>();
@@ -50,7 +51,14 @@ final class Sending implements Errand {
   /** That rests only the next round, since the payouts further on may need no audit. */
   private boolean awaitsAudit;
 
-  Sending(PayoutWorld world, Lane lane, Courier courier, RefSifting sifting, Group group) {
+  Sending(
+      PayoutWorld world,
+      Lane lane,
+      Courier courier,
+      RefSifting sifting,
+      AwaitedFacts awaited,
+      Group group) {
+    this.awaited = awaited;
     this.sifting = sifting;
     this.world = world;
     this.lane = lane;
@@ -91,7 +99,10 @@ final class Sending implements Errand {
   }
 
   private boolean isDue(Tracked payout) {
-    return payout.asked() && !world.rules().isBarred(payout) && !onTheWay.contains(payout.slot());
+    return payout.asked()
+        && !world.rules().isBarred(payout)
+        && !onTheWay.contains(payout.slot())
+        && !awaited.has(payout.slot());
   }
 
   private Read read(LaneStore store, StoredBook.Found found) {

@@ -47,6 +47,10 @@ final class StoredReceipts {
     return batches.holding(store, at).publicPart(at.position(), operator);
   }
 
+  boolean isPlain(long slot) {
+    return span(slot).filter(span -> span.handling(slot).plain()).isPresent();
+  }
+
   Optional<KeyedBody> body(long slot) {
     return span(slot)
         .map(span -> span.handling(slot))

@@ -18,6 +18,7 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Level;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.spend.Fact;
 
 /** What a lane's leader replicates. Each is safe to apply twice. */
 public sealed interface Command extends Wire {
@@ -43,6 +44,11 @@ public sealed interface Command extends Wire {
       case TakeReturns.KIND ->
           new TakeReturns(
               in.text(Integer.MAX_VALUE), in.text(Integer.MAX_VALUE), Change.decodeAll(in));
+      case TakeFacts.KIND ->
+          new TakeFacts(
+              in.text(Integer.MAX_VALUE),
+              in.text(Integer.MAX_VALUE),
+              in.list(Integer.MAX_VALUE, Fact::decode));
       case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
       case Agree.KIND -> new Agree(Terms.decode(in));
       case Restore.KIND -> new Restore(in.list(Integer.MAX_VALUE, Restore.Run::decode));
@@ -295,7 +301,22 @@ public sealed interface Command extends Wire {
     }
   }
 
-  /** Enters the ledger's changes to returns between two of its cursors. */
+  /** Enters the ledger's facts between two of its cursors. */
+  record TakeFacts(String from, String to, List<Fact> facts) implements ForBook {
+    private static final int KIND = 19;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.takeFacts(index, from, to, facts);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).text(from).text(to).list(facts);
+    }
+  }
+
+  /** See {@link Book#takeReturns}. */
   record TakeReturns(String from, String to, List<Change> changes) implements ForBook {
     private static final int KIND = 13;
 

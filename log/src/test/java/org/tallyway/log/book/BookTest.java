@@ -103,7 +103,7 @@ class BookTest {
 
     assertThat(feed())
         .containsExactly(new Change(1, PaymentOutcome.CANCELLED), undone, back, undone);
-    assertThat(book.returnsCursor()).isEqualTo("3");
+    assertThat(book.cursor()).isEqualTo("3");
   }
 
   @Test

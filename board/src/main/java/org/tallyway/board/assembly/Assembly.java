@@ -340,10 +340,19 @@ public final class Assembly implements Ordering {
 
   private void hear(int party, Stance stance) {
     if (!stopped && roll.isNews(party, stance)) {
-      changed();
+      if (!canWaitForTick(party, stance)) {
+        changed();
+      }
       messageChecker.hear(party, stance);
       rejoining.hear(party, stance);
     }
+  }
+
+  /** Most stances are heartbeats, or late words on a block that is already applied. */
+  private boolean canWaitForTick(int party, Stance stance) {
+    return serving
+        && stance.highestNamed() <= decided.height()
+        && roll.of(party).filter(stance::standsAs).isPresent();
   }
 
   private void hear(int party, Tabling tabling) {

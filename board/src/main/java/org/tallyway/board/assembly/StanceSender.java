@@ -92,11 +92,6 @@ final class StanceSender {
   }
 
   private static boolean saysTheSame(Stance one, Stance other) {
-    return one.boot() == other.boot()
-        && one.footing() == other.footing()
-        && one.term() == other.term()
-        && one.vote().equals(other.vote())
-        && one.support().equals(other.support())
-        && one.sightings().equals(other.sightings());
+    return one.standsAs(other) && one.support().equals(other.support());
   }
 }

@@ -114,6 +114,23 @@ public record Stance(
     return mandate.term();
   }
 
+  /** Whether the two differ in nothing but the blocks that they name. */
+  public boolean standsAs(Stance other) {
+    return boot == other.boot
+        && footing == other.footing
+        && term() == other.term()
+        && vote.equals(other.vote)
+        && sightings.equals(other.sightings);
+  }
+
+  /** The height of the highest block that it backs or has applied. */
+  public long highestNamed() {
+    long acknowledged = support.acknowledged().map(its -> its.proposal().mark().height()).orElse(0L);
+    long locked = support.lock().map(its -> its.motion().mark().height()).orElse(0L);
+    long held = support.held().map(Mark::height).orElse(0L);
+    return Math.max(Math.max(acknowledged, locked), Math.max(held, decided.height()));
+  }
+
   public boolean admitted() {
     return footing != Footing.SUSPECT;
   }

@@ -57,6 +57,17 @@ public final class Books {
         new Job(lines -> transfers.stream().map(transfer -> take(transfer, lines)).toList(), done));
   }
 
+  /** As {@link #handOver}, but an attempt that has a verdict gets that again. */
+  boolean handOverUnlessSeen(HandOver transfer, Consumer<Verdict> done) {
+    return offer(
+        new Job(
+            lines -> {
+              Verdict earlier = index.verdict(transfer.attempt());
+              return List.of(earlier == Verdict.NOT_SEEN ? take(transfer, lines) : earlier);
+            },
+            verdicts -> done.accept(verdicts.getFirst())));
+  }
+
   /** Says what became of attempts, and with {@code fence} bars for ever those not yet seen. */
   public boolean enquire(List<AttemptId> attempts, boolean fence, Consumer<List<Verdict>> done) {
     return offer(

@@ -56,6 +56,15 @@ final class Clearing {
     return true;
   }
 
+  /** An enquiry and a transfer with no delay, for one sync. {@code done} runs on any thread. */
+  boolean takeNowUnlessSeen(Books.HandOver transfer, Consumer<Verdict> done) {
+    if (held.contains(transfer.attempt())) {
+      done.accept(Verdict.PENDING);
+      return true;
+    }
+    return books.handOverUnlessSeen(transfer, done);
+  }
+
   private Conveyor<Due> conveyorOn(Loop loop) {
     return new Conveyor<>(
         loop, BATCH_LIMIT, BATCHES_IN_FLIGHT, (batch, returned) -> enter(loop, batch, returned));

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,8 @@ final class JournalIndex {
   private static final int LINES_BETWEEN_SAVES = 1 << 15;
   private static final int EXECUTIONS_BETWEEN_MARKS = 1024;
   private static final int FENCE_FILTER_BITS = 1 << 20;
+  private static final int GROUP_FILTER_BITS = 1 << 16;
+  private static final int GROUPS_FILTERED = 2048;
   private static final byte[] PROGRESS = {'p'};
   private static final byte[] FENCE_FILTER = {'f'};
 
@@ -38,6 +41,9 @@ final class JournalIndex {
 
   /** Has a bit for every fenced attempt, so that nearly no transfer needs a look-up. */
   private final BitSet fenceFilter;
+
+  /** Has a bit for every attempt of each group lately asked about, since most keys are new. */
+  private final LinkedHashMap<String, BitSet> groupFilters = new LinkedHashMap<>();
 
   private boolean fenceFilterChanged;
   private int unsavedLines;
@@ -62,8 +68,13 @@ final class JournalIndex {
     long executions = end.executions();
     for (Line line : lines) {
       AttemptId attempt = line.attempt();
+      String group = group(attempt);
+      BitSet filter = groupFilters.get(group);
+      if (filter != null) {
+        filter.set(groupBit(attempt.number()));
+      }
       unsaved
-          .computeIfAbsent(group(attempt), _ -> new Encoder())
+          .computeIfAbsent(group, _ -> new Encoder())
           .i64(attempt.number())
           .i32(attempt.reference().hashCode())
           .choice(line.verdict());
@@ -104,11 +115,10 @@ final class JournalIndex {
   /** The first verdict on an attempt. */
   Verdict verdict(AttemptId attempt) {
     String group = group(attempt);
-    var parts = new ArrayList<byte[]>();
-    store.scan(
-        groupKey(group, 0), groupKey(group, Long.MAX_VALUE), (_, entries) -> parts.add(entries));
-    Optional.ofNullable(unsaved.get(group)).ifPresent(entries -> parts.add(entries.toArray()));
-    for (byte[] part : parts) {
+    if (!filterOf(group).get(groupBit(attempt.number()))) {
+      return Verdict.NOT_SEEN;
+    }
+    for (byte[] part : partsOf(group)) {
       var entries = ByteBuffer.wrap(part);
       for (int at = 0; at < part.length; at += ENTRY_BYTES) {
         if (entries.getLong(at) == attempt.number()
@@ -118,6 +128,35 @@ final class JournalIndex {
       }
     }
     return Verdict.NOT_SEEN;
+  }
+
+  private List<byte[]> partsOf(String group) {
+    var parts = new ArrayList<byte[]>();
+    store.scan(
+        groupKey(group, 0), groupKey(group, Long.MAX_VALUE), (_, entries) -> parts.add(entries));
+    Optional.ofNullable(unsaved.get(group)).ifPresent(entries -> parts.add(entries.toArray()));
+    return parts;
+  }
+
+  private BitSet filterOf(String group) {
+    BitSet filter = groupFilters.get(group);
+    if (filter == null) {
+      filter = new BitSet(GROUP_FILTER_BITS);
+      for (byte[] part : partsOf(group)) {
+        for (int at = 0; at < part.length; at += ENTRY_BYTES) {
+          filter.set(groupBit(ByteBuffer.wrap(part).getLong(at)));
+        }
+      }
+      groupFilters.put(group, filter);
+      if (groupFilters.size() > GROUPS_FILTERED) {
+        groupFilters.pollFirstEntry();
+      }
+    }
+    return filter;
+  }
+
+  private static int groupBit(long attempt) {
+    return Long.hashCode(attempt) & (GROUP_FILTER_BITS - 1);
   }
 
   /** A place shortly before the execution with this number. Any thread may ask. */

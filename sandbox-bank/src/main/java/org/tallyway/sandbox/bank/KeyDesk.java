@@ -2,7 +2,6 @@ package org.tallyway.sandbox.bank;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,11 +15,11 @@ import org.tallyway.runtime.http.ResultSink;
  * and outlives a restart. Any thread may call, and callbacks run on any.
  */
 final class KeyDesk {
-  /** A key whose age is forgotten never expires. */
-  private static final int AGES_REMEMBERED = 1 << 18;
-
   private final Clearing clearing;
-  private final LinkedHashMap<AttemptId, Long> firstUsedAt = new LinkedHashMap<>();
+
+  /** A key whose age is forgotten never expires. */
+  private final KeyAges ages = new KeyAges();
+
   private final Set<AttemptId> inUse = ConcurrentHashMap.newKeySet();
   private volatile KeyTerms terms = KeyTerms.USUAL;
   private long second;
@@ -71,6 +70,12 @@ final class KeyDesk {
         };
     boolean expired = use(key, loop.nanoTime()) || !keyed;
     KeyTerms now = terms;
+    if (now.funded() && now.settleMs() == 0 && delays.equals(Delays.NONE) && !expired) {
+      if (!clearing.takeNowUnlessSeen(transfer, answer)) {
+        answer.accept(Verdict.NOT_SEEN);
+      }
+      return;
+    }
     ask(
         key,
         !now.funded(),
@@ -114,25 +119,16 @@ final class KeyDesk {
 
   /** Says whether the key had expired. If so, or if it is new, its life begins. */
   private synchronized boolean use(AttemptId key, long now) {
-    Long first = firstUsedAt.putIfAbsent(key, now);
-    boolean expired = first != null && millisSince(first, now) >= terms.keyLifeMs();
-    if (expired) {
-      firstUsedAt.put(key, now);
-    }
-    if (firstUsedAt.size() > AGES_REMEMBERED) {
-      firstUsedAt.pollFirstEntry();
+    long ageMs = ages.of(key, now);
+    boolean expired = ageMs >= terms.keyLifeMs();
+    if (expired || ageMs == KeyAges.UNKNOWN) {
+      ages.begin(key, now);
     }
     return expired;
   }
 
   private synchronized boolean isHidden(AttemptId key, long now) {
-    Long first = firstUsedAt.get(key);
-    return first != null
-        && terms.lookUpLagMs() > 0
-        && millisSince(first, now) < terms.lookUpLagMs();
-  }
-
-  private static long millisSince(long then, long now) {
-    return TimeUnit.NANOSECONDS.toMillis(now - then);
+    long ageMs = ages.of(key, now);
+    return ageMs != KeyAges.UNKNOWN && ageMs < terms.lookUpLagMs();
   }
 }

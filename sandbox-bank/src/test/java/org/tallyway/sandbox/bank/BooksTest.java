@@ -53,6 +53,25 @@ class BooksTest {
     }
   }
 
+  @Test
+  void aKeyIsActedOnOnceHoweverLongAgoItWasFirstSeen() {
+    var random = new SplittableRandom(5);
+    var instruction = new Instruction("id", "pay", 1, "EUR", "bank-0", "A1");
+    // They lie in more groups than have a filter, and are enough to be saved.
+    int[] keys = random.ints(0, 3_000_000).distinct().limit(40_000).toArray();
+    for (int pass = 1; pass <= 3; pass++) {
+      var verdicts = new ArrayList<Verdict>();
+      for (int key : keys) {
+        books.handOverUnlessSeen(new Books.HandOver(attempt(key), instruction), verdicts::add);
+      }
+      assertThat(verdicts).hasSize(keys.length).containsOnly(Verdict.EXECUTED);
+      assertThat(books.executionCount()).isEqualTo(keys.length);
+      if (pass == 2) {
+        books = new Books(journal.afterCrash(random), index.afterCrash(random), Runnable::run);
+      }
+    }
+  }
+
   private List<Verdict> send(int from, int to) {
     var instruction = new Instruction("id", "pay", 1, "EUR", "bank-0", "A1");
     var verdicts = new ArrayList<Verdict>();

@@ -125,7 +125,8 @@ public record Stance(
 
   /** The height of the highest block that it backs or has applied. */
   public long highestNamed() {
-    long acknowledged = support.acknowledged().map(its -> its.proposal().mark().height()).orElse(0L);
+    long acknowledged =
+        support.acknowledged().map(its -> its.proposal().mark().height()).orElse(0L);
     long locked = support.lock().map(its -> its.motion().mark().height()).orElse(0L);
     long held = support.held().map(Mark::height).orElse(0L);
     return Math.max(Math.max(acknowledged, locked), Math.max(held, decided.height()));

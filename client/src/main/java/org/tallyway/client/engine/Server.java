@@ -36,6 +36,14 @@ final class Server {
 
   private static final int ROUND_TRIPS_KEPT = 4;
 
+  /**
+   * A node that is given up on again and again is only overloaded, and sending its work twice makes
+   * that worse. So each time within this long of the last doubles the patience.
+   */
+  private static final long GIVING_UP_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final int MOST_DOUBLINGS = 3;
+
   /** A request that is out. */
   private static final class Flight {
     private final BooleanSupplier canGoElsewhere;
@@ -57,6 +65,8 @@ final class Server {
   private OptionalLong roundTrip = OptionalLong.empty();
   private boolean measuring;
   private int untaken;
+  private int doublings;
+  private long gaveUpAt;
   private long behindUntil;
   private boolean up = true;
   private boolean leftWhenUnready;
@@ -266,7 +276,9 @@ final class Server {
       watch();
     } else {
       Loop.Timer suspicion = loop.schedule(QUIET, () -> up &= heard);
-      Duration timeout = flights.isEmpty() ? IDLE_PROBE_TIMEOUT : probeTimeout;
+      doublings = loop.nanoTime() - gaveUpAt < GIVING_UP_MEMORY_NANOS ? doublings : 0;
+      Duration timeout =
+          flights.isEmpty() ? IDLE_PROBE_TIMEOUT : probeTimeout.multipliedBy(1L << doublings);
       long sentAt = loop.nanoTime();
       probes.send(
           healthRequest(timeout),
@@ -284,8 +296,11 @@ final class Server {
     boolean answered = health instanceof HttpResult.Answered;
     up = answered ? isReady(health) : up && heard;
     if (!up && !heard && (!answered || leftWhenUnready)) {
+      int more = Math.min(doublings + 1, MOST_DOUBLINGS);
       for (Flight flight : List.copyOf(flights)) {
         if (flight.canGoElsewhere.getAsBoolean() && flights.remove(flight)) {
+          doublings = more;
+          gaveUpAt = loop.nanoTime();
           flight.done.accept(new HttpResult.Unknown(url + ": it stopped answering"));
         }
       }

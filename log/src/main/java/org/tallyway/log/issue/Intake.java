@@ -20,7 +20,10 @@ public final class Intake {
 
   private static final int MAX_BULK_WAITING = 19_000;
 
-  /** One signed batch. It takes an event loop about a millisecond. */
+  /** A longer list would keep its loop from answering, for the sake of one wake-up. */
+  private static final int MAX_ON_LOOP = 64;
+
+  /** One signed batch. */
   public static final int PIECE = BatchHeader.MAX_COUNT;
 
   /** A client waits three times as long, so it hears the refusal. */
@@ -54,7 +57,7 @@ public final class Intake {
   public void admit(int count, Urgency urgency, Executor front, Pieces request) {
     if (urgency.instant()) {
       allowance.noteInstant();
-      if (count <= PIECE && stage.tryStart(urgency, count)) {
+      if (count <= MAX_ON_LOOP && stage.tryStart(urgency, count)) {
         request.start(0, count, front, () -> stage.finished(urgency, count));
         return;
       }

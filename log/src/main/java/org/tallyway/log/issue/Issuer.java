@@ -97,9 +97,9 @@ public final class Issuer {
     this.allowance = allowance;
   }
 
-  /** Bulk work has workers of its own, so no cash-out waits for its reads. */
-  static Executor diskFor(LaneStore store, Priority priority, Executor front) {
-    return priority == Priority.INSTANT ? store.fetchers() : front;
+  /** A worker may wait for the disk itself, so no cash-out waits for a list's reads. */
+  static Executor diskFor(LaneStore store, Executor front) {
+    return front instanceof Loop ? store.fetchers() : Runnable::run;
   }
 
   /**
@@ -116,7 +116,7 @@ public final class Issuer {
     afterCounts(
         store,
         rows,
-        diskFor(store, priority, front),
+        diskFor(store, front),
         () -> {
           LaneMachine machine = leadingMachine().orElse(null);
           if (machine != null
@@ -229,10 +229,7 @@ public final class Issuer {
     if (!fresh.isEmpty()) {
       Rows rows = Rows.of(fresh);
       afterCounts(
-          store,
-          rows,
-          diskFor(store, priority, front),
-          () -> admit(fresh, rows, below, priority, front));
+          store, rows, diskFor(store, front), () -> admit(fresh, rows, below, priority, front));
     }
   }
 

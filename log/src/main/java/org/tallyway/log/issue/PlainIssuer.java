@@ -122,8 +122,7 @@ public final class PlainIssuer {
       }
       if (decline(unusual) && (!earlier.exist() || decline(claimedEarlier(hashes)))) {
         LaneStore store = machine.store();
-        CompletableFuture<Sifted> sifting =
-            store.ids().sift(ids, Issuer.diskFor(store, priority, front));
+        CompletableFuture<Sifted> sifting = store.ids().sift(ids, Issuer.diskFor(store, front));
         if (sifting.isDone()) {
           encrypt(store, sifting.join());
         } else {

@@ -21,7 +21,7 @@ record PayoutCall(
     long deadline,
     ResultSink<PayoutResult> sink,
     Runnable leftDoor) {
-  PayoutCall to(ResultSink<PayoutResult> other) {
-    return new PayoutCall(loop, oneList, wantsReceipts, urgency, deadline, other, leftDoor);
+  PayoutCall to(ResultSink<PayoutResult> other, Runnable whenOut) {
+    return new PayoutCall(loop, oneList, wantsReceipts, urgency, deadline, other, whenOut);
   }
 }

@@ -134,7 +134,7 @@ public final class Payouts {
       start(call, decisions);
       return;
     }
-    Runnable start = () -> start(call.to(new MakingRoom(sink, bulk)), decisions);
+    Runnable start = () -> start(call.to(new MakingRoom(sink, bulk), call.leftDoor()), decisions);
     Runnable refuse =
         () -> {
           for (int i = 0; i < decisions.size(); i++) {
@@ -177,7 +177,15 @@ public final class Payouts {
     Request request = RefDoor.anyFollows(decisions) ? withFollowers(plain, decisions) : plain;
     logging
         .apply(urgency)
-        .decide(decisions, loop, results -> loop.dispatch(() -> logged(request, results)));
+        .decide(
+            decisions,
+            loop,
+            results ->
+                loop.dispatch(
+                    () -> {
+                      logged(request, results);
+                      call.leftDoor().run();
+                    }));
   }
 
   private record Request(

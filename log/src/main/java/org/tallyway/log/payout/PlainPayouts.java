@@ -58,7 +58,6 @@ final class PlainPayouts {
       path.intake()
           .admit(decisions.size(), call.urgency(), call.loop(), new Admission(call, decisions));
     } else {
-      call.leftDoor().run();
       careful.accept(call, decisions);
     }
   }
@@ -184,8 +183,8 @@ final class PlainPayouts {
       var sink =
           new Declined(
               call.sink(), some.stream().mapToObj(place -> offset + place).toList(), inDoubt);
-      call.loop().dispatch(() -> careful.accept(call.to(sink), declined));
-      room.left(declined.size(), false);
+      PayoutCall rest = call.to(sink, () -> room.left(declined.size(), false));
+      call.loop().dispatch(() -> careful.accept(rest, declined));
     }
 
     @Override

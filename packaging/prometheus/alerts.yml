@@ -161,20 +161,21 @@ groups:
           summary: A node's files failed a checksum.
           runbook: docs/operating/alerts.md#tallywaydamagefound
       - alert: TallywayObjectStoreFailing
-        expr: tallyway_object_store_failing == 1
+        expr: tallyway_object_stores_failing > 0
         for: 5m
         labels: {severity: warn}
         annotations:
           summary: An object store gives no answer, or takes no upload.
           runbook: docs/operating/alerts.md#tallywayobjectstorefailing
       - alert: TallywayObjectsLacking
-        expr: min_over_time(tallyway_objects_lacking[1h]) > 0
+        expr: tallyway_objects_lacking > 0
+        for: 1h
         labels: {severity: warn}
         annotations:
           summary: Closed history has had fewer copies than it should for an hour.
           runbook: docs/operating/alerts.md#tallywayobjectslacking
       - alert: TallywayHistoryUnreadable
-        expr: increase(tallyway_object_reads_failed_total[2m]) > 0 or sum without (place) (tallyway_object_store_failing) > 1
+        expr: increase(tallyway_object_reads_failed_total[2m]) > 0 or tallyway_object_stores_failing > 1
         for: 1m
         labels: {severity: page}
         annotations:

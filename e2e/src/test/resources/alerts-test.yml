@@ -321,6 +321,45 @@ tests:
             exp_annotations:
               summary: A node's files failed a checksum.
               runbook: docs/operating/alerts.md#tallywaydamagefound
+  - name: TallywayObjectStoreFailing
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_object_stores_failing', values: 0x9 1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayObjectStoreFailing, exp_alerts: []}
+      - eval_time: 16m
+        alertname: TallywayObjectStoreFailing
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: An object store gives no answer, or takes no upload.
+              runbook: docs/operating/alerts.md#tallywayobjectstorefailing
+  - name: TallywayObjectsLacking
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_objects_lacking', values: 0x9 3x90}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayObjectsLacking, exp_alerts: []}
+      - eval_time: 80m
+        alertname: TallywayObjectsLacking
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: Closed history has had fewer copies than it should for an hour.
+              runbook: docs/operating/alerts.md#tallywayobjectslacking
+  - name: TallywayHistoryUnreadable
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_object_reads_failed_total', values: 0x9 1+1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayHistoryUnreadable, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayHistoryUnreadable
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A node found no sound copy of some closed history, or two of its stores fail.
+              runbook: docs/operating/alerts.md#tallywayhistoryunreadable
   - name: TallywayDiskLow
     interval: 1m
     input_series:

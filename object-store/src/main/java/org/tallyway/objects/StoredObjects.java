@@ -15,7 +15,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Counter;
@@ -74,6 +73,12 @@ public final class StoredObjects {
             .metrics()
             .counter(
                 "tallyway_object_read_bytes_total", "Bytes that reads took from stores and peers.");
+    world
+        .metrics()
+        .gauge(
+            "tallyway_object_stores_failing",
+            "Stores that give no answer or take no upload.",
+            () -> (double) report().stream().filter(each -> each.failure().isPresent()).count());
     failedReads =
         world
             .metrics()
@@ -266,25 +271,18 @@ public final class StoredObjects {
   }
 
   private void measure(String place) {
-    Supplier<Stream<PlaceReport>> now =
-        () -> report().stream().filter(each -> each.place().equals(place));
     world
         .metrics()
         .gauge(
             "tallyway_objects_lacking",
             "Objects that belong in a place, and are not known to be there.",
-            () -> (double) now.get().mapToLong(PlaceReport::lacking).sum(),
+            () ->
+                (double)
+                    report().stream()
+                        .filter(each -> each.place().equals(place))
+                        .mapToLong(PlaceReport::lacking)
+                        .sum(),
             "place",
             place);
-    if (!place.equals(PlaceReport.LOCAL)) {
-      world
-          .metrics()
-          .gauge(
-              "tallyway_object_store_failing",
-              "1 while a store gives no answer or takes no upload.",
-              () -> (double) now.get().filter(each -> each.failure().isPresent()).count(),
-              "place",
-              place);
-    }
   }
 }

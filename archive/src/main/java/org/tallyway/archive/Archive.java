@@ -406,6 +406,12 @@ public final class Archive implements AutoCloseable {
     return windows.entries(firstSlot, limit);
   }
 
+  /** The hashes of a sealed window's leaves at some indexes, which must rise. */
+  public List<Hash> leafHashes(long window, List<Integer> indexes) {
+    Objects.checkIndex(window, sealedWindows());
+    return windows.reader(window).leafHashes(indexes);
+  }
+
   /** The first sealed entry that raised a tag's count to this ordinal. */
   public Optional<Entry> entry(Hash tag, long ordinal) {
     requireAnchors();

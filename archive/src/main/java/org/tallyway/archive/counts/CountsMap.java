@@ -48,9 +48,10 @@ public final class CountsMap implements Stored {
 
   /**
    * Space comes back a file at a time. It is also how much is logged in one round of the sweep:
-   * more would write less, and take more heap and a longer start.
+   * more would write less, and take more heap and a longer start. The simulator sets less, so that
+   * its few accounts are logged and swept too.
    */
-  public static final long SEGMENT_BYTES = 128L << 20;
+  public static final long SEGMENT_BYTES = Long.getLong("tallyway.countsSegmentBytes", 128L << 20);
 
   /** Keeps a request cheap. A borrower that is further behind copies a peer. */
   private static final int MAX_LENT_WINDOWS_BACK = 256;

@@ -1,6 +1,7 @@
 package org.tallyway.archive.window;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -81,6 +82,23 @@ public final class WindowReader {
   public boolean holds(int index, Bytes leaf) {
     return index < used
         && withTree(List.of(index), tree -> tree.hash(0, index)).equals(Merkle.leaf(leaf.array()));
+  }
+
+  /** The hashes of a sealed window's leaves at some indexes, which must rise. */
+  public List<Hash> leafHashes(List<Integer> indexes) {
+    List<Integer> filled = indexes.stream().filter(index -> index < used).toList();
+    var hashes = new ArrayList<Hash>(indexes.size());
+    if (!isPacked()) {
+      hashes.addAll(
+          withTree(filled, tree -> filled.stream().map(index -> tree.hash(0, index)).toList()));
+    } else if (!filled.isEmpty()) {
+      // An object stores no leaf's hash.
+      int first = filled.getFirst();
+      List<RawEntry> run = entries(first, filled.getLast() - first + 1);
+      filled.forEach(index -> hashes.add(Merkle.leaf(run.get(index - first).leaf().array())));
+    }
+    hashes.addAll(Collections.nCopies(indexes.size() - filled.size(), Windows.voidSubtree(0)));
+    return hashes;
   }
 
   /** A sealed window's proof for some of its leaves. */

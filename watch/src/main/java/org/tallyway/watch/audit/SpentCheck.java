@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,11 +15,9 @@ import java.util.function.Function;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.ledgerapi.ClaimAudit;
-import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Judge;
-import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
@@ -106,24 +103,14 @@ public final class SpentCheck {
   private static List<Hash> sealedHashes(Archive archive, long[] slots) {
     List<Hash> hashes = new ArrayList<>(slots.length);
     while (hashes.size() < slots.length) {
-      int from = hashes.size();
-      long first = slots[from];
+      long first = slots[hashes.size()];
       long window = Windows.windowOf(first);
-      Objects.checkIndex(window, archive.sealedWindows());
       long limit = Math.min(first + READ_SPAN, Windows.firstSlot(window + 1));
-      int to = from + 1;
-      while (to < slots.length && slots[to] < limit) {
-        to++;
+      var indexes = new ArrayList<Integer>();
+      for (int i = hashes.size(); i < slots.length && slots[i] < limit; i++) {
+        indexes.add(Windows.indexOf(slots[i]));
       }
-      long usedEnd = Windows.firstSlot(window) + archive.record(window).orElseThrow().used();
-      int used = Math.clamp(usedEnd - first, 0, (int) (slots[to - 1] - first + 1));
-      List<RawEntry> run = used == 0 ? List.of() : archive.entries(first, used);
-      for (int i = from; i < to; i++) {
-        hashes.add(
-            slots[i] < usedEnd
-                ? Merkle.leaf(run.get((int) (slots[i] - first)).leaf().array())
-                : Windows.voidSubtree(0));
-      }
+      hashes.addAll(archive.leafHashes(window, indexes));
     }
     return hashes;
   }

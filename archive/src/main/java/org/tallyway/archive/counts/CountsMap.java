@@ -53,6 +53,9 @@ public final class CountsMap implements Stored {
    */
   public static final long SEGMENT_BYTES = Long.getLong("tallyway.countsSegmentBytes", 128L << 20);
 
+  /** A tile takes up to 65 reads however little it holds, which cost as much as these bytes. */
+  private static final int SCRUB_BYTES_FOR_TILE = 16 << 10;
+
   /** Keeps a request cheap. A borrower that is further behind copies a peer. */
   private static final int MAX_LENT_WINDOWS_BACK = 256;
 
@@ -355,7 +358,7 @@ public final class CountsMap implements Stored {
         store.tree.check(tile);
       }
     }
-    long bytes = 0;
+    long bytes = SCRUB_BYTES_FOR_TILE;
     for (int slot = 0; slot < Tile.WIDTH; slot++) {
       if (!store.tree.place(lowest.child(slot)).incomplete()) {
         bytes += (long) store.content(lowest.child(slot)).length * Long.BYTES;

@@ -21,7 +21,7 @@ final class Reads {
    * Waking threads costs more than reading from the page cache. So the caller works alone until it
    * has lost this long against pages that take {@link #QUICK_PAGE_NANOS}.
    */
-  private static final long PATIENCE_NANOS = 500_000;
+  private static final long PATIENCE_NANOS = 2_000_000;
 
   private static final long QUICK_PAGE_NANOS = 20_000;
 

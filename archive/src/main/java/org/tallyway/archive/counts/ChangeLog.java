@@ -25,6 +25,8 @@ final class ChangeLog {
 
   private record Start(long sweptTiles, long position) {}
 
+  private static final int READ_BACK_BYTES = 16 << 20;
+  private static final int USUAL_CHANGE_BYTES = 72;
   private static final int RECORD_BYTES = 128 << 10;
 
   /** A record takes as long to read back as this many more bytes would. */
@@ -43,27 +45,57 @@ final class ChangeLog {
     this.sweptTiles = sweptTiles;
   }
 
-  /** It throws {@link DamagedException} at a bad record. */
+  /**
+   * Several threads call the reader, each for its own children of the root, and each in order.
+   *
+   * @throws DamagedException at a bad record
+   */
   void readBack(long from, Reader reader) {
     for (long position = from; position < file.size(); ) {
-      byte[] record = file.read(position);
-      var in = new Decoder(record);
-      long sweptThen = in.number();
-      noteStart(sweptThen, position);
-      while (in.remaining() > 0) {
-        long[] rows = new long[in.number(record.length) * Rows.LONGS];
-        for (int at = 0; at < rows.length; at += Rows.LONGS) {
-          Rows.put(rows, at, Hash.decode(in), new Latest(in.number(), in.number()));
-        }
-        Page page = rows.length == 0 ? Page.decode(in) : Page.bucket(Rows.bucket(rows, 0));
-        Hash hash = Hash.decode(in);
-        long rowsBelow = in.number();
-        long ahead = Math.floorMod(page.index() / Tile.WIDTH - sweptThen, Page.LOWEST_TILES);
-        if (!page.isBucket() || sweptThen + ahead >= sweptTiles) {
-          reader.changed(page, hash, rowsBelow, rows);
-        }
+      var records = new ArrayList<byte[]>();
+      long first = position;
+      while (position < Math.min(file.size(), first + READ_BACK_BYTES)) {
+        records.add(file.read(position));
+        noteStart(new Decoder(records.getLast()).number(), position);
+        position += SegmentedFile.span(records.getLast().length);
       }
-      position += SegmentedFile.span(record.length);
+      int shares =
+          Math.clamp((position - first) >> 21, 1, Runtime.getRuntime().availableProcessors());
+      int pagesInShare = (int) (position - first) / USUAL_CHANGE_BYTES / shares;
+      var _ =
+          Reads.each(
+              shares,
+              pagesInShare,
+              share -> {
+                records.forEach(record -> readBack(record, share, shares, reader));
+                return share;
+              });
+    }
+  }
+
+  private void readBack(byte[] record, int share, int shares, Reader reader) {
+    var in = new Decoder(record);
+    long sweptThen = in.number();
+    long[] oneRow = new long[Rows.LONGS];
+    while (in.remaining() > 0) {
+      int count = in.number(record.length);
+      long[] rows = count == 0 ? Rows.NONE : count == 1 ? oneRow : new long[count * Rows.LONGS];
+      for (int at = 0; at < rows.length; at += Rows.LONGS) {
+        for (int word = 0; word < Rows.HASH_LONGS; word++) {
+          rows[at + word] = in.i64();
+        }
+        rows[at + Rows.COUNT] = in.number();
+        rows[at + Rows.LINK] = in.number();
+      }
+      int level = count == 0 ? in.number(Page.TOP - 1) : 0;
+      int index = count == 0 ? in.number(Page.LOWEST_TILES) : Rows.bucket(rows, 0);
+      var hash = new Hash(in.i64(), in.i64(), in.i64(), in.i64());
+      long rowsBelow = in.number();
+      long ahead = Math.floorMod(index / Tile.WIDTH - sweptThen, Page.LOWEST_TILES);
+      if ((index >> ((Page.TOP - 1 - level) * Tile.HEIGHT)) % shares == share
+          && (level > 0 || sweptThen + ahead >= sweptTiles)) {
+        reader.changed(new Page(level, index), hash, rowsBelow, rows);
+      }
     }
   }
 
@@ -77,7 +109,7 @@ final class ChangeLog {
       open.number(rows[at + Rows.COUNT]).number(rows[at + Rows.LINK]);
     }
     if (from == to) {
-      page.encode(open);
+      open.number(page.level()).number(page.index());
     }
     hash.encode(open);
     if (open.number(rowsBelow).size() >= RECORD_BYTES) {

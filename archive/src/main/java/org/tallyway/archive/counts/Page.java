@@ -65,6 +65,11 @@ public record Page(int level, int index) implements Wire, Comparable<Page> {
     return index % Tile.WIDTH;
   }
 
+  /** The same for the tile above it at some level. */
+  int slotAt(int higherLevel) {
+    return (index >> ((higherLevel - level) * Tile.HEIGHT)) % Tile.WIDTH;
+  }
+
   Hash emptyHash() {
     return CountsTree.emptySubtree(level * Tile.HEIGHT);
   }

@@ -45,7 +45,7 @@ final class TileTree {
   void readBack(Page page, Hash hash, long rowsBelow, long[] rows) {
     Branch parent = holder;
     for (int level = Page.TOP; level > page.level(); level--) {
-      parent = parent.child(page.above(level).slot());
+      parent = parent.child(page.slotAt(level));
     }
     parent.set(page.slot(), hash, rowsBelow);
     for (int at = 0; at < rows.length; at += Rows.LONGS) {
@@ -101,7 +101,7 @@ final class TileTree {
   private @Nullable Branch descend(Page tile, boolean mayRead) {
     Branch parent = holder;
     for (int level = Page.TOP; level >= tile.level(); level--) {
-      Branch child = parent.child(tile.above(level).slot());
+      Branch child = parent.child(tile.slotAt(level));
       if (!child.isRead() && !read(child, parent, mayRead)) {
         return null;
       }

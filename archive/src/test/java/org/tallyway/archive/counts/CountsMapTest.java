@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import org.tallyway.testkit.MemoryKeyValue;
 class CountsMapTest {
   private static final int SEGMENT_BYTES = 4096;
 
+  private int segmentBytes = SEGMENT_BYTES;
   private MemoryDirectory directory = new MemoryDirectory();
   private MemoryKeyValue index = new MemoryKeyValue();
   private final List<Map<Hash, Long>> countsAfter = new ArrayList<>();
@@ -147,6 +149,23 @@ class CountsMapTest {
     assertThat(open(save()).latest(new Hash(1, 2, 3, 4)).count()).isEqualTo(7);
   }
 
+  @Test
+  void aLongLogIsReadBackWholeThoughThreadsShareIt() {
+    segmentBytes = 16 << 20;
+    map = open(CountsMark.EMPTY);
+    var random = new SplittableRandom(6);
+    List<Hash> tags = Stream.generate(() -> Hash.random(random)).limit(30_000).toList();
+    for (long count = 1; count <= 4; count++) {
+      long next = count;
+      seal(tags.stream().collect(Collectors.toMap(tag -> tag, _ -> next)));
+    }
+
+    map = open(save());
+
+    assertThat(tags).allMatch(tag -> map.latest(tag).count() == 4);
+    assertThat(map.scrub(Long.MAX_VALUE)).isTrue();
+  }
+
   private boolean borrowFrom(CountsMap lender) {
     return Borrowing.run(
             map,
@@ -261,7 +280,7 @@ class CountsMapTest {
 
   private CountsMap open(CountsMark.Paged mark) {
     return new CountsMap(
-        new CountsMap.Files(directory, "counts", SEGMENT_BYTES),
+        new CountsMap.Files(directory, "counts", segmentBytes),
         mark,
         roots.isEmpty() ? CountsTree.EMPTY_ROOT : roots.getLast(),
         roots.size(),

@@ -23,6 +23,7 @@ import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.LatePayers;
 import org.tallyway.ledger.store.Origin.Rank;
+import org.tallyway.ledger.store.StoreScrub;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerMethods;
@@ -377,7 +378,7 @@ public final class Ledger implements AutoCloseable {
   private LedgerMachine open(Path directory) {
     KeyValue files = world.stores().apply(directory.resolve(LedgerMachine.STORE));
     try {
-      files.verify();
+
       machine =
           new LedgerMachine(
               shard,
@@ -385,11 +386,17 @@ public final class Ledger implements AutoCloseable {
               world.loop(),
               world.background(),
               index -> toldOfLead && guard.isWitnessed(index));
+      machine.closeFirst(
+          new StoreScrub(files, world.loop(), world.background(), this::reportDamage));
       return machine;
     } catch (DamagedException damage) {
       files.close();
       throw damage;
     }
+  }
+
+  private void reportDamage(String detail) {
+    replica.reportDamage(detail);
   }
 
   private void serve(RpcMethod method, Consumer<RpcRequest> handler) {

@@ -23,6 +23,7 @@ import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Origin;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledger.store.Roster;
+import org.tallyway.ledger.store.StoreScrub;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.Grounds;
@@ -63,6 +64,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private final Earmarking earmarking;
   private final Departing departing;
   private final Sourcing sourcing;
+  private Optional<StoreScrub> scrub = Optional.empty();
 
   /**
    * @param witnessed whether the witnesses have seen the entry with this index
@@ -82,6 +84,10 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     sourcing = new Sourcing(store, openClaims);
     earmarking = new Earmarking(store, loop::nanoTime);
     reporting = new Reporting(store, spending, openClaims);
+  }
+
+  void closeFirst(StoreScrub ofItsStore) {
+    scrub = Optional.of(ofItsStore);
   }
 
   ClaimStore store() {
@@ -279,6 +285,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
 
   @Override
   public void close() {
+    scrub.ifPresent(StoreScrub::close);
     files.close();
   }
 }

@@ -18,6 +18,7 @@ import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Check;
 import org.tallyway.ledgerapi.Disowning;
 import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.FactPosition;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerWire;
@@ -26,6 +27,7 @@ import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Settlements;
+import org.tallyway.ledgerapi.ShardFacts;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -36,6 +38,7 @@ import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.spend.Fact;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.Presentation.SealCheck;
@@ -106,6 +109,27 @@ class LedgerMachineTest {
 
   private OpenClaim held(SlotId slot) {
     return ((SlotState.Held) machine.spending().look(slot)).claim();
+  }
+
+  @Test
+  void aCursorOfTheOldListOfReturnsGoesOnThroughItsRestToTheFacts() {
+    var slot = new SlotId(0, 5);
+    claim(5, 1, SealCheck.NOT_MADE);
+    settle(5, 1, Ending.EXECUTED);
+    apply(Command.Type.RETURN, LedgerWire.RETURN.encode(new Return(slot, true)));
+    apply(Command.Type.RETURN, LedgerWire.RETURN.encode(new Return(slot, false)));
+    apply(Command.Type.CLOSE_FACTS, Command.closeFacts(70).body());
+    apply(Command.Type.RETURN, LedgerWire.RETURN.encode(new Return(slot, true)));
+    persistAndReopen();
+    apply(Command.Type.CLOSE_FACTS, Command.closeFacts(80).body());
+
+    ShardFacts old = machine.facts().after(new ShardFacts.Query(0, new FactPosition(0, 1)));
+    ShardFacts next = machine.facts().after(new ShardFacts.Query(0, old.next()));
+
+    assertThat(old.facts()).containsExactly(Fact.of(slot, Fact.Kind.PART_RETURNED).numbered(2, 0));
+    assertThat(next.facts()).containsExactly(Fact.of(slot, Fact.Kind.RETURNED).numbered(1, 80));
+    assertThat(replayed(new MemoryKeyValue()).facts().after(new ShardFacts.Query(0, old.next())))
+        .isEqualTo(next);
   }
 
   @Test

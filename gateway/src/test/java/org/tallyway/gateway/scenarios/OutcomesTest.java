@@ -20,8 +20,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.doubt.FactFeed;
 import org.tallyway.gateway.doubt.ReturnFeed;
 import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
@@ -34,6 +36,7 @@ import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.spend.Fact;
 import org.tallyway.spend.OpenClaim;
 
 /** What the ledger tells a watch about sealed leaves. */
@@ -212,8 +215,7 @@ class OutcomesTest {
     assertThat(outcome(receipt)).isEqualTo(PaymentOutcome.CANCELLED);
   }
 
-  @Test
-  void aCursorGoesOnFromWhereItStoppedInEveryShard() {
+  private List<Receipt> returnedInSeveralShards() {
     var receipts = new ArrayList<Receipt>();
     for (int window = 0; window < PaymentSide.SHARDS; window++) {
       receipts.add(side.issue(Kind.PAY, "bank-0"));
@@ -223,6 +225,30 @@ class OutcomesTest {
     assertThat(receipts.stream().map(each -> ledger.shardOf(slot(each))).distinct())
         .hasSizeGreaterThan(1);
     receipts.forEach(each -> returned(each, true));
+    return receipts;
+  }
+
+  @Test
+  void oneCursorFollowsTheFactsOfAllShardsAndKeepsItsPlaceInOthers() {
+    List<Receipt> receipts = returnedInSeveralShards();
+
+    FactPage first = factsAfter("");
+    assertThat(first.facts().stream().filter(Fact::tellsOfMoneyBack)).hasSameSizeAs(receipts);
+    returned(receipts.getLast(), false);
+
+    FactPage next = factsAfter(first.next() + "-3.7");
+    assertThat(next.facts()).map(Fact::kind).containsExactly(Fact.Kind.PART_RETURNED);
+    assertThat(next.next()).endsWith("-3.7");
+    for (String invented : List.of("x", "1-", "1.2.3", "9999999999999999", "0-".repeat(5000) + 0)) {
+      assertThatThrownBy(
+              () -> FactFeed.read(side.clock.newLoop(), ledger, 0, invented, true, _ -> {}))
+          .isInstanceOf(InvalidException.class);
+    }
+  }
+
+  @Test
+  void aCursorGoesOnFromWhereItStoppedInEveryShard() {
+    List<Receipt> receipts = returnedInSeveralShards();
 
     ReturnChanges first = changesAfter(ReturnChanges.START);
     assertThat(first.changes()).hasSameSizeAs(receipts);
@@ -235,6 +261,13 @@ class OutcomesTest {
         .containsExactly(PAID, RETURNED);
     assertThatThrownBy(() -> ReturnFeed.read(ledger, 0, "x", _ -> {}))
         .isInstanceOf(InvalidException.class);
+  }
+
+  private FactPage factsAfter(String cursor) {
+    side.clock.runFor(Duration.ofSeconds(1));
+    return this.<Optional<FactPage>>ask(
+            done -> FactFeed.read(side.clock.newLoop(), ledger, 0, cursor, true, done))
+        .orElseThrow();
   }
 
   private ReturnChanges changesAfter(String cursor) {

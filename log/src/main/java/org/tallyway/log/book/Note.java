@@ -1,5 +1,7 @@
 package org.tallyway.log.book;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Decoder;
@@ -49,6 +51,33 @@ public record Note(long slot, PaymentOutcome outcome, Next next, Remarks remarks
 
   public static Note decode(Decoder in) {
     return new Note(in.number(), in.choice(OUTCOMES), in.choice(NEXTS), Remarks.decode(in));
+  }
+
+  /** A note that is like the one before it, but for a later slot, takes only the distance. */
+  public static void encodeAll(Encoder out, List<Note> notes) {
+    out.number(notes.size());
+    Note last = null;
+    for (Note note : notes) {
+      if (last != null && note.slot > last.slot && note.equals(last.at(note.slot))) {
+        out.number(note.slot - last.slot);
+      } else {
+        out.number(0).put(note);
+      }
+      last = note;
+    }
+  }
+
+  public static List<Note> decodeAll(Decoder in) {
+    List<Note> notes = new ArrayList<>();
+    for (int left = in.number(in.remaining()); left > 0; left--) {
+      long distance = notes.isEmpty() ? in.number(0) : in.number();
+      notes.add(distance == 0 ? decode(in) : notes.getLast().at(notes.getLast().slot + distance));
+    }
+    return notes;
+  }
+
+  private Note at(long other) {
+    return new Note(other, outcome, next, remarks);
   }
 
   /** As format version 2 stored it. */

@@ -79,8 +79,7 @@ final class Page implements Wire {
   static Page decode(long number, Decoder in) {
     var page = new Page(number);
     page.loggedUtcMs = in.number();
-    page.used = in.number(SLOTS);
-    System.arraycopy(in.raw(page.used), 0, page.states, 0, page.used);
+    page.used = StateBytes.decode(in, page.states);
     page.banks.addAll(in.list(Integer.MAX_VALUE, from -> from.text(Genesis.MAX_NAME_BYTES)));
     for (int at = 0; at < page.used; at++) {
       if (page.isUnfinished(at)) {
@@ -113,7 +112,7 @@ final class Page implements Wire {
 
   @Override
   public void encode(Encoder out) {
-    out.number(loggedUtcMs).number(used).raw(states, 0, used);
+    StateBytes.encode(out.number(loggedUtcMs), states, used);
     out.list(isFinished() ? List.of() : banks, Encoder::text);
     for (int at = 0; at < used; at++) {
       if (isUnfinished(at)) {

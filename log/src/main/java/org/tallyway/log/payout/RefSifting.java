@@ -115,8 +115,17 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
             _ -> paid,
             (store, _) -> decisionsIn(store, notPlain(store, paid), RefRule::takesMoney),
             world.readers())
-        .thenApply(found -> found.orElse(Map.of()))
-        .thenCompose(takings -> new LateTakings(refs).checked(news, takings, overdue));
+        .thenCompose(
+            found ->
+                found
+                    .map(takings -> new LateTakings(refs).checked(news, takings, overdue))
+                    // What could not be read comes round again.
+                    .orElseGet(
+                        () ->
+                            CompletableFuture.completedFuture(
+                                news.stream()
+                                    .filter(note -> note.outcome() != PaymentOutcome.PAID)
+                                    .toList())));
   }
 
   private CompletableFuture<Map<Long, Decision>> decisionsIn(

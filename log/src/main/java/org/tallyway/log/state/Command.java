@@ -40,7 +40,9 @@ public sealed interface Command extends Wire {
       case AskToPay.KIND -> new AskToPay(in.number(), in.list(Integer.MAX_VALUE, Ask::decode));
       case TakeUndatedNotes.KIND ->
           new TakeUndatedNotes(in.list(Integer.MAX_VALUE, Note::decodeBare));
-      case TakeNotes.KIND -> new TakeNotes(in.number(), in.list(Integer.MAX_VALUE, Note::decode));
+      case TakeNotes.KIND -> new TakeNotes(in.number(), Note.decodeAll(in));
+      case TakeNotes.OLD_KIND ->
+          new TakeNotes(in.number(), in.list(Integer.MAX_VALUE, Note::decode));
       case TakeReturns.KIND ->
           new TakeReturns(
               in.text(Integer.MAX_VALUE), in.text(Integer.MAX_VALUE), Change.decodeAll(in));
@@ -288,7 +290,10 @@ public sealed interface Command extends Wire {
 
   /** Enters news of unfinished decisions in the book. */
   record TakeNotes(long utcMs, List<Note> notes) implements ForBook {
-    private static final int KIND = 12;
+    private static final int KIND = 20;
+
+    /** Older releases wrote each note in full. */
+    private static final int OLD_KIND = 12;
 
     @Override
     public void enter(Book book, long index) {
@@ -297,7 +302,7 @@ public sealed interface Command extends Wire {
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).number(utcMs).list(notes);
+      Note.encodeAll(out.u8(KIND).number(utcMs), notes);
     }
   }
 

@@ -8,11 +8,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.spend.Fact;
 import org.tallyway.spend.OutcomeRule;
 import org.tallyway.testkit.MemoryKeyValue;
@@ -76,6 +81,57 @@ class BookFactsTest {
                 .items())
         .extracting(Tracked::slot)
         .containsExactly(1L);
+  }
+
+  @Test
+  void notesAreReadBackInAnyOrderAndTakeAByteEachInARow() {
+    var dice = new SplittableRandom(5);
+    List<Note> mixed =
+        Stream.generate(
+                () ->
+                    new Note(
+                        dice.nextLong(1L << dice.nextInt(50)), Note.Next.values()[dice.nextInt(2)]))
+            .limit(1000)
+            .toList();
+    Wire all = out -> Note.encodeAll(out, mixed);
+    Wire row =
+        out ->
+            Note.encodeAll(
+                out,
+                LongStream.range(0, 1000)
+                    .mapToObj(slot -> new Note(slot, Note.Next.CARRY))
+                    .toList());
+
+    assertThat(Decoder.parse(all.toBytes(), Note::decodeAll)).isEqualTo(mixed);
+    assertThat(row.toBytes().length).isLessThan(1020);
+  }
+
+  @Test
+  void pagesAndEventsOfPaidDecisionsTakeUnderTwoBytesEach() {
+    int slots = 20 * Page.SLOTS;
+    book.add(0, Collections.nCopies(slots, PLAIN), 1);
+    int[] turns = new SplittableRandom(9).ints(slots, 0, 10).toArray();
+    for (int step = 0; step < 200; step++) {
+      int first = step / 10 * Page.SLOTS;
+      var offsets = new BitSet();
+      for (int at = 0; at < Page.SLOTS; at++) {
+        offsets.set(at, turns[first + at] == step % 10);
+      }
+      book.takeFacts(
+          step + 1,
+          book.cursor(),
+          "" + step,
+          List.of(fact(first, Fact.Kind.EXECUTED).about(offsets)));
+    }
+    assertThat(book.sizes()).isEmpty();
+
+    var bytes = new AtomicInteger();
+    List.of(Keys.PAGE, Keys.CHANGES)
+        .forEach(
+            kind ->
+                kind.scan(
+                    store, 0, (key, value) -> bytes.addAndGet(key.length + value.length) > 0));
+    assertThat(bytes).hasValueBetween(slots, 2 * slots);
   }
 
   private static Fact fact(long slot, Fact.Kind kind) {

@@ -2,6 +2,7 @@ package org.tallyway.runtime;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -11,6 +12,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.Timer;
@@ -26,6 +28,9 @@ import org.tallyway.runtime.config.Address;
 /** A real loop: a thread that also does the I/O of the connections bound to it. */
 public final class EventLoop implements Loop {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+  private static final int LEAST_READ_BYTES = 8 << 10;
+  private static final int MOST_READ_BYTES = 64 << 10;
+  private static final int READS_IN_TURN = 16;
 
   private final io.netty.channel.EventLoop thread;
   private final EventLoops source;
@@ -67,6 +72,7 @@ public final class EventLoop implements Loop {
 
   /** Binds a connection that has no loop to this one, and sets it up here before it is read. */
   public void adopt(Channel connection, Runnable setUp) {
+    connection.config().setRecvByteBufAllocator(readBuffers());
     ChannelPromise bound = new DefaultChannelPromise(connection, ImmediateEventExecutor.INSTANCE);
     bound.addListener(
         _ -> {
@@ -84,9 +90,18 @@ public final class EventLoop implements Loop {
         .channelFactory((ChannelFactory<Channel>) source::newSocket)
         .resolver(HostNames.RESOLVERS)
         .option(ChannelOption.TCP_NODELAY, true)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, readBuffers())
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(setUp)
         .connect(InetSocketAddress.createUnresolved(address.host(), address.port()));
+  }
+
+  /**
+   * The usual buffers shrink to a heartbeat's size, and the next round then takes several reads.
+   */
+  private static RecvByteBufAllocator readBuffers() {
+    return new AdaptiveRecvByteBufAllocator(LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES)
+        .maxMessagesPerRead(READS_IN_TURN);
   }
 
   @Override

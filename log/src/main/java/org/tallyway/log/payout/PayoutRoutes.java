@@ -107,7 +107,7 @@ public final class PayoutRoutes {
     if (decisions.isEmpty()) {
       request.respond(List.of());
     } else {
-      call.pushBack(priority == Priority.INSTANT);
+      request.pushBack(priority == Priority.INSTANT);
       ResultSink<PayoutResult> sink =
           request.sink(call.loop(), declined ? PayoutJson::writeWithoutReceipt : PayoutJson::write);
       long deadline = call.loop().nanoTime() + wait.toNanos();

@@ -74,6 +74,10 @@ public final class HttpServer {
         "Bytes of the requests and responses being handled.",
         () -> (double) serverLimits.bytesInHand());
     metrics.gauge(
+        "tallyway_http_instant_bytes",
+        "Bytes of the instant payouts that have yet to leave for their banks.",
+        () -> (double) serverLimits.inFlight(true).heldBytes());
+    metrics.gauge(
         "tallyway_http_instant_limit_bytes",
         "Bytes of instant requests that the node takes in before it pushes back.",
         () -> (double) serverLimits.inFlight(true).limitBytes());

@@ -83,6 +83,11 @@ final class InFlightLimit {
     return late && heldBytes.sum() >= times * limitBytes;
   }
 
+  /** A request that is overtaken by one this much younger is not in the lane's queue. */
+  long overtakingNanos() {
+    return targetNanos * 3 / 2;
+  }
+
   void entered(int bytes) {
     heldBytes.add(bytes);
   }
@@ -138,6 +143,10 @@ final class InFlightLimit {
       changedAt = now;
       limitBytes = next;
     }
+  }
+
+  long heldBytes() {
+    return heldBytes.sum();
   }
 
   long limitBytes() {

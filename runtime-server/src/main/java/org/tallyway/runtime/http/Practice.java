@@ -107,7 +107,8 @@ public record Practice(String path, List<byte[]> bodies, Consumer<Exchange> hand
         .map(CompletableFuture::join)
         .filter(
             result ->
-                !(result instanceof HttpResult.Answered(var answer) && answer.status() == 200))
+                !(result instanceof HttpResult.Answered(var answer)
+                    && (answer.status() == 200 || answer.status() == 429)))
         .findFirst();
   }
 }

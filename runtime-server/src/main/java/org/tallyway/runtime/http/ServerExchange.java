@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
@@ -327,27 +328,45 @@ final class ServerExchange implements Exchange {
     if (limit.isExceeded(connection.toleratedExcess())) {
       throw Problem.overloaded();
     }
-    loop.dispatch(() -> enterFlight(limit));
+    loop.dispatch(() -> enterFlight(limit, instant));
   }
 
-  private void enterFlight(InFlightLimit limit) {
+  private void enterFlight(InFlightLimit limit, boolean instant) {
     if (inFlight == null && !responded) {
       inFlight = limit;
       inFlightSince = loop.nanoTime();
       limit.entered(bodyBytes);
       turn.hold(limit, bodyBytes);
+      if (instant) {
+        connection.server.inFlight.add(this);
+      }
     }
   }
 
   @Override
   public void passedOn() {
-    loop.dispatch(this::leaveFlight);
+    loop.dispatch(this::overtake);
+  }
+
+  /** One that waits for something of its own, such as an audit, must not keep the rest out. */
+  private void overtake() {
+    InFlightLimit limit = inFlight;
+    if (limit == null) {
+      return;
+    }
+    leaveFlight();
+    SequencedSet<ServerExchange> others = connection.server.inFlight;
+    while (!others.isEmpty()
+        && inFlightSince - others.getFirst().inFlightSince > limit.overtakingNanos()) {
+      others.getFirst().leaveFlight();
+    }
   }
 
   private void leaveFlight() {
     InFlightLimit limit = inFlight;
     if (limit != null) {
       inFlight = null;
+      connection.server.inFlight.remove(this);
       limit.left(bodyBytes, inFlightSince, loop.nanoTime());
       turn.hold(limit, -bodyBytes);
     }

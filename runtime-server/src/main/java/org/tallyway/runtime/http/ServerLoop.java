@@ -2,7 +2,9 @@ package org.tallyway.runtime.http;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import org.tallyway.runtime.EventLoop;
@@ -19,6 +21,9 @@ final class ServerLoop {
 
   /** Is told the status of each answer. */
   final IntConsumer answered;
+
+  /** The instant requests that have yet to be passed on, oldest first. */
+  final SequencedSet<ServerExchange> inFlight = new LinkedHashSet<>();
 
   private final Set<Connection> connections = new HashSet<>();
 

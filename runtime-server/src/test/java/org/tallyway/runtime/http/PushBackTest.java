@@ -27,13 +27,14 @@ class PushBackTest {
   private static final Duration LONG = Duration.ofMinutes(1);
   private static final Response DONE = Response.json(200, new byte[1]);
 
+  private final Metrics metrics = new Metrics();
   private final EventLoops loops = new EventLoops();
   private final Address address = TestDeployment.freeAddress();
   private final BlockingQueue<Exchange> arrived = new LinkedBlockingQueue<>();
   private final HttpClient http2 = open(HttpClient.Settings.DEFAULT.multiplexed().readingOnBeat());
 
   PushBackTest() {
-    var server = new HttpServer(new Metrics(), 1000, _ -> _ -> true);
+    var server = new HttpServer(metrics, 1000, _ -> _ -> true);
     server
         .routes()
         .post(
@@ -94,6 +95,19 @@ class PushBackTest {
     atBanks.forEach(call -> call.respond(DONE));
 
     assertThat(results).allMatch(result -> statusOf(result) == 200);
+  }
+
+  @Test
+  void requestsThatLaterOnesOvertakeDoNotClogTheWindow() throws InterruptedException {
+    flood(http2, 1, LONG);
+    Exchange stuck = arrived.take();
+    Thread.sleep(Duration.ofNanos(2 * InFlightLimit.PERIOD_NANOS));
+    assertThat(metrics.scrape()).contains("tallyway_http_instant_bytes 1024\n");
+
+    flood(http2, 1, LONG);
+    CompletableFuture.runAsync(arrived.take()::passedOn, stuck.loop()).join();
+
+    assertThat(metrics.scrape()).contains("tallyway_http_instant_bytes 0\n");
   }
 
   @Test

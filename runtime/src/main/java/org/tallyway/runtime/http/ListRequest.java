@@ -68,6 +68,7 @@ public final class ListRequest<T, R> {
     public Consumer<Exchange> sinkHandler(BiConsumer<List<T>, Consumer<List<R>>> service) {
       return exchange -> {
         ListRequest<T, R> request = read(exchange);
+        request.pushBack(true);
         Loop loop = exchange.loop();
         ResultSink<R> sink = request.sink(loop);
         service.accept(
@@ -105,6 +106,7 @@ public final class ListRequest<T, R> {
   private final List<@Nullable R> refusals = new ArrayList<>();
 
   private final Map<String, JsonValue> options;
+  private boolean saysTaken = true;
 
   private ListRequest(Form<T, R> form, Exchange exchange) {
     this.form = form;
@@ -135,6 +137,15 @@ public final class ListRequest<T, R> {
   /** The items that could be read, in order. */
   public List<T> items() {
     return items;
+  }
+
+  /**
+   * See {@link Exchange#pushBack}. The request is passed on when its {@link #sink} says taken. Flow
+   * control alone paces an instant caller, so that gets no line about it.
+   */
+  public void pushBack(boolean instant) {
+    exchange.pushBack(instant);
+    saysTaken = !instant;
   }
 
   /** One of the request's other fields. */
@@ -168,7 +179,7 @@ public final class ListRequest<T, R> {
   /** The same, where the request chooses how its results are written. */
   public ResultSink<R> sink(Loop loop, Json.Writer<R> writer) {
     exchange.forgetBody();
-    ResultSink<R> all = sinkFor(exchange, loop, writer, refusals.size());
+    ResultSink<R> all = sinkFor(exchange, loop, writer, refusals.size(), saysTaken);
     if (refusals.size() == items.size()) {
       return all;
     }
@@ -184,13 +195,13 @@ public final class ListRequest<T, R> {
   }
 
   private static <R> ResultSink<R> sinkFor(
-      Exchange exchange, Loop loop, Json.Writer<R> writer, int count) {
+      Exchange exchange, Loop loop, Json.Writer<R> writer, int count, boolean saysTaken) {
     String accepted = exchange.header("accept");
     if (count > 0
         && accepted != null
         && accepted.contains(ResultStream.TYPE)
         && exchange.canRespondInParts()) {
-      return new ResultStream<>(exchange, loop, writer, count);
+      return new ResultStream<>(exchange, loop, writer, count, saysTaken);
     }
     return new WholeAnswer<>(
         exchange,

@@ -22,9 +22,11 @@ final class ResultStream<R> implements ResultSink<R> {
   private final Loop loop;
   private final Json.Writer<R> writer;
   private final List<Json.Fields> unsent = new ArrayList<>();
+  private final boolean saysTaken;
   private int missing;
 
-  ResultStream(Exchange exchange, Loop loop, Json.Writer<R> writer, int count) {
+  ResultStream(Exchange exchange, Loop loop, Json.Writer<R> writer, int count, boolean saysTaken) {
+    this.saysTaken = saysTaken;
     this.exchange = exchange;
     this.loop = loop;
     this.writer = writer;
@@ -45,7 +47,7 @@ final class ResultStream<R> implements ResultSink<R> {
   @Override
   public void taken() {
     exchange.passedOn();
-    if (missing > 0) {
+    if (missing > 0 && saysTaken) {
       add(out -> out.writeBooleanField(TAKEN, true));
     }
   }

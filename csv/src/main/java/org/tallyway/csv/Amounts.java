@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +24,9 @@ import org.tallyway.runtime.json.Codes;
  */
 public final class Amounts {
   private static final int MAX_CHARS = 64;
+
+  /** So many digits are in range, whatever the currency's decimals. */
+  private static final int MAX_PLAIN_CHARS = 11;
 
   /** A sign, or a currency's code or symbol, may stand on either side of the digits. */
   private static final Pattern PARTS = Pattern.compile("([^0-9.,]*)([0-9.,](?:.*[0-9])?)([^0-9]*)");
@@ -83,7 +87,34 @@ public final class Amounts {
     return read("amount_minor", cell, "", 0);
   }
 
+  /** Bare digits, perhaps with a point before the last two, which have only one reading. */
+  private OptionalLong plain(String cell, int decimals) {
+    int length = cell.length();
+    boolean hasCents =
+        length > 3
+            && cell.charAt(length - 3) == '.'
+            && decimals >= 2
+            && given.orElse(DecimalMark.POINT) == DecimalMark.POINT;
+    if (length == 0 || length > MAX_PLAIN_CHARS) {
+      return OptionalLong.empty();
+    }
+    long value = 0;
+    for (int i = 0; i < length; i++) {
+      char c = cell.charAt(i);
+      if (c >= '0' && c <= '9') {
+        value = 10 * value + (c - '0');
+      } else if (!hasCents || i != length - 3) {
+        return OptionalLong.empty();
+      }
+    }
+    return OptionalLong.of(value * Math.powExact(10L, hasCents ? decimals - 2 : decimals));
+  }
+
   private long read(String column, String cell, String currency, int decimals) {
+    OptionalLong plain = plain(cell, decimals);
+    if (plain.isPresent()) {
+      return plain.getAsLong();
+    }
     require(cell.length() <= MAX_CHARS, column + " is too long to be a number");
     String text = Cells.word(cell);
     require(!text.isEmpty(), column + " is empty; fill it in, or delete the row");

@@ -18,7 +18,16 @@ public interface Columns {
 
   /** A heading without its letter case, spaces and punctuation. */
   static String key(String heading) {
-    return PUNCTUATION.matcher(Cells.word(heading)).replaceAll("").toLowerCase(Locale.ROOT);
+    var key = new StringBuilder(heading.length());
+    for (int i = 0; i < heading.length(); i++) {
+      char c = heading.charAt(i);
+      if (c >= 0x80) {
+        return PUNCTUATION.matcher(Cells.word(heading)).replaceAll("").toLowerCase(Locale.ROOT);
+      } else if (Character.isLetterOrDigit(c)) {
+        key.append(Character.toLowerCase(c));
+      }
+    }
+    return key.toString();
   }
 
   /** The column that a heading names. */

@@ -50,6 +50,9 @@ final class FragileIds {
               "(?s).*[\\p{IsLatin}\\p{Pd}&&[^\\x00-\\xFFŠšŽžŒœŸƒ–—]].*",
               "it has a letter or a dash that may be saved as a plainer one"));
 
+  /** The usual id, which is of none of those forms. */
+  private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{5,}+");
+
   /** A word among small numbers, which is a date if the word is a month. */
   private static final Pattern WORDED =
       Pattern.compile(
@@ -74,7 +77,7 @@ final class FragileIds {
   /** Why a spreadsheet would not leave the id alone, if so. */
   static Optional<String> causeFor(String cell) {
     String id = Cells.word(cell);
-    for (Form form : FORMS) {
+    for (Form form : NAME.matcher(id).matches() ? List.<Form>of() : FORMS) {
       if (form.pattern().matcher(id).matches()) {
         return Optional.of(form.cause());
       }

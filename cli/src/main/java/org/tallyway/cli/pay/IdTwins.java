@@ -12,6 +12,10 @@ import java.util.stream.Stream;
 /** The other ids under which a table's row may have been logged, before its file was changed. */
 final class IdTwins {
   private static final int MAX_PADDED_DIGITS = 20;
+
+  /** The usual id, which is no number or date, and has no marks and no letter to recode. */
+  private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]*+");
+
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=.)");
 
@@ -38,6 +42,9 @@ final class IdTwins {
 
   /** Such ids were logged before {@link FragileIds} barred them, or by another way than a table. */
   static Stream<String> of(String id) {
+    if (NAME.matcher(id).matches()) {
+      return Stream.concat(wrapped(id), Stream.of("#" + id));
+    }
     return Stream.of(
             wrapped(id),
             similar(id),

@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 
-/** Asks the log which ids have slots. Once it has had no answer in time, it asks no more. */
+/**
+ * Asks the log which ids have slots. Once it has had no answer in time, it asks no more. Any thread
+ * may use it.
+ */
 final class LoggedIds {
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   private final Function<List<String>, Set<String>> lookUp;
   private final Duration patience;
-  private @Nullable Problem silence;
+  private volatile @Nullable Problem silence;
 
   /** {@code lookUp} blocks, and throws a {@link Problem} if it gets no answer. */
   LoggedIds(Function<List<String>, Set<String>> lookUp, Duration patience) {

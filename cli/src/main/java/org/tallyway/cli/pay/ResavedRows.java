@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
@@ -15,6 +18,15 @@ import org.tallyway.runtime.http.Problem;
 final class ResavedRows implements Rows<Decision> {
   private static final int ROWS_AT_ONCE = 2000;
 
+  /** The log is asked about this many pages while the rows of earlier ones are sent. */
+  private static final int PAGES_AHEAD = 4;
+
+  /** {@code own} are the logged ids among those that have a logged twin. No rows mark the end. */
+  private record Page(List<Row<Decision>> rows, Set<String> twins, Set<String> own) {}
+
+  private final Queue<CompletableFuture<Page>> ahead = new ArrayDeque<>();
+  private CompletableFuture<List<Row<Decision>>> lastRead =
+      CompletableFuture.completedFuture(List.of());
   private final Rows<Decision> table;
   private final LoggedIds log;
   private final Conflicts conflicts;
@@ -29,7 +41,34 @@ final class ResavedRows implements Rows<Decision> {
   @Override
   public Optional<Row<Decision>> next() throws IOException {
     if (ready.isEmpty()) {
-      List<Row<Decision>> rows = new ArrayList<>();
+      Page page = nextPage();
+      for (Row<Decision> row : page.rows()) {
+        ready.add(
+            row instanceof Row.Send<Decision> send ? sifted(send, page.twins(), page.own()) : row);
+      }
+    }
+    return Optional.ofNullable(ready.poll());
+  }
+
+  private Page nextPage() throws IOException {
+    Executor threads = Thread.ofPlatform().daemon().name("table")::start;
+    while (ahead.size() < PAGES_AHEAD) {
+      lastRead = lastRead.thenApplyAsync(_ -> read(), threads);
+      ahead.add(lastRead.thenApplyAsync(this::lookUp, threads));
+    }
+    try {
+      return ahead.remove().join();
+    } catch (CompletionException failed) {
+      if (failed.getCause() instanceof IOException unreadable) {
+        throw unreadable;
+      }
+      throw failed.getCause() instanceof RuntimeException cause ? cause : failed;
+    }
+  }
+
+  private List<Row<Decision>> read() {
+    List<Row<Decision>> rows = new ArrayList<>();
+    try {
       while (rows.size() < ROWS_AT_ONCE) {
         Optional<Row<Decision>> row = table.next();
         if (row.isEmpty()) {
@@ -37,12 +76,13 @@ final class ResavedRows implements Rows<Decision> {
         }
         rows.add(row.get());
       }
-      sift(rows);
+    } catch (IOException unreadable) {
+      throw new CompletionException(unreadable);
     }
-    return Optional.ofNullable(ready.poll());
+    return rows;
   }
 
-  private void sift(List<Row<Decision>> rows) {
+  private Page lookUp(List<Row<Decision>> rows) {
     List<String> ids =
         rows.stream()
             .flatMap(
@@ -57,9 +97,7 @@ final class ResavedRows implements Rows<Decision> {
         log.among(
             ids.stream()
                 .filter(id -> !twins.isEmpty() && IdTwins.of(id).anyMatch(twins::contains)));
-    for (Row<Decision> row : rows) {
-      ready.add(row instanceof Row.Send<Decision> send ? sifted(send, twins, own) : row);
-    }
+    return new Page(rows, twins, own);
   }
 
   private Row<Decision> sifted(Row.Send<Decision> row, Set<String> twins, Set<String> own) {

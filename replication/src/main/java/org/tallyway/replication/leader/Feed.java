@@ -16,6 +16,9 @@ final class Feed {
   private static final int WINDOW_BYTES = 8 << 20;
   private static final int MESSAGE_BYTES = 1 << 20;
 
+  /** An idle follower hears from its leader four times in an election timeout. */
+  private static final int MOST_RESTED_TICKS = Tuning.TICKS_PER_TIMEOUT / 4 - 1;
+
   /** What a feed needs from its leadership. */
   interface Sender {
     /** Sends the entries that follow {@code previous}, and returns the message's serial. */
@@ -39,6 +42,7 @@ final class Feed {
   private boolean closed;
   private boolean withheld;
   private boolean sentSinceTick;
+  private int restedTicks;
 
   /** Rejections of messages up to this serial have already been acted on. */
   private long rewoundAt;
@@ -103,11 +107,21 @@ final class Feed {
 
   /** Entries stand in for a heartbeat only while they are answered, since that waits for a disk. */
   void tick() {
-    if (!sentSinceTick || silentTicks > 0) {
+    boolean rests = isIdle() && restedTicks < MOST_RESTED_TICKS;
+    restedTicks = rests ? restedTicks + 1 : 0;
+    if (!rests && (!sentSinceTick || silentTicks > 0)) {
       heartbeat(true);
     }
     sentSinceTick = false;
     silentTicks = Math.min(silentTicks + 1, Tuning.TICKS_PER_TIMEOUT);
+  }
+
+  /** A follower that takes over a tick to answer never is, so it never seems silent for resting. */
+  private boolean isIdle() {
+    return counts
+        && answeredSerial == lastSerial
+        && held == log.last().index()
+        && toldCommit == held;
   }
 
   /** Sends no entries. A follower that has missed a message rejects it, which resends the rest. */

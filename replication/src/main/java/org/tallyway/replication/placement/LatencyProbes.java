@@ -22,6 +22,13 @@ final class LatencyProbes {
   static final Duration UNREACHABLE = Duration.ofSeconds(1);
 
   private static final int KEPT = 10;
+
+  /** No rule acts on round trips this short. */
+  private static final long SHORT_NANOS = Duration.ofMillis(5).toNanos();
+
+  /** Half the time for which a reading counts. */
+  private static final long LONGEST_REST_NANOS = UNREACHABLE.toNanos() / 2;
+
   private static final byte[] QUESTION = {};
 
   private record Heard(Reading reading, long at) {}
@@ -33,6 +40,8 @@ final class LatencyProbes {
   private final Map<String, RecentTimes> trips = new TreeMap<>();
   private final Map<String, Heard> heard = new TreeMap<>();
   private final RecentTimes syncs = new RecentTimes(KEPT);
+  private long soundedAt;
+  private int shortTrips;
   private boolean syncing;
   private long syncingSince;
 
@@ -44,17 +53,27 @@ final class LatencyProbes {
     syncs.add(0);
   }
 
-  void sound(List<String> others) {
+  /** With {@code mayRest}, it asks less often while every voter answers at once. */
+  void sound(List<String> others, boolean mayRest) {
     trips.keySet().retainAll(others);
     long now = loop.nanoTime();
     heard.values().removeIf(last -> now - last.at() > UNREACHABLE.toNanos());
+    timeDisk(now);
+    if (mayRest
+        && shortTrips == others.size()
+        && now - soundedAt < LONGEST_REST_NANOS
+        && trips.values().stream()
+            .allMatch(times -> times.count() == KEPT && times.usual() < SHORT_NANOS)) {
+      return;
+    }
+    soundedAt = now;
+    shortTrips = 0;
     for (String node : others) {
       links
           .to(node)
           .ifPresent(
               peer -> peer.call(method, QUESTION, UNREACHABLE, end -> ended(node, now, end)));
     }
-    timeDisk(now);
   }
 
   List<Reading.Trip> trips() {
@@ -86,6 +105,7 @@ final class LatencyProbes {
     boolean answered = false;
     if (result instanceof RpcResult.Reply(byte[] body)) {
       answered = true;
+      shortTrips += sentAt == soundedAt && now - sentAt < SHORT_NANOS ? 1 : 0;
       heard.put(node, new Heard(Decoder.parse(body, Reading::decode), now));
     }
     trips

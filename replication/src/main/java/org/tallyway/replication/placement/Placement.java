@@ -140,7 +140,9 @@ public final class Placement {
     long lately = (long) (1e9 * unreviewedBytes / sinceLast);
     load += (lately - load) * Math.min(sinceLast, LOAD_SMOOTHING_NANOS) / LOAD_SMOOTHING_NANOS;
     unreviewedBytes = 0;
-    latencyProbes.sound(log.voters().stream().filter(voter -> !voter.equals(self)).toList());
+    latencyProbes.sound(
+        log.voters().stream().filter(voter -> !voter.equals(self)).toList(),
+        !leading || load < SlownessRule.LEAST_LOAD);
     distance.measured(latencyProbes.trips());
     if (!leading) {
       fitAt.clear();

@@ -19,7 +19,7 @@ final class SlownessRule {
   private static final int GAIN_OVER_STRAIN = 4;
 
   /** Bytes a second. Below this a group is only keeping house. */
-  private static final long LEAST_LOAD = 4096;
+  static final long LEAST_LOAD = 4096;
 
   private static final int LOADS_FOR_PROOF = 10;
 

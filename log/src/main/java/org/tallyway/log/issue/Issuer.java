@@ -13,12 +13,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
-import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Cession;
 import org.tallyway.log.state.Command;
-import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.Fate;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
@@ -98,7 +96,7 @@ public final class Issuer {
   }
 
   /** A worker may wait for the disk itself, so no cash-out waits for a list's reads. */
-  static Executor diskFor(LaneStore store, Executor front) {
+  private static Executor diskFor(LaneStore store, Executor front) {
     return front instanceof Loop ? store.fetchers() : Runnable::run;
   }
 
@@ -364,19 +362,16 @@ public final class Issuer {
 
     @Override
     public byte[] encode(List<Submission> submissions) {
-      List<Draft> drafts = new ArrayList<>();
-      List<Handling> handlings = new ArrayList<>();
+      List<Command.IssueTracked.Part> parts = new ArrayList<>(submissions.size());
       long absentBelow = Long.MAX_VALUE;
       for (Submission submission : submissions) {
         absentBelow = Math.min(absentBelow, submission.absentBelow());
-        drafts.addAll(submission.rows().drafts());
-        handlings.addAll(submission.rows().handlings());
+        parts.add(submission.rows().asPart());
       }
       // A replica without a machine does not lead, so its command goes nowhere.
       long usableFrom =
           lane.machine().map(machine -> keeper.usableFrom(machine.schedule())).orElse(0L);
-      var issue = new Command.Issue(usableFrom, absentBelow, drafts);
-      return new Command.IssueTracked(issue, rules.clock().millis(), handlings).toBytes();
+      return Command.IssueTracked.join(usableFrom, absentBelow, rules.clock().millis(), parts);
     }
 
     @Override

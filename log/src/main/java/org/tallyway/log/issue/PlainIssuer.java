@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Priority;
-import org.tallyway.log.book.Handling;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.Sifted;
 import org.tallyway.log.lanes.EarlierLanes;
@@ -25,6 +24,7 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.replication.Outcome;
 
 /**
@@ -37,8 +37,8 @@ public final class PlainIssuer {
     /** They have no slot from this call, unless they are {@code inDoubt}. */
     void declined(BitSet places, boolean inDoubt);
 
-    /** Their command was applied. Called on the replica's loop, with a row and a fate for each. */
-    void applied(BitSet places, Rows rows, List<Fate> fates);
+    /** Their command was applied. Called on the replica's loop, with a body and a fate for each. */
+    void applied(BitSet places, List<KeyedBody> bodies, List<Fate> fates);
   }
 
   private final Lane lane;
@@ -122,7 +122,7 @@ public final class PlainIssuer {
       }
       if (decline(unusual) && (!earlier.exist() || decline(claimedEarlier(hashes)))) {
         LaneStore store = machine.store();
-        CompletableFuture<Sifted> sifting = store.ids().sift(ids, Issuer.diskFor(store, front));
+        CompletableFuture<Sifted> sifting = store.ids().sift(ids, store.fetchers());
         if (sifting.isDone()) {
           encrypt(store, sifting.join());
         } else {
@@ -146,9 +146,17 @@ public final class PlainIssuer {
         return;
       }
       var rows = new Rows(places.cardinality());
-      Handling.Wish wish = Ticket.wish(Purpose.PAYOUT, priority);
+      List<KeyedBody> bodies = new ArrayList<>(places.cardinality());
       for (int i = places.nextSetBit(0); i >= 0; i = places.nextSetBit(i + 1)) {
-        rows.add(decisions.get(i), ids.get(i), Objects.requireNonNull(keys[i]), wish);
+        var made =
+            Encrypted.of(
+                decisions.get(i),
+                ids.get(i),
+                Objects.requireNonNull(keys[i]),
+                Purpose.PAYOUT,
+                priority);
+        rows.add(made.draft(), made.handling());
+        bodies.add(made.body());
       }
       issuer.issueWhole(
           store,
@@ -158,7 +166,7 @@ public final class PlainIssuer {
           front,
           outcome -> {
             if (outcome instanceof Outcome.Applied<List<Fate>>(var fates)) {
-              listener.applied(places, rows, fates);
+              listener.applied(places, bodies, fates);
             } else {
               listener.declined(places, outcome instanceof Outcome.Unknown);
             }

@@ -77,15 +77,15 @@ public final class Screening {
   static Optional<BankKey> keyIfPlain(Decision typed, Terms all, Banks banks) {
     boolean plain =
         IdForms.others(typed.id()).isEmpty()
-            && all.of(typed.bank())
-                .form()
-                .orElse(AccountForm.USUAL)
-                .spell(typed)
-                .account()
-                .equals(typed.account())
+            && isSpelt(typed, all.of(typed.bank()))
             && !isAwaited(typed.bank(), all, banks)
             && hindrance(typed, all.of(typed.bank()), banks).isEmpty();
     return plain ? banks.key(typed.bank()) : Optional.empty();
+  }
+
+  private static boolean isSpelt(Decision typed, BankTerms terms) {
+    return typed.inCapitals().account().equals(typed.account())
+        || terms.form().filter(form -> form.spell(typed).equals(typed)).isPresent();
   }
 
   /** Without the right key, which only the amendment can show, a repeat would seem a conflict. */

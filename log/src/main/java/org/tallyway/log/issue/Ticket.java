@@ -4,7 +4,6 @@ import java.util.Optional;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
-import org.tallyway.log.book.Handling.Wish;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.LeafBatch;
@@ -25,22 +24,9 @@ record Ticket(
       Priority priority,
       Answers answers,
       int index) {
-    var row = new Rows(1);
-    row.add(decision, IdKey.of(Decision.hashOfId(decision.id())), bank, wish(purpose, priority));
-    return new Ticket(
-        decision.id(),
-        row.bodies().getFirst(),
-        row.drafts().getFirst(),
-        row.handlings().getFirst(),
-        answers,
-        index);
-  }
-
-  static Wish wish(Purpose purpose, Priority priority) {
-    if (purpose != Purpose.PAYOUT) {
-      return Wish.RECEIPT;
-    }
-    return priority == Priority.INSTANT ? Wish.INSTANT_PAYOUT : Wish.PAYOUT;
+    var made =
+        Encrypted.of(decision, IdKey.of(Decision.hashOfId(decision.id())), bank, purpose, priority);
+    return new Ticket(decision.id(), made.body(), made.draft(), made.handling(), answers, index);
   }
 
   void finish(DecisionResult result) {

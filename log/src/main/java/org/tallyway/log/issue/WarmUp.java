@@ -96,11 +96,11 @@ public final class WarmUp {
             tickets.add(
                 Ticket.prepare(
                     decision, bank, Purpose.PAYOUT, Priority.INSTANT, answers, tickets.size())));
-    var command = new Command.Issue(0, 0, tickets.stream().map(Ticket::draft).toList());
-    commands.accept(command.toBytes());
+    byte[] command = Command.IssueTracked.join(0, 0, 0, List.of(Rows.of(tickets).asPart()));
+    commands.accept(command);
     List<Leaf> leaves = new ArrayList<>();
     for (Draft draft :
-        ((Command.Issue) Decoder.parse(command.toBytes(), Command::decode)).drafts()) {
+        ((Command.IssueTracked) Decoder.parse(command, Command::decode)).issue().drafts()) {
       leaves.add(new Leaf(leaves.size(), draft.tag(), 1, draft.commitment()));
     }
     var batch = new LeafBatch(window, leaves);

@@ -13,7 +13,6 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.Intake;
 import org.tallyway.log.issue.PlainIssuer;
-import org.tallyway.log.issue.Rows;
 import org.tallyway.log.state.Fate;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.protocol.decision.Decision;
@@ -188,9 +187,9 @@ final class PlainPayouts {
     }
 
     @Override
-    public void applied(BitSet issued, Rows rows, List<Fate> given) {
+    public void applied(BitSet issued, List<KeyedBody> encrypted, List<Fate> given) {
       places = issued;
-      bodies = rows.bodies();
+      bodies = encrypted;
       fates = given;
       if (round.isEmpty()) {
         replicaLoop.execute(PlainPayouts.this::endRound);

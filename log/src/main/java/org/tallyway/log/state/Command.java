@@ -24,8 +24,7 @@ import org.tallyway.spend.Fact;
 public sealed interface Command extends Wire {
   static Command decode(Decoder in) {
     return switch (in.u8()) {
-      case Issue.KIND ->
-          new Issue(in.number(), in.number(), in.list(Integer.MAX_VALUE, Draft::decode));
+      case Issue.KIND -> new Issue(in.number(), in.number(), new Drafts(in));
       case Steer.KIND ->
           new Steer(
               in.list(LaneStatus.MAX_OPEN_WINDOWS, ReservedWindow::decode),
@@ -74,20 +73,10 @@ public sealed interface Command extends Wire {
    */
   record Issue(long usableFrom, long absentBelow, List<Draft> drafts) implements Command {
     private static final int KIND = 0;
-    private static final int HEAD_BYTES = 32;
 
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).number(usableFrom).number(absentBelow).list(drafts);
-    }
-
-    @Override
-    public byte[] toBytes() {
-      int size = HEAD_BYTES;
-      for (Draft draft : drafts) {
-        size += draft.size();
-      }
-      return new Encoder(size).u8(VERSION).put(this).toArray();
     }
   }
 
@@ -183,7 +172,26 @@ public sealed interface Command extends Wire {
    */
   record IssueTracked(Issue issue, long utcMs, List<Handling> handlings) implements Command {
     private static final int KIND = 9;
-    private static final int USUAL_DECISION_BYTES = 320;
+    private static final int HEAD_BYTES = 48;
+
+    /** Drafts and their handlings, each encoded one after another. */
+    public record Part(int count, Encoder drafts, Encoder handlings) {}
+
+    /** The bytes of such a command, made by copying alone. */
+    public static byte[] join(long usableFrom, long absentBelow, long utcMs, List<Part> parts) {
+      int count = 0;
+      int bytes = HEAD_BYTES;
+      for (Part part : parts) {
+        count += part.count();
+        bytes += part.drafts().size() + part.handlings().size();
+      }
+      var out = new Encoder(bytes).u8(VERSION).u8(KIND).u8(Issue.KIND);
+      out.number(usableFrom).number(absentBelow).number(count);
+      parts.forEach(part -> out.raw(part.drafts()));
+      out.number(utcMs).number(count);
+      parts.forEach(part -> out.raw(part.handlings()));
+      return out.toArray();
+    }
 
     private static IssueTracked decode(Decoder in) {
       if (!(Command.decode(in) instanceof Issue issue)) {
@@ -195,11 +203,6 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).put(issue).number(utcMs).list(handlings);
-    }
-
-    @Override
-    public byte[] toBytes() {
-      return new Encoder(USUAL_DECISION_BYTES * handlings.size()).u8(VERSION).put(this).toArray();
     }
   }
 

@@ -9,7 +9,6 @@ import org.tallyway.protocol.wire.Wire;
 
 /** An encrypted decision that lacks only its slot and its ordinal. */
 public record Draft(IdKey id, Hash tag, Hash commitment, Body body) implements Wire {
-  private static final int FIXED_BYTES = IdKey.BYTES + 3 * Hash.BYTES + Body.SALT_BYTES + 2;
 
   static Draft decode(Decoder in) {
     return new Draft(IdKey.decode(in), Hash.decode(in), Hash.decode(in), Body.decode(in));
@@ -18,10 +17,5 @@ public record Draft(IdKey id, Hash tag, Hash commitment, Body body) implements W
   @Override
   public void encode(Encoder out) {
     out.put(id).put(tag).put(commitment).put(body);
-  }
-
-  /** At least the encoded length. */
-  public int size() {
-    return FIXED_BYTES + body.ciphertext().length();
   }
 }

@@ -16,6 +16,7 @@ import org.tallyway.log.ids.RecentIds;
 import org.tallyway.log.journal.Event;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.store.Run;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -193,15 +194,14 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   @Override
   public CompletableFuture<?> prepare(byte[] bytes) {
-    List<Draft> drafts =
+    return store.fetchCounts(
         switch (parse(bytes)) {
-          case Command.Issue issue -> issue.drafts();
-          case Command.IssueTracked(var issue, _, _) -> issue.drafts();
+          case Command.Issue issue -> Drafts.of(issue.drafts()).tags();
+          case Command.IssueTracked(var issue, _, _) -> Drafts.of(issue.drafts()).tags();
           case Command.Restore(var runs) ->
-              runs.stream().flatMap(run -> run.drafts().stream()).toList();
+              runs.stream().flatMap(run -> run.drafts().stream()).map(Draft::tag).toList();
           default -> List.of();
-        };
-    return store.fetchCounts(drafts.stream().map(Draft::tag).toList());
+        });
   }
 
   private Command parse(byte[] bytes) {
@@ -277,21 +277,25 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     if (lost.firstSlot() != nextSlot || schedule.inHand().isEmpty()) {
       return;
     }
-    var run = new Run(schedule.inHand().getFirst(), lost.utcMs());
+    var run =
+        new Run(
+            schedule.inHand().getFirst(),
+            lost.utcMs(),
+            lost.drafts().size(),
+            row -> lost.drafts().get(row).body());
     run.handlings().addAll(lost.handlings());
     for (Draft draft : lost.drafts()) {
       // The seal has settled that the id has this slot.
       var _ = ids.claim(draft.id(), nextSlot, Long.MAX_VALUE);
-      place(draft, run);
+      place(run, run.size(), draft.id(), draft.tag(), draft.commitment());
     }
     bookEntries.incrementAndGet();
     store.add(run);
   }
 
-  private void place(Draft draft, Run run) {
-    long ordinal = store.nextOrdinal(run.window().window(), draft.tag(), draft.commitment());
-    run.add(
-        draft.id(), new Leaf(nextSlot++, draft.tag(), ordinal, draft.commitment()), draft.body());
+  private void place(Run run, int row, IdKey id, Hash tag, Hash commitment) {
+    long ordinal = store.nextOrdinal(run.window().window(), tag, commitment);
+    run.add(row, id, new Leaf(nextSlot++, tag, ordinal, commitment));
   }
 
   /** See {@link LaneStore#rebuildIndex}. */
@@ -304,8 +308,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   private List<Fate> issue(Command.Issue command, List<Handling> handlings, long utcMs) {
     closeBelow(command.usableFrom());
-    List<Draft> drafts = command.drafts();
-    ids.expect(drafts.stream().map(Draft::id).toList());
+    Drafts drafts = Drafts.of(command.drafts());
+    ids.expect(drafts.ids());
     List<Fate> fates = new ArrayList<>(drafts.size());
     while (fates.size() < drafts.size() && !schedule.paused() && !schedule.inHand().isEmpty()) {
       fillBatch(command, handlings, utcMs, fates);
@@ -320,18 +324,24 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     ReservedWindow window = schedule.inHand().getFirst();
     long windowEnd = Windows.firstSlot(window.window() + 1);
     long batchEnd = Math.min(windowEnd, nextSlot + BatchHeader.MAX_COUNT);
-    var run = new Run(window, utcMs);
+    Drafts drafts = Drafts.of(command.drafts());
+    var run =
+        new Run(
+            window,
+            utcMs,
+            Math.min(drafts.size() - fates.size(), BatchHeader.MAX_COUNT),
+            drafts::body);
     var batch = new LeafBatch(window, run.leaves());
-    while (fates.size() < command.drafts().size() && nextSlot < batchEnd) {
-      Draft draft = command.drafts().get(fates.size());
-      if (cession.heirOf(draft.id()).isEmpty()
-          && (handlings.isEmpty() || !terms.hasRetired(handlings.get(fates.size()).bank()))
-          && ids.claim(draft.id(), nextSlot, command.absentBelow())) {
+    for (int row = fates.size(); row < drafts.size() && nextSlot < batchEnd; row++) {
+      IdKey id = drafts.ids().get(row);
+      if (cession.heirOf(id).isEmpty()
+          && (handlings.isEmpty() || !terms.hasRetired(handlings.get(row).bank()))
+          && ids.claim(id, nextSlot, command.absentBelow())) {
         if (!handlings.isEmpty()) {
-          run.handlings().add(handlings.get(fates.size()));
+          run.handlings().add(handlings.get(row));
         }
         fates.add(new Fate.Placed(batch, run.size()));
-        place(draft, run);
+        place(run, row, id, drafts.tags().get(row), drafts.commitment(row));
       } else {
         fates.add(Fate.Passed.OVER);
       }

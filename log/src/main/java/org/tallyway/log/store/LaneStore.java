@@ -552,11 +552,7 @@ public final class LaneStore {
 
   private void append(List<Run> runs, int size) {
     List<RawEntry> entries = new ArrayList<>(size);
-    for (Run run : runs) {
-      for (int i = 0; i < run.size(); i++) {
-        entries.add(new RawEntry(run.leaves().get(i).bytes(), Optional.of(run.bodies().get(i))));
-      }
-    }
+    runs.forEach(run -> run.addEntriesTo(entries));
     bookkeeper.append(entries);
   }
 

@@ -1,10 +1,14 @@
 package org.tallyway.log.store;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.journal.Event;
+import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -12,6 +16,8 @@ import org.tallyway.protocol.window.ReservedWindow;
 /**
  * The decisions of one signed batch, in slot order. Nothing is added once the store has it.
  *
+ * @param rows those of its command that it holds
+ * @param bodies gives the body in such a row, on any thread
  * @param handlings empty while the lane keeps no book
  */
 public record Run(
@@ -19,16 +25,32 @@ public record Run(
     long utcMs,
     List<IdKey> ids,
     List<Leaf> leaves,
-    List<Body> bodies,
+    BitSet rows,
+    IntFunction<Body> bodies,
     List<Handling> handlings) {
-  public Run(ReservedWindow window, long utcMs) {
-    this(window, utcMs, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+  public Run(ReservedWindow window, long utcMs, int most, IntFunction<Body> bodies) {
+    this(
+        window,
+        utcMs,
+        new ArrayList<>(most),
+        new ArrayList<>(most),
+        new BitSet(),
+        bodies,
+        new ArrayList<>(most));
   }
 
-  public void add(IdKey id, Leaf leaf, Body body) {
+  public void add(int row, IdKey id, Leaf leaf) {
+    rows.set(row);
     ids.add(id);
     leaves.add(leaf);
-    bodies.add(body);
+  }
+
+  void addEntriesTo(List<RawEntry> entries) {
+    int row = -1;
+    for (Leaf leaf : leaves) {
+      row = rows.nextSetBit(row + 1);
+      entries.add(new RawEntry(leaf.bytes(), Optional.of(bodies.apply(row))));
+    }
   }
 
   public int size() {

@@ -59,6 +59,20 @@ public final class Decoder {
     return end - position;
   }
 
+  /** Where the next byte is, for {@link #at}. */
+  public int position() {
+    return position;
+  }
+
+  /** Reads the same bytes again from a position, and leaves this decoder where it is. */
+  public Decoder at(int from) {
+    return new Decoder(buffer, from, end - from);
+  }
+
+  public void skip(int bytes) {
+    var _ = take(bytes);
+  }
+
   public int u8() {
     return buffer[take(1)] & 0xff;
   }

@@ -71,6 +71,10 @@ public final class Encoder {
     return this;
   }
 
+  public Encoder raw(Encoder written) {
+    return raw(written.buffer, 0, written.size);
+  }
+
   public Encoder bytes(byte[] bytes) {
     return number(bytes.length).raw(bytes);
   }

@@ -1,0 +1,37 @@
+package org.tallyway.log.issue;
+
+import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Handling;
+import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ref.RefRule;
+import org.tallyway.log.state.Draft;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
+import org.tallyway.protocol.decision.Passbook;
+
+/** A decision as the lane replicates it, with its key locked, and its receipt's private part. */
+record Encrypted(Draft draft, Handling handling, KeyedBody body) {
+  static Encrypted of(
+      Decision decision, IdKey id, BankKey bank, Purpose purpose, Priority priority) {
+    Passbook passbook = bank.passbook(decision.account());
+    KeyedBody body = passbook.encrypt(decision);
+    Body published = body.published();
+    var draft = new Draft(id, passbook.tag(), published.commitment(), published);
+    var handling =
+        new Handling(
+            decision.bank(),
+            bank.lock(body.key(), draft.commitment()),
+            wish(purpose, priority),
+            !RefRule.takesMoney(decision));
+    return new Encrypted(draft, handling, body);
+  }
+
+  private static Handling.Wish wish(Purpose purpose, Priority priority) {
+    if (purpose != Purpose.PAYOUT) {
+      return Handling.Wish.RECEIPT;
+    }
+    return priority == Priority.INSTANT ? Handling.Wish.INSTANT_PAYOUT : Handling.Wish.PAYOUT;
+  }
+}

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.Salvage;
 import org.tallyway.archive.counts.Borrowing;
+import org.tallyway.archive.window.Packer;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.ids.IdWorld;
@@ -67,6 +68,7 @@ final class RigNode {
   MemoryDirectory files = new MemoryDirectory();
   MemoryDirectory journal = new MemoryDirectory();
   MemoryDirectory prints = new MemoryDirectory();
+  long objectTileBytes = Packer.LEAST_TILE_BYTES;
   final LocalFolder folder = LocalFolder.withoutSyncs(MemoryFolders.create());
   StoredObjects objects;
   private MemoryKeyValue archiveIndex = new MemoryKeyValue();
@@ -244,7 +246,9 @@ final class RigNode {
                     new IdIndexPlace(),
                     new IdWorld(lane, IdSizes.TINY, prints, objects, writers),
                     journal,
-                    sealers -> Salvage.open(lane, files, new ArchiveIndex(), sealers),
+                    sealers ->
+                        Salvage.open(lane, files, new ArchiveIndex(), sealers)
+                            .keepHistoryIn(objects, writers, objectTileBytes),
                     bookkeeper,
                     new LaneStore.Writers(writers, writers, writers, writers, writers)),
             RECENT_IDS,

@@ -21,7 +21,10 @@ public enum ColdRead {
   /** For anyone's request. A crowd is refused. */
   PUBLIC(8, 8192, 1 << 16),
 
-  /** For demands, evidence and payments, whose callers bound them. No crowd delays them. */
+  /** For old receipts, each of which needs its whole signed batch. They get about 100 MB. */
+  RECEIPTS(256, 1 << 15, 1 << 17),
+
+  /** For demands, evidence and repairs, whose callers bound them. No crowd delays them. */
   OWN(256, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
   private static final ScopedValue<ColdRead> RUNNING = ScopedValue.newInstance();

@@ -54,7 +54,8 @@ public final class NotFetched extends RuntimeException {
     }
     if (!missed.isEmpty()) {
       throw new NotFetched(
-          missed.getFirst().fetcher, missed.stream().flatMap(each -> each.wants.stream()).toList());
+          missed.getFirst().fetcher,
+          missed.stream().flatMap(each -> each.wants.stream()).distinct().toList());
     }
     return results;
   }

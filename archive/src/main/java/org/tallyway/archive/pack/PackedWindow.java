@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.Hash;
@@ -12,6 +14,16 @@ import org.tallyway.protocol.window.Windows;
 
 /** One packed window, for one request on one thread. Any read may throw {@link NotFetched}. */
 final class PackedWindow implements WindowSlots, Windows.Filled {
+  /** A value, so that a request that wants it many times has it decoded once. */
+  private record Run(long from, long to) implements Function<Block, List<PackedSlot>> {
+    @Override
+    public List<PackedSlot> apply(Block block) {
+      return block.slots(from, to);
+    }
+  }
+
+  private static final Predicate<StoredEntry> NO_LINKS = _ -> false;
+
   private final PackedWindows packed;
   private final long firstSlot;
   private final int used;
@@ -90,7 +102,7 @@ final class PackedWindow implements WindowSlots, Windows.Filled {
   private List<PackedSlot> read(long from, long to) {
     Optional<Block> open = packed.opened.holding(from);
     if (open.isPresent()) {
-      return PackedWindows.part(open.get(), block -> block.slots(from, to));
+      return PackedWindows.part(open.get(), new Run(from, to));
     }
     BlockPlace place = lacked;
     Optional<Block> local = Optional.empty();
@@ -99,8 +111,7 @@ final class PackedWindow implements WindowSlots, Windows.Filled {
       local = packed.local(place);
       lacked = local.isEmpty() ? place : null;
     }
-    return packed.part(
-        local, new NotFetched.Want(place, block -> block.slots(from, to), _ -> false));
+    return packed.part(local, new NotFetched.Want(place, new Run(from, to), NO_LINKS));
   }
 
   private static int blockEnd(int index) {

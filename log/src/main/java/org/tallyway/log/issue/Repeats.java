@@ -1,14 +1,21 @@
 package org.tallyway.log.issue;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.Placement;
+import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
 
@@ -17,6 +24,8 @@ import org.tallyway.log.store.LaneStore;
  * deterministic, so the receipt is the same, and it needs no window and no command.
  */
 final class Repeats {
+  private record Repeat(Ticket ticket, Placement at) {}
+
   private final Operator operator;
   private final Executor readers;
   private final Asks asks;
@@ -61,30 +70,44 @@ final class Repeats {
   /** Returns the others. */
   private List<Ticket> finishKnown(
       LaneStore store, List<Ticket> tickets, Optional<List<IdState>> found) {
-    List<Asks.Asking> askings = new ArrayList<>();
+
     List<Ticket> free = new ArrayList<>();
+    Map<Long, List<Repeat>> byBatch = new LinkedHashMap<>();
     for (int i = 0; i < tickets.size(); i++) {
       Ticket ticket = tickets.get(i);
       if (found.isEmpty()) {
         ticket.finish(NoReceiptResults.noLeader(ticket.id()));
       } else if (found.get().get(i) instanceof Placement at) {
-        repeat(store, ticket, at, askings);
+        byBatch
+            .computeIfAbsent(at.batchStart(), _ -> new ArrayList<>())
+            .add(new Repeat(ticket, at));
       } else if (found.get().get(i) == IdState.Unplaced.BARRED) {
         ticket.finish(NoReceiptResults.barred(ticket.id()));
       } else {
         free.add(ticket);
       }
     }
-    if (!askings.isEmpty()) {
-      asks.record(askings);
+    var askings = new ConcurrentLinkedQueue<Asks.Asking>();
+    var left = new AtomicInteger(byBatch.size());
+    for (List<Repeat> repeats : byBatch.values()) {
+      ColdRead.RECEIPTS.run(
+          () -> store.read(() -> batches.holding(store, repeats.getFirst().at())),
+          readers,
+          batch -> {
+            repeats.forEach(repeat -> finish(repeat.ticket(), repeat.at(), batch, askings));
+            if (left.decrementAndGet() == 0 && !askings.isEmpty()) {
+              asks.record(List.copyOf(askings));
+            }
+          });
     }
     return free;
   }
 
-  private void repeat(LaneStore store, Ticket ticket, Placement at, List<Asks.Asking> askings) {
+  private void finish(
+      Ticket ticket, Placement at, Optional<LeafBatch> batch, Queue<Asks.Asking> askings) {
     DecisionResult result =
-        store
-            .read(() -> ticket.resultAt(batches.holding(store, at), at.position(), operator))
+        batch
+            .map(its -> ticket.resultAt(its, at.position(), operator))
             .orElseGet(() -> NoReceiptResults.noLeader(ticket.id()));
     if (ticket.handling().asked() && result instanceof DecisionResult.Issued) {
       askings.add(new Asks.Asking(ticket, at));

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.PayoutFilter;
@@ -244,21 +245,22 @@ final class LaneAnswers {
       List<Optional<Placement>> places,
       Iterator<Optional<Tracked>> tracked) {
     var receipts = new StoredReceipts(store, world.operator());
+    Iterator<String> texts =
+        NotFetched.each(
+                places.stream().flatMap(Optional::stream).toList(),
+                at ->
+                    receipts
+                        .receipt(at.slot())
+                        .map(Receipt::format)
+                        .or(() -> receipts.publicPart(at).map(PublicPart::format))
+                        .orElse(""))
+            .iterator();
     List<Stored> stored = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
       String id = ids.get(i);
       places
           .get(i)
-          .ifPresent(
-              at -> {
-                String receipt =
-                    receipts
-                        .receipt(at.slot())
-                        .map(Receipt::format)
-                        .or(() -> receipts.publicPart(at).map(PublicPart::format))
-                        .orElse("");
-                stored.add(new Stored(id, at.slot(), receipt, tracked.next()));
-              });
+          .ifPresent(at -> stored.add(new Stored(id, at.slot(), texts.next(), tracked.next())));
     }
     return stored;
   }
@@ -299,16 +301,17 @@ final class LaneAnswers {
 
   private Listed listed(LaneStore store, StoredBook.Found found) {
     var receipts = new StoredReceipts(store, world.operator());
-    List<Stored> stored = new ArrayList<>();
-    for (Tracked decision : found.items()) {
-      Optional<Receipt> receipt = receipts.receipt(decision.slot());
-      stored.add(
-          new Stored(
-              idIn(receipts, decision.slot()),
-              decision.slot(),
-              receipt.map(Receipt::format).orElse(""),
-              Optional.of(decision)));
-    }
+    List<Stored> stored =
+        NotFetched.each(
+            found.items(),
+            decision -> {
+              Optional<Receipt> receipt = receipts.receipt(decision.slot());
+              return new Stored(
+                  idIn(receipts, decision.slot()),
+                  decision.slot(),
+                  receipt.map(Receipt::format).orElse(""),
+                  Optional.of(decision));
+            });
     return new Listed(stored, found.next());
   }
 
@@ -335,17 +338,16 @@ final class LaneAnswers {
   private Json.Fields events(LaneStore store, List<Change> changes) {
     var receipts = new StoredReceipts(store, world.operator());
     List<PayoutEvent> events =
-        changes.stream()
-            .map(
-                change ->
-                    new PayoutEvent(
-                        idIn(receipts, change.slot()),
-                        lane.number(),
-                        change.slot(),
-                        reference(change.slot()),
-                        change.outcome(),
-                        change.remarks()))
-            .toList();
+        NotFetched.each(
+            changes,
+            change ->
+                new PayoutEvent(
+                    idIn(receipts, change.slot()),
+                    lane.number(),
+                    change.slot(),
+                    reference(change.slot()),
+                    change.outcome(),
+                    change.remarks()));
     return out -> Json.writeList(out, "events", events, PayoutEvent::write);
   }
 

@@ -1,12 +1,13 @@
 package org.tallyway.log.payout;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.book.Group;
 import org.tallyway.log.book.Stage;
 import org.tallyway.log.book.StoredBook;
@@ -17,6 +18,7 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.spend.PayerRule.Step;
 
 /**
  * Goes round one group, oldest first, and takes its payouts to the gateways. It holds in memory
@@ -107,12 +109,16 @@ final class Sending implements Errand {
 
   private Read read(LaneStore store, StoredBook.Found found) {
     var receipts = new StoredReceipts(store, world.operator());
-    List<Due> due = new ArrayList<>();
-    for (Tracked payout : found.items()) {
-      receipts
-          .receipt(payout.slot())
-          .ifPresent(receipt -> due.add(new Due(payout, receipt, receipt.body().decrypt())));
-    }
+    List<Due> due =
+        NotFetched.each(
+                found.items(),
+                payout ->
+                    receipts
+                        .receipt(payout.slot())
+                        .map(receipt -> new Due(payout, receipt, receipt.body().decrypt())))
+            .stream()
+            .flatMap(Optional::stream)
+            .toList();
     return new Read(due, found.next(), false);
   }
 

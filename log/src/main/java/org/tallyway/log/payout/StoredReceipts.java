@@ -28,6 +28,8 @@ final class StoredReceipts {
 
   /** Empty if the book does not have the slot, or this node lacks a key for it. */
   Optional<Receipt> receipt(long slot) {
+    // An old batch brings the body with it, so asking for that first saves a wait for the store.
+    span(slot).ifPresent(span -> batches.holding(store, span.placement(slot)));
     return body(slot)
         .flatMap(
             body ->

@@ -128,7 +128,7 @@ public final class Lane {
                     found ->
                         reader.execute(
                             () ->
-                                ColdRead.OWN.run(
+                                ColdRead.RECEIPTS.run(
                                     () ->
                                         found.flatMap(
                                             value -> store.read(() -> read.apply(store, value))),

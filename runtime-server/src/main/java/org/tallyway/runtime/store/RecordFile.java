@@ -115,7 +115,7 @@ public abstract class RecordFile implements AppendFile {
           break;
         }
         CRC32C crc = startChecksum(from + sound, bytes);
-        crc.update(in.array(), in.position(), bytes);
+        crc.update(in.array(), in.arrayOffset() + in.position(), bytes);
         if ((int) crc.getValue() != expected) {
           break;
         }

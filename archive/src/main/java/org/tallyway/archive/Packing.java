@@ -56,7 +56,9 @@ final class Packing {
 
   private boolean packNext() {
     try {
-      return !windows.hasRecentFlaws() && packer.packNext(settledWindows, () -> !stopped);
+      return windows.packed.hasRoom()
+          && !windows.hasRecentFlaws()
+          && packer.packNext(settledWindows, () -> !stopped);
     } catch (DamagedException damage) {
       if (!warned) {
         LOG.log(

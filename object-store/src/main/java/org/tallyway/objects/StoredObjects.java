@@ -119,6 +119,11 @@ public final class StoredObjects {
             StorePlan.NONE.changedTo(List.copyOf(byUrl.keySet()), false));
   }
 
+  /** Whether the disk can take this many more bytes, and keep its reserve. */
+  public boolean hasRoomFor(long bytes) {
+    return world.hasRoomFor().test(bytes);
+  }
+
   public Loop loop() {
     return world.loop();
   }

@@ -42,6 +42,9 @@ public final class PackedWindows implements Stored {
 
   private record Attached(Home home, BlockFetcher fetcher) {}
 
+  private static final long MAX_UNSAVED_BYTES = 2L << 30;
+  private static final long USUAL_OBJECT_BYTES = 256 << 20;
+
   final SlotCache cache = new SlotCache();
   final BlockCache opened = new BlockCache();
   private final Table objects;
@@ -105,6 +108,15 @@ public final class PackedWindows implements Stored {
 
   public BlockRow block(long number) {
     return BlockRow.parse(blocks.get(number));
+  }
+
+  /**
+   * Whether to add an object now. It frees no disk until the next save, which a paused lane may not
+   * make for a long time.
+   */
+  public boolean hasRoom() {
+    return added.entriesEnd() - saved.entriesEnd() < MAX_UNSAVED_BYTES
+        && attached().home().objects().hasRoomFor(USUAL_OBJECT_BYTES);
   }
 
   /** Begins the next object. */

@@ -300,11 +300,9 @@ paths:
       security: [gateway: []]
       requestBody:
         required: true
-        content:
-          application/vnd.tallyway.batch:
-            schema: {type: string, format: binary}
+        content: {application/vnd.tallyway.batch: {}}
       responses:
-        "200": {description: A stream of binary records with one result for each payment}
+        "200": {description: A stream of binary records with one result for each payment, content: {application/vnd.tallyway.results: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/payments/park:
     post:

@@ -15,9 +15,11 @@ import org.tallyway.archive.counts.Loan;
 import org.tallyway.archive.counts.Page;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
+import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.json.Json;
@@ -46,12 +48,14 @@ class OpenApiTest {
 
   @Test
   void everyOperationAnswersItsExampleAsDocumented() throws Exception {
-    long slot =
-        cluster
-            .payroll()
-            .decideLines(List.of(Payroll.decision("documented", "pay", "DOC1")))
-            .json()
-            .number("slot");
+    Receipt receipt =
+        Receipt.parse(
+            cluster
+                .payroll()
+                .decideLines(List.of(Payroll.decision("documented", "pay", "DOC1")))
+                .json()
+                .text("receipt"));
+    long slot = receipt.publicPart().slot();
     String passbook =
         cluster.run("passbook", "--bank", "bank-3", "--account", "DOC1").out().strip();
     Hash token = Passbook.parse(passbook, cluster.trust().genesis()).lookupToken();
@@ -76,6 +80,8 @@ class OpenApiTest {
             Json.object(out -> out.writeStringField("amendment", amendment)),
             "/v1/outcomes",
             "{\"token\": \"%s\", \"slots\": [%s]}".formatted(token.base64(), slot).getBytes(UTF_8),
+            FrameAnswer.PATH,
+            frameOf(receipt),
             "/v1/count-pages",
             new Loan.Request(0, List.of(new Page(0, 0))).toBytes(),
             "/v1/leaves",
@@ -110,6 +116,12 @@ class OpenApiTest {
             });
       }
     }
+  }
+
+  private static byte[] frameOf(Receipt alone) {
+    var frame = new BatchFrame.Writer(alone.publicPart().batch());
+    frame.pay(alone.publicPart().leaf(), alone.body());
+    return frame.toBytes();
   }
 
   @Test

@@ -248,7 +248,7 @@ final class BankAdapters {
             HttpClient.Settings.DEFAULT
                 .withMaxIdle(idle.orElse(HttpClient.Settings.DEFAULT.maxIdle()))
                 .withConnections(capacity.requests() + HttpBank.SPARE_CONNECTIONS);
-        var fenced = isSet(bank, HTTP2) ? serial.multiplexed() : serial;
+        var fenced = isSet(bank, HTTP2) ? serial.multiplexed().readingOnBeat() : serial;
         var settings = terms.fences() ? fenced : serial.resettingOnClose();
         var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
         var refusals = new Refusals(bank.name());
@@ -411,7 +411,7 @@ final class BankAdapters {
     return sandboxClients.computeIfAbsent(
         loop,
         _ -> {
-          HttpClient http = context.httpClient(loop, settings.multiplexed());
+          HttpClient http = context.httpClient(loop, settings.multiplexed().readingOnBeat());
           Request health = Request.get(url, "/health", Greeter.OF_NODES.period());
           Greeter.OF_NODES.start(
               loop,

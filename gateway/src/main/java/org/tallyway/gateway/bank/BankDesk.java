@@ -431,9 +431,8 @@ public final class BankDesk {
 
     @Override
     public int turnsInSight(Priority priority) {
-      return bank.pacer()
-          .map(pacer -> pacer.turnsInSight(priority, loop.nanoTime()))
-          .orElse(Integer.MAX_VALUE);
+      Optional<RequestPacer> pacer = bank.pacer();
+      return pacer.isPresent() ? pacer.get().turnsInSight(priority, loop) : Integer.MAX_VALUE;
     }
 
     @Override

@@ -52,8 +52,8 @@ public final class RequestPacer {
   private final ArrayDeque<Waiting> bulk = new ArrayDeque<>();
   private int instantSinceBulk;
   private long nextAt;
-  private long pausedUntil;
-  private long backOffNanos;
+  private volatile long pausedUntil;
+  private volatile long backOffNanos;
   private @Nullable RequestPacer half;
 
   /**
@@ -115,6 +115,11 @@ public final class RequestPacer {
 
   private void take(Loop loop, Priority priority, long extraNanos, Consumer<Boolean> mayLeave) {
     long now = loop.nanoTime();
+    if (gapNanos() == 0 && !isPaused(now)) {
+      // There is no order to keep, and every loop would want the lock for every transfer.
+      mayLeave.accept(true);
+      return;
+    }
     boolean inTime;
     synchronized (this) {
       inTime = expectedWait(priority, now) <= LONGEST_WAIT_NANOS + extraNanos;
@@ -151,22 +156,29 @@ public final class RequestPacer {
   }
 
   /** The bank has taken a transfer. One that was under way when a pause began shows nothing. */
-  public synchronized void accepted(long now) {
+  public void accepted(long now) {
+    if (backOffNanos != 0) {
+      endBackOff(now);
+    }
+  }
+
+  private synchronized void endBackOff(long now) {
     if (!isPaused(now)) {
       backOffNanos = 0;
     }
   }
 
-  public synchronized boolean isPaused(long now) {
+  public boolean isPaused(long now) {
     return pausedUntil - now > 0;
   }
 
   /** How many more requests of this priority would soon have turns. */
-  synchronized int turnsInSight(Priority priority, long now) {
+  int turnsInSight(Priority priority, Loop loop) {
     long gap = gapNanos();
-    if (gap == 0) {
-      return Integer.MAX_VALUE;
-    }
+    return gap == 0 ? Integer.MAX_VALUE : turnsInSight(priority, loop.nanoTime(), gap);
+  }
+
+  private synchronized int turnsInSight(Priority priority, long now, long gap) {
     double share = 1;
     if (priority == Priority.BULK && !instant.isEmpty()) {
       share = 1.0 / (INSTANT_TURNS_IN_A_ROW + 1);

@@ -63,7 +63,7 @@ final class ListOrder extends Order {
 
   @Override
   void taken() {
-    if (priority == Priority.BULK) {
+    if (priority == Priority.BULK || forLog) {
       results.taken();
     }
   }

@@ -25,7 +25,7 @@ abstract class Order implements ReceiptCheckQueue.Work {
   final Parts parts;
   final Priority priority;
   private final Urgency urgency;
-  private final boolean forLog;
+  final boolean forLog;
   private final long readAt;
   private final ResultSink<PaymentReply> results;
   private final @Nullable AtomicInteger[] atBanks;

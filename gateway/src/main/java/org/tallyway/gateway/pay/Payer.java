@@ -177,8 +177,8 @@ final class Payer {
   /** The payment is judged again afterwards, since the wait may be long. */
   private void awaitRoom(Payment payment, BankDesk bank) {
     long failuresBefore = unansweredClaims;
-    if (payment.waitsBriefly) {
-      // Or this bank would set the pace for the whole file.
+    if (payment.forLog) {
+      // Or this bank would set the pace for all that the log reads.
       payment.onGrant.run();
     }
     bank.awaitBooking(

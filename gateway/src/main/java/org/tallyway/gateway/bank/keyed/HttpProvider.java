@@ -6,6 +6,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,12 +28,17 @@ import org.tallyway.runtime.json.JsonValue;
 public final class HttpProvider implements Provider {
   private static final Duration TIMEOUT = Bank.PATIENCE;
 
+  private static final Word EXECUTED = new Word.Executed();
+
   private final HttpClient http;
   private final URI url;
   private final String path;
   private final Supplier<String> token;
   private final Terms terms;
   private final boolean neverResent;
+  private final String ordersPath;
+  private String lastToken = "";
+  private String bearer = "Bearer ";
 
   public HttpProvider(
       HttpClient http,
@@ -47,6 +53,7 @@ public final class HttpProvider implements Provider {
     this.token = token;
     this.terms = terms;
     path = "/v1/banks/" + name;
+    ordersPath = path + "/orders";
   }
 
   @Override
@@ -61,23 +68,36 @@ public final class HttpProvider implements Provider {
 
   @Override
   public void send(Transfer transfer, BooleanSupplier mayLeave, Consumer<Word> done) {
-    Request request =
-        Request.post(url, path + "/orders", Json.write(transfer, HttpBank::writeTransfer), TIMEOUT)
-            .withHeader("idempotency-key", Provider.keyOf(transfer.attempt()));
+    var headers =
+        Map.of(
+            "content-type",
+            "application/json",
+            "authorization",
+            bearer(),
+            "idempotency-key",
+            Provider.keyOf(transfer.attempt()));
+    var request =
+        new Request(
+            "POST",
+            url,
+            ordersPath,
+            headers,
+            Json.write(transfer, HttpBank::writeTransfer),
+            TIMEOUT);
     call(request, mayLeave, HttpProvider::wordIn, done, done);
   }
 
   @Override
   public void lookUp(Attempt attempt, Consumer<Word> done) {
     String query = "/orders?reference=" + attempt.reference() + "&attempt=" + attempt.numberInHex();
-    call(Request.get(url, path + query, TIMEOUT), () -> true, HttpProvider::wordIn, done, done);
+    call(get(query), () -> true, HttpProvider::wordIn, done, done);
   }
 
   @Override
   public void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
     String query = "/returns?after=" + URLEncoder.encode(cursor, UTF_8);
     call(
-        Request.get(url, path + query, TIMEOUT),
+        get(query),
         () -> true,
         json -> {
           List<String> references = json.list("references", JsonValue::text);
@@ -87,6 +107,19 @@ public final class HttpProvider implements Provider {
         failed);
   }
 
+  private Request get(String query) {
+    return Request.get(url, path + query, TIMEOUT).withToken(token.get());
+  }
+
+  private String bearer() {
+    String now = token.get();
+    if (!now.equals(lastToken)) {
+      lastToken = now;
+      bearer = "Bearer " + now;
+    }
+    return bearer;
+  }
+
   private <T> void call(
       Request request,
       BooleanSupplier mayLeave,
@@ -94,7 +127,7 @@ public final class HttpProvider implements Provider {
       Consumer<T> done,
       Consumer<Word> failed) {
     http.send(
-        request.withToken(token.get()),
+        request,
         mayLeave,
         result -> {
           if (!(result instanceof HttpResult.Answered(Response response)
@@ -139,7 +172,7 @@ public final class HttpProvider implements Provider {
 
   private static Word wordIn(JsonValue json) {
     return switch (json.text("status")) {
-      case "executed" -> new Word.Executed();
+      case "executed" -> EXECUTED;
       case "returned" -> new Word.Returned();
       case "pending" -> new Word.Pending();
       case "not_seen" -> new Word.NotFound();

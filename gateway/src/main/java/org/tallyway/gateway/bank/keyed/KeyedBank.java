@@ -2,7 +2,9 @@ package org.tallyway.gateway.bank.keyed;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -73,6 +75,7 @@ public final class KeyedBank implements Bank, Resends {
   private final ReturnFollower returns;
   private boolean troubled;
   private long enquiries;
+  private final Map<String, Long> railsByName = new HashMap<>();
 
   /** Of the last transfer, if that was left in doubt. */
   private @Nullable Failure lastFailure;
@@ -325,7 +328,10 @@ public final class KeyedBank implements Bank, Resends {
   /** The rail can change while a transfer waits, and the new one would not know its key. */
   private boolean isOfRail(Attempt attempt) {
     var number = new AttemptNumber(attempt.number());
-    Predicate<String> isFor = rail -> number.isFor(AttemptNumber.railOf(rail), attempt.reference());
+    Predicate<String> isFor =
+        rail ->
+            number.isFor(
+                railsByName.computeIfAbsent(rail, AttemptNumber::railOf), attempt.reference());
     return isFor.test(rail()) || railAlias().filter(isFor).isPresent();
   }
 

@@ -31,7 +31,13 @@ public final class Polls {
     return new Polls(Duration.ZERO, 0, 0, () -> 1);
   }
 
-  synchronized void transferred() {
+  void transferred() {
+    if (perTransfer > 0) {
+      earn();
+    }
+  }
+
+  private synchronized void earn() {
     earned = Math.min(earned + perTransfer, mostSaved / gateways.getAsInt());
   }
 

@@ -71,6 +71,7 @@ class ColdMirrorTest {
     assertEquals(
         List.of(new Vouch.Span(8, 8)), rig.report().vouch().orElseThrow().message().excluded());
     assertEquals(List.of(), rig.board.offences());
+    rig.crashWatch();
 
     store.set(SimulatedStore.Condition.WELL);
     rig.runHonestly(3);

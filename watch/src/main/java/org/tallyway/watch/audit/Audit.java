@@ -51,9 +51,6 @@ final class Audit {
   private Optional<Signed<Vouch>> vouch = Optional.empty();
   private long durableWindows;
 
-  /** One reused ordinal convicts, so no more than one old entry is fetched for a window. */
-  private long fetchedForWindow = -1;
-
   private int saving;
   private boolean pumping;
   private boolean resumed;
@@ -226,23 +223,11 @@ final class Audit {
       return;
     }
     // Nothing can be proven in a window that lacks an entry, or against a leaf that is lost.
-    if (inWholeWindow
-        && (leaf.ordinal() > found.previousCount() || found.previousSlot().isPresent())) {
+    if (inWholeWindow && (leaf.ordinal() > found.previousCount() || found.previousLink() != 0)) {
       findings.suspect(Suspect.of(found));
     } else {
       findings.exclude(window);
-      if (inWholeWindow && found.previousLink() != 0 && fetchedForWindow < window) {
-        fetchedForWindow = window;
-        steps.fetching(() -> suspectReuse(found));
-      }
     }
-  }
-
-  private void suspectReuse(Misnumbered found) {
-    findings.suspect(
-        new Suspect(
-            Suspect.Flaw.REUSED_ORDINAL, found.slot(), archive.slotOf(found.previousLink())));
-    cases.open();
   }
 
   private void compareUpTo(long window) {

@@ -15,7 +15,10 @@ record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
   enum Flaw {
     MALFORMED,
     REUSED_ORDINAL,
-    SKIPPED_ORDINAL
+    SKIPPED_ORDINAL,
+
+    /** The earlier leaf is in a store, so {@code otherSlot} holds the link to it. */
+    REUSED_OLD_ORDINAL
   }
 
   static Suspect malformed(long slot) {
@@ -23,9 +26,12 @@ record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
   }
 
   static Suspect of(Misnumbered found) {
-    return found.leaf().ordinal() <= found.previousCount()
-        ? new Suspect(Flaw.REUSED_ORDINAL, found.slot(), found.previousSlot().orElseThrow())
-        : new Suspect(Flaw.SKIPPED_ORDINAL, found.slot(), found.slot());
+    if (found.leaf().ordinal() > found.previousCount()) {
+      return new Suspect(Flaw.SKIPPED_ORDINAL, found.slot(), found.slot());
+    }
+    return found.previousSlot().isPresent()
+        ? new Suspect(Flaw.REUSED_ORDINAL, found.slot(), found.previousSlot().getAsLong())
+        : new Suspect(Flaw.REUSED_OLD_ORDINAL, found.slot(), found.previousLink());
   }
 
   static Suspect decode(Decoder in) {

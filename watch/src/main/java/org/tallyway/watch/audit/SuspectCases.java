@@ -45,13 +45,8 @@ final class SuspectCases {
     CompletableFuture<Progress> judged =
         switch (suspect.flaw()) {
           case MALFORMED -> prosecutor.report(new Evidence.MalformedLeaf(leaf));
-          case REUSED_ORDINAL ->
-              Witnesses.leaf(archive, suspect.otherSlot())
-                  .map(earlier -> prosecutor.report(new Evidence.OrdinalMisuse(earlier, leaf)))
-                  .orElseGet(
-                      () ->
-                          completedFuture(
-                              new Progress.Refused("the earlier window lacks entries")));
+          case REUSED_ORDINAL -> reportReuse(suspect.otherSlot(), leaf);
+          case REUSED_OLD_ORDINAL -> reportReuse(archive.slotOf(suspect.otherSlot()), leaf);
           case SKIPPED_ORDINAL -> demandSkipped(leaf);
         };
     steps.after(
@@ -60,6 +55,12 @@ final class SuspectCases {
           findings.judged(suspect);
           underWay.remove(suspect);
         });
+  }
+
+  private CompletableFuture<Progress> reportReuse(long earlierSlot, Witness.SealedLeaf leaf) {
+    return Witnesses.leaf(archive, earlierSlot)
+        .map(earlier -> prosecutor.report(new Evidence.OrdinalMisuse(earlier, leaf)))
+        .orElseGet(() -> completedFuture(new Progress.Refused("the earlier window lacks entries")));
   }
 
   /**

@@ -9,6 +9,10 @@ final class Nearness {
   private static final long SLACK_NANOS = Duration.ofMillis(8).toNanos();
 
   private static final long PERIOD_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** While every node is beside the client, the choice can hardly matter. */
+  private static final int PERIODS_ON_ONE_SITE = 4;
+
   private static final int MEASURED_AT_ONCE = 10;
 
   private final List<Server> servers;
@@ -26,7 +30,10 @@ final class Nearness {
       return;
     }
     begun = true;
-    dueAt = now + PERIOD_NANOS;
+    boolean oneSite =
+        servers.stream()
+            .allMatch(server -> server.roundTrip().orElse(Long.MAX_VALUE) < SLACK_NANOS / 2);
+    dueAt = now + PERIOD_NANOS * (oneSite ? PERIODS_ON_ONE_SITE : 1);
     for (int i = 0; i < Math.min(MEASURED_AT_ONCE, servers.size()); i++) {
       turn = (turn + 1) % servers.size();
       servers.get(turn).measure();

@@ -7,16 +7,21 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -369,6 +374,119 @@ class SenderTest {
       serve(B, () -> results(able.equals(B) ? PAID : wrongBank));
       assertThat(pay(sender, "sound")).containsExactly(new Outcome.Answered<>(PAID));
     }
+  }
+
+  @Test
+  void whatAFrameLeavesInDoubtGoesOnUnderItsAttempt() {
+    var first = new FrameAnswer.Writer();
+    first.executed(0);
+    first.result(1, new PaymentReply(new PaymentResult.InDoubt("R"), OptionalLong.of(7)));
+    var answers = new ArrayDeque<>(List.of(answer(first.drain()), results(PAID)));
+    serve(A, answers::remove);
+
+    assertThat(payFrame(sender(A))).containsExactly(new Outcome.Answered<>(new PaymentReply(PAID)));
+    assertThat(Json.parse(http.posts().getLast().body()).list("receipts", Presented::read))
+        .containsExactly(new Presented("receipt 1", OptionalLong.of(7)));
+    assertThat(http.posts().getLast().headers()).containsKey(Presented.FOR_LOG_HEADER);
+  }
+
+  @Test
+  void aFrameAtAFrozenGatewayGoesOnAtAnotherWhichGetsTheNextToo() {
+    var answers = new ArrayDeque<>(List.of(results(PAID, PAID), bothExecuted(false)));
+    serve(B, answers::remove);
+    Sender sender = sender(A, B);
+
+    assertThat(payFrame(sender)).hasSize(2).hasOnlyElementsOfType(Outcome.Answered.class);
+    assertThat(payFrame(sender)).isEmpty();
+    assertThat(http.posts()).map(Request::server).containsExactly(A, B, B);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 3"})
+  void framesKeepToOneGatewayUnlessItsBankIsCrowded(boolean crowded, int used) {
+    List.of(A, B, C).forEach(gateway -> serve(gateway, () -> bothExecuted(crowded)));
+    Sender sender = sender(A, B, C);
+    for (int i = 0; i < 6; i++) {
+      assertThat(payFrame(sender)).isEmpty();
+    }
+
+    assertThat(http.posts().stream().map(Request::server).distinct()).hasSize(used);
+  }
+
+  @Test
+  void aNodeThatAnswersProbesLateUnderLoadIsNotGivenUpOnAgainAndAgain() {
+    var slow =
+        new HttpClient() {
+          @Override
+          public void send(Request request, Consumer<HttpResult> done) {
+            Duration taken = Duration.ofMillis(request.path().equals("/health") ? 300 : 700);
+            boolean inTime = taken.compareTo(request.timeout()) < 0;
+            loop.schedule(
+                inTime ? taken : request.timeout(),
+                () -> done.accept(inTime ? HEALTHY.orElseThrow() : new HttpResult.Unknown("late")));
+          }
+
+          @Override
+          public Loop loop() {
+            return loop;
+          }
+
+          @Override
+          public void close() {}
+        };
+    var server = new Server(A, loop, slow, slow, Duration.ofMillis(250));
+    List<Boolean> answered = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      server.send(
+          Request.get(A, "/work", Duration.ofSeconds(5)),
+          () -> true,
+          result -> answered.add(result instanceof HttpResult.Answered));
+      clock.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(answered).containsExactly(false, true, true, true);
+  }
+
+  private static Optional<HttpResult> bothExecuted(boolean crowded) {
+    var records = new FrameAnswer.Writer();
+    if (crowded) {
+      records.crowded();
+    }
+    records.executed(0);
+    records.executed(1);
+    return answer(records.drain());
+  }
+
+  /** Sends a frame of two slots, and gives what came within a second of those that it left over. */
+  private List<Outcome<PaymentReply>> payFrame(Sender sender) {
+    List<Outcome<PaymentReply>> outcomes = new ArrayList<>();
+    var taken = new AtomicInteger();
+    sender.handOver(
+        0,
+        new byte[1],
+        BitSet.valueOf(new long[] {3}),
+        Priority.INSTANT,
+        Duration.ofSeconds(5),
+        new FrameProgress() {
+          @Override
+          public void executed(BitSet positions) {}
+
+          @Override
+          public FrameProgress.Rest leftOver(BitSet positions) {
+            var rest = new Collector<PaymentReply>(positions.cardinality(), () -> {});
+            var _ = rest.all().thenAccept(outcomes::addAll);
+            return new FrameProgress.Rest(
+                positions.stream().mapToObj(at -> "receipt " + at).toList(), rest);
+          }
+
+          @Override
+          public void taken() {
+            taken.incrementAndGet();
+          }
+        });
+    clock.runFor(Duration.ofSeconds(1));
+    assertThat(taken).hasValue(1);
+    return outcomes;
   }
 
   private void serve(URI gateway, Supplier<Optional<HttpResult>> payments) {

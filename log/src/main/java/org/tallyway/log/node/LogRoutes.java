@@ -18,6 +18,7 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.replication.Replica;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
@@ -70,9 +71,11 @@ public final class LogRoutes {
     exchange.leaveDoor();
     DECISIONS
         .handler(
-            (decisions, done) ->
-                core.decisions(Priority.read(exchange, decisions.size()).urgencyOf(exchange))
-                    .decide(decisions, exchange.loop(), done))
+            (decisions, done) -> {
+              Urgency urgency = Priority.read(exchange, decisions.size()).urgencyOf(exchange);
+              exchange.pushBack(urgency.instant());
+              core.decisions(urgency).decide(decisions, exchange.loop(), done);
+            })
         .accept(introducing(exchange, core));
   }
 

@@ -153,6 +153,17 @@ class FailoverTest {
     assertThat(unseatedByStall(rig, Duration.ofMillis(400))).isTrue();
   }
 
+  @Test
+  void anIdleLeaderOutlastsAStallOfTwoThirdsOfTheTimeoutWheneverItFalls() {
+    Rig rig = Rig.running(5, 5);
+    long term = rig.awaitLeader().metric("term");
+    for (int phase = 0; phase < 100; phase += 7) {
+      rig.clock.runFor(Duration.ofMillis(1000 + phase));
+      assertThat(unseatedByStall(rig, Duration.ofMillis(200))).isFalse();
+    }
+    assertThat(rig.awaitLeader().metric("term")).isEqualTo(term);
+  }
+
   private static boolean unseatedByStall(Rig rig, Duration stall) {
     Life leader = rig.awaitLeader();
     leader.loop.pause();

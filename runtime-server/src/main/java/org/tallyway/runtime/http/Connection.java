@@ -48,8 +48,8 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
         .maxMessagesPerRead(1);
   }
 
-  /** How many times an {@link InFlightLimit} may be in flight before this caller is refused. */
-  abstract int toleratedExcess();
+  /** Whether flow control can make its caller wait. */
+  abstract boolean hasWindow();
 
   /** What a stranger's request costs besides its body. */
   abstract int strangersOverheadBytes();

@@ -24,6 +24,8 @@ final class InFlightLimit {
   /** However many connections there are, each can send something. */
   private static final int LEAST_SHARE_BYTES = 4 << 10;
 
+  private static final int SPARE_BYTES = 512 << 10;
+
   private final long leastBytes;
   private final long mostBytes;
   private final long queueNanos;
@@ -78,9 +80,12 @@ final class InFlightLimit {
     return Math.max(LEAST_SHARE_BYTES, limitBytes / Math.max(1, connections.get()));
   }
 
-  /** Whether requests stay too long, and this many times the limit is in flight. */
-  boolean isExceeded(int times) {
-    return late && heldBytes.sum() >= times * limitBytes;
+  /**
+   * Whether to refuse a request. Flow control keeps a caller with a window near the limit, unless
+   * it has very many connections, or was given its window before the limit fell.
+   */
+  boolean isExceeded(boolean callerHasWindow) {
+    return late && heldBytes.sum() >= (callerHasWindow ? 4 * limitBytes + SPARE_BYTES : limitBytes);
   }
 
   /** A request that is overtaken by one this much younger is not in the lane's queue. */
@@ -137,7 +142,7 @@ final class InFlightLimit {
       wanted = Math.max(wanted, meanBytes * ratio);
     }
     // A window that was given cannot be taken back, so the limit does not grow far beyond its use.
-    double useful = Math.max(limitBytes, 2 * Math.max(meanBytes, heldBytes.sum()) * ratio);
+    double useful = Math.max((double) limitBytes, 2 * Math.max(meanBytes, heldBytes.sum()) * ratio);
     long next = Math.clamp((long) Math.min(wanted, useful), leastBytes, mostBytes);
     if (next != limitBytes) {
       changedAt = now;

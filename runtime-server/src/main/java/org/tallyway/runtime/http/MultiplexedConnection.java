@@ -91,10 +91,9 @@ final class MultiplexedConnection extends Connection {
     flushSoon();
   }
 
-  /** Windows that were given before the limit fell, or very many connections, can exceed it. */
   @Override
-  int toleratedExcess() {
-    return 4;
+  boolean hasWindow() {
+    return true;
   }
 
   @Override

@@ -55,8 +55,8 @@ final class SerialConnection extends Connection {
   }
 
   @Override
-  int toleratedExcess() {
-    return 1;
+  boolean hasWindow() {
+    return false;
   }
 
   @Override

@@ -325,7 +325,7 @@ final class ServerExchange implements Exchange {
   @Override
   public void pushBack(boolean instant) {
     InFlightLimit limit = serverLimits.inFlight(instant);
-    if (limit.isExceeded(connection.toleratedExcess())) {
+    if (limit.isExceeded(connection.hasWindow())) {
       throw Problem.overloaded();
     }
     loop.dispatch(() -> enterFlight(limit, instant));

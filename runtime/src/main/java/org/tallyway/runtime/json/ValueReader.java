@@ -19,8 +19,6 @@ final class ValueReader {
   /** The characters of Long.MIN_VALUE. Anything longer is not worth converting. */
   private static final int MAX_NUMBER_CHARS = 20;
 
-  private static final int QUOTES = 2;
-
   /**
    * The parser keeps every different name, in a table that it copies as it grows, so the cost is
    * quadratic. This leaves room for a stray name in each item of a full list.

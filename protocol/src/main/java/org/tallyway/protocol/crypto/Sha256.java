@@ -3,17 +3,19 @@ package org.tallyway.protocol.crypto;
 import java.security.DigestException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/** SHA-256 and HMAC-SHA-256 from the JDK, with one reused instance for each thread. */
+/** SHA-256 from the JDK, with one reused instance for each thread, and HMAC over it. */
 public final class Sha256 {
   private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);
 
+  private static final int BLOCK_BYTES = 64;
+  private static final byte INNER_PAD = 0x36;
+  private static final byte OUTER_PAD = 0x5c;
+
   private final MessageDigest digest;
   private final byte[] scratch = new byte[1 + 2 * Hash.BYTES];
-  private @Nullable Mac mac;
+  private final byte[] paddedKey = new byte[BLOCK_BYTES];
 
   private Sha256() {
     try {
@@ -52,26 +54,38 @@ public final class Sha256 {
     return local.finish();
   }
 
+  /**
+   * RFC 2104. Nearly every key is used once, and the JDK's {@code Mac} is slow to take a new one.
+   */
   static Hash hmac(Hash key, byte[] prefix, byte[] data) {
     Sha256 local = LOCAL.get();
-    try {
-      if (local.mac == null) {
-        local.mac = Mac.getInstance("HmacSHA256");
-      }
-      local.mac.init(new SecretKeySpec(key.raw(), "HmacSHA256"));
-      local.mac.update(prefix);
-      return Hash.of(local.mac.doFinal(data));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
+    local.beginWith(key, INNER_PAD);
+    local.digest.update(prefix);
+    local.digest.update(data);
+    local.finishInScratch();
+    local.beginWith(key, OUTER_PAD);
+    local.digest.update(local.scratch, 0, Hash.BYTES);
+    return local.finish();
+  }
+
+  private void beginWith(Hash key, byte pad) {
+    long mask = pad * 0x0101_0101_0101_0101L;
+    new Hash(key.w0() ^ mask, key.w1() ^ mask, key.w2() ^ mask, key.w3() ^ mask)
+        .write(paddedKey, 0);
+    Arrays.fill(paddedKey, Hash.BYTES, BLOCK_BYTES, pad);
+    digest.update(paddedKey);
   }
 
   private Hash finish() {
+    finishInScratch();
+    return Hash.read(scratch, 0);
+  }
+
+  private void finishInScratch() {
     try {
       digest.digest(scratch, 0, Hash.BYTES);
     } catch (DigestException e) {
       throw new IllegalStateException(e);
     }
-    return Hash.read(scratch, 0);
   }
 }

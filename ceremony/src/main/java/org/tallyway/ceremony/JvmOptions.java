@@ -12,17 +12,7 @@ public final class JvmOptions {
       -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1
       """;
 
-  /**
-   * Under G1 the log's leader stops for over 1% of the time. ZGC needs spare processors, and fills
-   * its whole heap unless it is told to collect every second.
-   */
-  private static final String PAUSELESS_LOG =
-      """
-      -XX:+UseZGC -XX:ZCollectionIntervalMinor=1 -XX:ZUncommitDelay=20
-      -XX:TrimNativeHeapInterval=5000
-      """;
-
-  private static final int PROCESSORS_FOR_ZGC = 16;
+  private static final int PROCESSORS_OF_LARGE_HOST = 16;
 
   private static final int PROCESSORS_FOR_ZGC_ALONE = 4;
 
@@ -58,9 +48,8 @@ public final class JvmOptions {
     boolean alone =
         onHost.size() == 1
             && Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_ZGC_ALONE;
-    boolean roomy =
-        Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_ZGC
-            && memory() / ROOMY_BYTES_FOR_NODE >= onHost.size();
+    boolean large = Runtime.getRuntime().availableProcessors() >= PROCESSORS_OF_LARGE_HOST;
+    boolean roomy = large && memory() / ROOMY_BYTES_FOR_NODE >= onHost.size();
     String options =
         switch (role) {
           // A serial collection under a flood of demands lasts long enough to cost the leadership.
@@ -71,7 +60,9 @@ public final class JvmOptions {
               "-Xms192m -Xmx%dg -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4\n-XX:+UseTransparentHugePages\n"
                   .formatted(1 + lanes);
           case LOG ->
-              alone ? pauseless(memory() >= AMPLE_BYTES_FOR_LOG ? "6g" : "3g") : sharingLog(roomy);
+              alone
+                  ? pauseless(memory() >= AMPLE_BYTES_FOR_LOG ? "6g" : "3g")
+                  : onPaymentPath(roomy ? "6g" : large ? "3g" : "2g", roomy);
           case LEDGER -> alone ? pauseless("1500m") : onPaymentPath(roomy ? "1500m" : "1g", roomy);
           case BANK -> alone ? pauseless("2g") : onPaymentPath(roomy ? "1500m" : "1g", roomy);
           case GATEWAY ->
@@ -89,12 +80,6 @@ public final class JvmOptions {
     return "-Xms32m -Xmx"
         + heap
         + " -XX:+UseZGC -XX:-ZUncommit -Dtallyway.wholeHeap=true -XX:CICompilerCount=4\n";
-  }
-
-  private static String sharingLog(boolean roomy) {
-    return Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_ZGC
-        ? (roomy ? "-Xms256m -Xmx6g " : "-Xms256m -Xmx3g ") + PAUSELESS_LOG
-        : onPaymentPath("2g", false);
   }
 
   private static String sharingGateway(int onHost, boolean roomy) {

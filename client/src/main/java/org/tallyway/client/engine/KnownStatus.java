@@ -14,9 +14,13 @@ public final class KnownStatus {
   /** An engine that cannot reach the board must still be able to decide. */
   private static final Duration BOARD_PATIENCE = Duration.ofSeconds(1);
 
+  /** A process that has just started may need this long for its first read, on a busy machine. */
+  private static final Duration START_PATIENCE = Duration.ofSeconds(15);
+
   private final Optional<Genesis> genesis;
   private final Optional<StatusFeed> feed;
   private final CompletableFuture<Boolean> firstRead = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> started = new CompletableFuture<>();
 
   /** Follows the board until the loop stops. */
   public KnownStatus(Loop loop, Endpoints endpoints) {
@@ -24,10 +28,19 @@ public final class KnownStatus {
   }
 
   KnownStatus(Loop loop, Optional<TrustFeed> trust) {
-    genesis = trust.map(known -> known.get().genesis());
-    feed = trust.map(known -> new StatusFeed(known.board(), loop, StatusFeed.Pace.LIGHT));
-    feed.ifPresent(following -> following.onRise(_ -> firstRead.complete(true)));
-    refresh().thenAccept(firstRead::complete);
+    this(
+        trust.map(known -> known.get().genesis()),
+        trust.map(known -> new StatusFeed(known.board(), loop, StatusFeed.Pace.LIGHT)));
+  }
+
+  KnownStatus(Optional<Genesis> genesis, Optional<StatusFeed> feed) {
+    this.genesis = genesis;
+    this.feed = feed;
+    feed.ifPresentOrElse(
+        following -> following.onRise(_ -> started.complete(true)), () -> started.complete(false));
+    started.completeOnTimeout(false, START_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+    started.thenAccept(firstRead::complete);
+    readAgain().thenAccept(firstRead::complete);
   }
 
   /** Completes, on any thread, once the board has answered or had its chance to. */
@@ -37,6 +50,10 @@ public final class KnownStatus {
 
   /** Reads the board again, in case the operator has just changed its key. It never fails. */
   public CompletableFuture<Boolean> refresh() {
+    return started.isDone() ? readAgain() : started.copy();
+  }
+
+  private CompletableFuture<Boolean> readAgain() {
     return feed.map(StatusFeed::refresh)
         .orElse(CompletableFuture.completedFuture(false))
         .completeOnTimeout(false, BOARD_PATIENCE.toMillis(), TimeUnit.MILLISECONDS);

@@ -1,5 +1,7 @@
 # The counts on disk
 
+The way that buckets and tiles are written has since been [replaced](counts-log-and-sweep.md). Commit 8d11cbca has the design below.
+
 **The problem.** Every log replica and watch held 55 bytes of heap for each account of each lane, and read them all before its first seal. With 50 million accounts that is 2.6 GB, and 8 to 13 s on four
 cores, of the 26 s that a seal may wait. The target is 200 million. Damage to the journal could only be mended by reading all history, and what a seal replaced was forgotten within a minute.
 

@@ -11,8 +11,11 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,6 +167,37 @@ class CountsMapTest {
 
     assertThat(tags).allMatch(tag -> map.latest(tag).count() == 4);
     assertThat(map.scrub(Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void ordinalsCountUpWhileOtherThreadsFetchSealAndSweep() {
+    segmentBytes = 4 << 20;
+    map = open(CountsMark.EMPTY);
+    var random = new SplittableRandom(7);
+    List<Hash> tags =
+        Stream.generate(() -> new Hash(random.nextLong() >>> 6, 0, 0, 0)).limit(200_000).toList();
+    var accounts = new OpenAccounts(map);
+    var tally = new Tally(accounts, 0);
+    long[] counts = new long[tags.size()];
+    try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
+      CompletableFuture<?> sealed = CompletableFuture.completedFuture(null);
+      for (int window = 0; window < 40; window++) {
+        int[] picked = random.ints(10_000, 0, tags.size()).toArray();
+        var fetched =
+            CompletableFuture.runAsync(
+                () -> accounts.fetch(IntStream.of(picked).mapToObj(tags::get).toList()), threads);
+        for (int account : picked) {
+          assertThat(accounts.takeNext(window, tags.get(account))).isEqualTo(++counts[account]);
+          tally.set(tags.get(account), counts[account], 1);
+        }
+        CountsMap.Changes changes = tally.close();
+        sealed = sealed.thenApplyAsync(_ -> map.seal(changes), threads).thenRun(map::clean);
+        fetched.join();
+      }
+      sealed.join();
+    }
+
+    assertThat(tags.stream().mapToLong(tag -> map.latest(tag).count()).toArray()).isEqualTo(counts);
   }
 
   private boolean borrowFrom(CountsMap lender) {

@@ -1,6 +1,7 @@
 package org.tallyway.log.book;
 
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,9 @@ public final class Book {
   /** About 1.5 MB. */
   private static final int MAX_CHANGED_PAGES = 256;
 
+  /** Over 3 s at 300,000 a second, in about 6 MB. */
+  private static final int MAX_UNCHANGED_PAGES = 1024;
+
   private static final int CHANGES_IN_RECORD = 1024;
   private static final byte[] NOTHING = {};
 
@@ -40,6 +44,12 @@ public final class Book {
   private final StoredBook stored;
   private final Groups groups;
   private final Map<Long, Open> changed = new TreeMap<>();
+
+  /**
+   * The pages written last that are still open. Their facts come within seconds, a few at a time.
+   */
+  private final LinkedHashMap<Long, Open> unchanged = new LinkedHashMap<>();
+
   private Batch unwritten = new Batch();
   private Events announced = new Events();
   private long appliedIndex;
@@ -329,6 +339,12 @@ public final class Book {
       unwritten.put(Keys.UNFINISHED.of(number), NOTHING);
     }
     groups.update(unwritten, number, open.stored(), shares);
+    if (!shares.isEmpty()) {
+      unchanged.put(number, new Open(open.page(), shares));
+    }
+    if (unchanged.size() > MAX_UNCHANGED_PAGES) {
+      unchanged.pollFirstEntry();
+    }
   }
 
   private void write() {
@@ -349,6 +365,10 @@ public final class Book {
   }
 
   private Open open(long number) {
+    Open kept = unchanged.remove(number);
+    if (kept != null) {
+      return kept;
+    }
     Page page = stored.page(number);
     return new Open(page, page.shares());
   }

@@ -8,8 +8,8 @@ import org.tallyway.protocol.wire.Wire;
  * A place among one shard's facts. A shard that resumes after a rollback begins a higher epoch, so
  * a place in the history that it lost still lies before all that it records from then on.
  *
- * @param epoch one more than the shard's generation. Epoch zero holds the changes to returns that
- *     it listed before it kept facts.
+ * @param epoch rises with the shard's generation. Epoch zero holds the changes to returns that it
+ *     listed before it kept facts.
  */
 public record FactPosition(long epoch, long number) implements Wire {
   public static final FactPosition START = new FactPosition(0, 0);

@@ -133,6 +133,26 @@ class LedgerMachineTest {
   }
 
   @Test
+  void factsAfterASecondRestoreAreNewsThoughItsGenerationRepeats() {
+    claim(5, 1, SealCheck.NOT_MADE);
+    settle(5, 1, Ending.EXECUTED);
+    apply(Command.Type.CLOSE_FACTS, Command.closeFacts(1).body());
+    int backup = log.size();
+    FactPosition cursor = FactPosition.START;
+    for (long windows : List.of(3L, 4L)) {
+      log.subList(backup, log.size()).clear();
+      machine = replayed(new MemoryKeyValue());
+      apply(Command.Type.RESUME, new Resumption(windows, List.of(windows)).toBytes());
+      apply(Command.Type.RETURN, LedgerWire.RETURN.encode(new Return(new SlotId(0, 5), true)));
+      apply(Command.Type.CLOSE_FACTS, Command.closeFacts(2).body());
+
+      ShardFacts news = machine.facts().after(new ShardFacts.Query(0, cursor));
+      assertThat(news.facts()).hasSize(1);
+      cursor = news.next();
+    }
+  }
+
+  @Test
   void aLateReleaseOfAnOldAttemptFreesNothing() {
     claim(5, 1, SealCheck.NOT_MADE);
     settle(5, 1, Ending.RELEASED);

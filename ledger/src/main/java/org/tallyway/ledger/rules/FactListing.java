@@ -42,7 +42,7 @@ public record FactListing(ClaimStore store, Spending spending, LongPredicate wit
               }
               records.add(closed);
               // A return from before a rollback is in doubt, or has had a new fact since.
-              boolean isOld = closed.end().epoch() <= store.history().generation();
+              boolean isOld = closed.end().epoch() < store.facts().epoch();
               closed.facts().stream()
                   .filter(fact -> !(isOld && fact.tellsOfMoneyBack()))
                   .forEach(read::add);
@@ -87,7 +87,7 @@ public record FactListing(ClaimStore store, Spending spending, LongPredicate wit
   }
 
   private boolean stands(Fact fact, SlotId slot) {
-    return fact.kind() == Fact.Kind.REJECTED || fact.kind() == Fact.Kind.CANCELLED
+    return (fact.kind() == Fact.Kind.REJECTED || fact.kind() == Fact.Kind.CANCELLED)
         ? new StoredSlot(store, slot, 0).state().hasEndedUnpaid()
             && !spending.mayHaveBeenPaidLate(slot)
         : !store.returns().mayHaveBeenUndone(slot, OutcomeRule.reportOf(fact));

@@ -89,7 +89,7 @@ public final class ClaimStore {
     history = new History(store, this::appliedIndex);
     bar = new Bar(store);
     rejections = new Rejections(store);
-    facts = new Facts(store, history, rejections);
+    facts = new Facts(store, history, bar, rejections);
     returns = new Returns(store, history, bar, facts);
     earmarks = new Earmarks(store);
 

@@ -56,6 +56,7 @@ public final class Facts {
 
   private final KeyValue store;
   private final History history;
+  private final Bar bar;
   private final Rejections rejections;
 
   /** Each run's open facts, oldest first. */
@@ -67,7 +68,8 @@ public final class Facts {
   private long lastNumber;
   private long lastUtcMs;
 
-  Facts(KeyValue store, History history, Rejections rejections) {
+  Facts(KeyValue store, History history, Bar bar, Rejections rejections) {
+    this.bar = bar;
     this.store = store;
     this.history = history;
     this.rejections = rejections;
@@ -88,6 +90,14 @@ public final class Facts {
   /** The changes to returns up to this number have no facts. */
   public long lastOldChange() {
     return lastOldChange;
+  }
+
+  /**
+   * A generation can repeat if its order gave no height, and the barred windows then tell the two
+   * apart.
+   */
+  public long epoch() {
+    return 1 + history.generation() + bar.windows();
   }
 
   public boolean hasOpen() {
@@ -214,7 +224,7 @@ public final class Facts {
   }
 
   private void keep(List<Fact> facts) {
-    var end = new FactPosition(history.generation() + 1, facts.getLast().number());
+    var end = new FactPosition(epoch(), facts.getLast().number());
     var closed = new Closed(end, history.index() + 1, facts);
     unwritten.add(closed);
     Deque<Closed> newest = recent.computeIfAbsent(closed.lane(), _ -> new ArrayDeque<>());

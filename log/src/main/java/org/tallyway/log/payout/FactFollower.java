@@ -16,7 +16,7 @@ final class FactFollower {
   /** A quiet lane asks this seldom, which still gives a return its event within 2 s. */
   private static final int QUIET_BEATS = 5;
 
-  /** Only so often does a read wait for a slow shard, since that delays the others' facts. */
+  /** Only so often does a busy lane wait for a slow shard, since that delays the others' facts. */
   private static final int READS_FOR_ONE_PATIENT = 8;
 
   private final PayoutWorld world;
@@ -27,6 +27,7 @@ final class FactFollower {
   private boolean reading;
   private int beatsSinceRead = QUIET_BEATS;
   private long reads;
+  private boolean patient;
 
   /**
    * @param wholeHistory says whether the lane is known to have every slot. One that was restored
@@ -46,6 +47,7 @@ final class FactFollower {
   /** {@code busy} if facts are likely to be waiting. */
   void beat(boolean busy) {
     if (!reading && (++beatsSinceRead >= QUIET_BEATS || busy)) {
+      patient = !busy || ++reads % READS_FOR_ONE_PATIENT == 0;
       read();
     }
   }
@@ -77,7 +79,7 @@ final class FactFollower {
   private CompletableFuture<Boolean> followFrom(String from) {
     return world
         .gateways()
-        .facts(world.loop(), lane.number(), from, ++reads % READS_FOR_ONE_PATIENT == 0)
+        .facts(world.loop(), lane.number(), from, patient)
         .thenCompose(
             heard ->
                 heard

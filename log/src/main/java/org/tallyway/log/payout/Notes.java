@@ -59,7 +59,15 @@ final class Notes {
 
   /** Of a batch that this node has signed. Call it before any caller is answered. Any thread. */
   void executed(long firstSlot, BitSet positions) {
-    awaited.expect(firstSlot, positions);
+    if (lane.replica().leading()) {
+      awaited.expect(firstSlot, positions);
+    } else {
+      send(
+          lane.number(),
+          positions.stream()
+              .mapToObj(at -> new Note(firstSlot + at, PaymentOutcome.PAID, Note.Next.NO_CHANGE))
+              .toList());
+    }
   }
 
   private CompletableFuture<Boolean> hear(List<Note> notes) {

@@ -101,6 +101,13 @@ public final class BenchCommand extends Subcommand {
       description = "Decline the receipts of payouts, as an engine may.")
   boolean noReceipts;
 
+  @Option(
+      names = "--shed",
+      order = 11,
+      description =
+          "Drop the payments that fall due while the log pushes back, to measure overload.")
+  boolean sheds;
+
   @Mixin Target target;
 
   @Override
@@ -140,6 +147,7 @@ public final class BenchCommand extends Subcommand {
     require(timeoutSeconds >= 1, "--timeout", "1 second or more");
     require(batch >= 1 && batch <= ListRequest.MAX_ITEMS, "--batch", "1 to 10000");
     require(concurrency >= 0, "--concurrency", "1 or more");
+    require(!sheds || !rate.equals("max"), "--rate", "a number with --shed");
     return new Plan(
         perSecond(),
         Duration.ofSeconds(warmupSeconds),
@@ -149,7 +157,8 @@ public final class BenchCommand extends Subcommand {
         seed,
         twoCalls,
         twoCalls || !noReceipts,
-        Duration.ofSeconds(timeoutSeconds));
+        Duration.ofSeconds(timeoutSeconds),
+        sheds);
   }
 
   private Optional<Delays> delays() {

@@ -47,6 +47,7 @@ public final class Sender {
   private static final long LOG_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Loop loop;
+  private final HttpClient requests;
   private final Outbox outbox;
   private final List<Server> logs;
   private final List<Server> gateways;
@@ -67,6 +68,7 @@ public final class Sender {
       HttpClient probes,
       RandomGenerator random) {
     this.loop = loop;
+    this.requests = requests;
     outbox = new Outbox(loop);
     logs = servers(endpoints.log(), requests, probes, LOG_PROBE_TIMEOUT);
     logs.forEach(Server::leaveWhenUnready);
@@ -103,6 +105,11 @@ public final class Sender {
   /** From now on, no two lists share a request, as with a plain HTTP client. For measuring. */
   public void sendEachAlone() {
     outbox.stopGathering();
+  }
+
+  /** See {@link HttpClient#pushedBackNanos}. A caller may shed load by it. */
+  public long pushedBackNanos() {
+    return requests.pushedBackNanos();
   }
 
   public Loop loop() {

@@ -267,6 +267,20 @@ class SenderTest {
   }
 
   @Test
+  void aNodeThatPushesBackIsOverloadedAndNotDown() {
+    var first =
+        new ArrayDeque<HttpResult>(List.of(new HttpResult.NotSent(HttpResult.NotSent.PUSHED_BACK)));
+    serve(A, () -> first.isEmpty() ? results(PAID) : Optional.of(first.remove()));
+    var collector = new Collector<PaymentResult>(1, () -> {});
+
+    sender(A).pay(List.of("receipt"), Duration.ofMinutes(1), collector);
+
+    clock.runFor(Duration.ofMillis(40));
+    assertThat(http.posts()).as("it is given a pause").hasSize(1);
+    assertThat(clock.await(collector.all())).containsExactly(new Outcome.Answered<>(PAID));
+  }
+
+  @Test
   void aLeaderThatSettlesNothingIsLeftThoughItAnswersAndSaysThatItIsReady() {
     Server stalled = new Server(A, loop, http, http, Duration.ofSeconds(1));
     var route = new Route(List.of(stalled, new Server(B, loop, http, http, Duration.ZERO)), 0);

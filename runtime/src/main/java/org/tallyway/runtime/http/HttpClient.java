@@ -187,6 +187,11 @@ public interface HttpClient extends AutoCloseable {
     return result;
   }
 
+  /** For how long a server's flow control has kept the oldest request waiting. On the loop. */
+  default long pushedBackNanos() {
+    return 0;
+  }
+
   /** The loop that its callbacks run on. */
   Loop loop();
 

@@ -7,7 +7,7 @@ public sealed interface HttpResult {
 
   /** No byte of the request left, and none ever will. */
   record NotSent(String why) implements HttpResult {
-    static final String PUSHED_BACK = "it is overloaded, and took no more requests in time";
+    public static final String PUSHED_BACK = "it is overloaded, and took no more requests in time";
 
     /** Whether the server was there, but its flow control kept the request out. */
     public boolean wasPushedBack() {

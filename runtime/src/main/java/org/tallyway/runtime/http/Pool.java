@@ -6,5 +6,10 @@ interface Pool {
 
   void submit(Call call);
 
+  /** See {@link HttpClient#pushedBackNanos}. */
+  default long pushedBackNanos() {
+    return 0;
+  }
+
   void close();
 }

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,14 @@ final class PooledClient implements HttpClient {
             call.fail(unsendable);
           }
         });
+  }
+
+  @Override
+  public long pushedBackNanos() {
+    return Stream.concat(pools.values().stream(), bulkPools.values().stream())
+        .mapToLong(Pool::pushedBackNanos)
+        .max()
+        .orElse(0);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Pace;
 
 /**
  * Reads a busy connection once a beat, since waking for a message costs several times as much as
@@ -15,13 +16,13 @@ import org.tallyway.runtime.Loop;
  * read together, just before a lane's round leaves. See journal/http-on-netty.md.
  */
 final class ReadBeat extends ChannelInboundHandlerAdapter {
-  static final long BEAT_NANOS = Duration.ofMillis(5).toNanos();
+  static final long BEAT_NANOS = Pace.BEAT.toNanos();
 
   /** A caller with fewer open requests may be waiting for one before it sends the next. */
   static final int LEAST_OPEN_REQUESTS = 8;
 
   /** Fewer messages than this in a beat would save too few wake-ups to be worth their wait. */
-  static final int LEAST_MESSAGES = 4;
+  static final int LEAST_MESSAGES = 8;
 
   /** Such a read has paid for its wake-up, and has probably left more behind. */
   private static final int LARGE_READ_BYTES = 32 << 10;

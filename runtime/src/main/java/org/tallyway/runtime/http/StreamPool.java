@@ -93,6 +93,14 @@ final class StreamPool implements Pool {
     List.copyOf(all).forEach(StreamConnection::close);
   }
 
+  @Override
+  public long pushedBackNanos() {
+    while (!waiting.isEmpty() && waiting.element().isFinished()) {
+      waiting.remove();
+    }
+    return waiting.isEmpty() || !isPushedBack() ? 0 : waiting.element().ageNanos();
+  }
+
   void roomMade() {
     if (!waiting.isEmpty()) {
       loop.execute(this::serveWaiting);

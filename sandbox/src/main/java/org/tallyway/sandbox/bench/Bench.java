@@ -159,7 +159,8 @@ public final class Bench {
         plan.seed(),
         plan.twoCalls(),
         plan.receipts(),
-        length);
+        length,
+        false);
   }
 
   private Timings drive(

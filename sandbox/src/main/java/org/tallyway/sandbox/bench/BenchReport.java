@@ -21,6 +21,7 @@ import org.tallyway.protocol.decision.Kind;
  *     claw-back that waits for its audit is not refused.
  * @param wrong answers, receipts and bank records that no correct cluster gives
  * @param unfinished payments never known to be accepted
+ * @param shed payments of the timed part that were dropped unsent, and are in no other figure
  * @param receipt the wait for the receipt alone, for every kind; only with two calls
  * @param startedUtcMs when the timed part began
  * @param maxMsBySecond the longest added wait among the payments due in each second from then
@@ -41,6 +42,7 @@ public record BenchReport(
     long wrong,
     long unfinished,
     long sent,
+    long shed,
     Waits hold,
     Waits clawback,
     Waits receipt,
@@ -86,6 +88,7 @@ public record BenchReport(
         total(findings.faults()),
         findings.unfinished(),
         findings.sent(),
+        timings.shed(),
         Waits.of(timings.toBank(Kind.HOLD)),
         Waits.of(timings.toBank(Kind.CLAWBACK)),
         Waits.of(timings.toReceipt()),
@@ -119,6 +122,9 @@ public record BenchReport(
             wrong,
             refused,
             unfinished));
+    if (shed > 0) {
+      text.append(String.format(Locale.ROOT, "%n%,d more were shed", shed));
+    }
     faults.forEach((what, count) -> text.append("\n  wrong, " + count + ": " + what));
     refusals.forEach((why, count) -> text.append("\n  refused, " + count + ": " + why));
     return text.toString();

@@ -23,6 +23,12 @@ final class Driver {
   /** Requests started in one turn, so that a backlog cannot keep the loop from reading answers. */
   private static final int MAX_BURST = 64;
 
+  /** A driver that sheds keeps only enough waiting to fill each window that it is given. */
+  private static final long LONGEST_QUEUE_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** It also sheds what it is itself too slow for. */
+  private static final long LONGEST_LATENESS_NANOS = Duration.ofMillis(50).toNanos();
+
   /** The requests numbered {@code index}, {@code index + of}, and so on. */
   record Share(int index, int of) {}
 
@@ -134,6 +140,10 @@ final class Driver {
   private void sendWhatIsDue() {
     waking = false;
     long endNanos = plan.warmup().plus(plan.length()).toNanos();
+    if (plan.sheds()) {
+      boolean pushedBack = sender.pushedBackNanos() > LONGEST_QUEUE_NANOS;
+      shedUntil(Math.min(endNanos, now() - (pushedBack ? 0 : LONGEST_LATENESS_NANOS)));
+    }
     for (int burst = 0; burst < MAX_BURST && !done.isDone(); burst++) {
       long now = now();
       long due = plan.perSecond().isPresent() ? scheduled(nextRequest) : now;
@@ -141,7 +151,7 @@ final class Driver {
         finishIfIdle();
         return;
       } else if (due > now) {
-        wakeIn(Duration.ofNanos(due - now));
+        wakeIn(Duration.ofNanos(Math.max(due - now, plan.sheds() ? HELD_BACK_PAUSE.toNanos() : 0)));
         return;
       } else if (now - due > plan.patience().toNanos()) {
         nextPayments().forEach(payment -> finished(payment, due));
@@ -162,6 +172,12 @@ final class Driver {
     }
     if (!done.isDone()) {
       wakeIn(Duration.ZERO);
+    }
+  }
+
+  private void shedUntil(long nanos) {
+    for (; scheduled(nextRequest) < nanos; nextRequest += share.of()) {
+      timings.shed(isTimed(scheduled(nextRequest)) ? plan.batch() : 0);
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.OptionalDouble;
  * @param twoCalls whether to get each receipt and present it, rather than send a payout
  * @param receipts whether payouts are answered with their receipts, which are then checked
  * @param patience how long each step of a payment is retried
+ * @param sheds whether a payment that could not be sent at once is dropped
  */
 public record Plan(
     OptionalDouble perSecond,
@@ -23,7 +24,8 @@ public record Plan(
     long seed,
     boolean twoCalls,
     boolean receipts,
-    Duration patience) {
+    Duration patience,
+    boolean sheds) {
 
   /** Enough to fill every stage: about 10,000 payments in lists, and fewer single ones. */
   public static int concurrencyFor(int batch) {

@@ -18,6 +18,7 @@ final class Timings {
   private final Histogram added = new Histogram(SIGNIFICANT_DIGITS);
   private long[] worstPayBySecond = new long[0];
   private long accepted;
+  private long shed;
   private long lastPayNanos;
 
   Timings() {
@@ -47,6 +48,14 @@ final class Timings {
     }
   }
 
+  void shed(int payments) {
+    shed += payments;
+  }
+
+  long shed() {
+    return shed;
+  }
+
   void add(Timings other) {
     toBank.forEach((kind, waits) -> waits.add(other.toBank(kind)));
     toReceipt.add(other.toReceipt);
@@ -54,6 +63,7 @@ final class Timings {
     for (int second = other.worstPayBySecond.length - 1; second >= 0; second--) {
       noteWorst(second, other.worstPayBySecond[second]);
     }
+    shed += other.shed;
     accepted += other.accepted;
     lastPayNanos = Math.max(lastPayNanos, other.lastPayNanos);
   }

@@ -136,7 +136,7 @@ class BenchTest {
   }
 
   private BenchReport run(OptionalDouble rate) {
-    var plan = new Plan(rate, Duration.ZERO, SECOND, 2, 2, 1, true, true, SECOND);
+    var plan = new Plan(rate, Duration.ZERO, SECOND, 2, 2, 1, true, true, SECOND, false);
     var http =
         new ScriptedHttp(loop, request -> Optional.of(new HttpResult.Answered(serve(request))));
     var service = new Endpoints.Service(List.of(URI.create("http://127.0.0.1:1")), "token");

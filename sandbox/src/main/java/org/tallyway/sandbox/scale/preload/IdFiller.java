@@ -1,10 +1,9 @@
 package org.tallyway.sandbox.scale.preload;
 
-import org.tallyway.log.ids.OldIds;
 import java.util.SplittableRandom;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.OldIds;
 import org.tallyway.log.ids.Placement;
-import org.tallyway.log.ids.StoredIds;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
@@ -24,8 +23,7 @@ final class IdFiller {
       var write = new Batch();
       for (long i = from; i < Math.min(history.ids(), from + IDS_PER_WRITE); i++) {
         var id = new IdKey(i * stretch + random.nextLong(stretch), random.nextLong());
-        OldIds.put(
-            write, id, new Placement(history.slot(random.nextLong(history.leaves())), 1, 0));
+        OldIds.put(write, id, new Placement(history.slot(random.nextLong(history.leaves())), 1, 0));
       }
       index.write(write);
     }

@@ -13,7 +13,7 @@ A [cold cluster](bugs/cold-cluster-on-starved-cores.md) did so at a tenth of tha
 | Aim at the shortest stay of the last 10 s, plus a margin | Not built. Under lasting overload that shortest stay includes the queue, so the aim creeps up. |
 | One limit for each priority, shared by the connections, and adjusted by the mean stay | Chosen. |
 
-A stay is known to hold no queue of ours only if the request entered under the least limit. So only such requests can raise the aim, and any can lower it.
+A stay is known to hold no queue of ours only if the request entered under the least limit. So only such requests can raise the aim, and any can lower it. While a queue lasts, the aim is learned afresh: after 1 s, and then ever more seldom, up to 20 s.
 
 `InFlightLimitTest` puts the limit before a model of a lane. It refuted three of my versions.
 
@@ -23,7 +23,7 @@ A stay is known to hold no queue of ours only if the request entered under the l
 | Learn it from stays that are capped against outliers | With a path of 600 ms, it paid 767 a second of 3,000. |
 | Adjust four times in each aimed-at stay | After a slow spell, stays remained at 2.1 s. Adjusting half as often ended that, so the limit had probably swung enough to look unqueued. |
 
-A window that was given cannot be taken back. So a connection begins with 128 KiB, and a calm hour earns no more than twice what was used.
+A window that was given cannot be taken back. So a connection begins with the protocol's 64 KiB, and a calm hour earns no more than twice what was used.
 
 ## Requests that wait for something else
 

@@ -12,8 +12,10 @@ import java.util.concurrent.atomic.LongAdder;
 final class InFlightLimit {
   static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** A lasting queue would hide that the disks are quick again. */
-  private static final long LEARN_AGAIN_NANOS = Duration.ofSeconds(20).toNanos();
+  /** A lasting queue would hide that the node has warmed, or that its disks are quick again. */
+  private static final long SOONEST_RELEARNING_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long LATEST_RELEARNING_NANOS = Duration.ofSeconds(20).toNanos();
 
   /** A few requests that stay very long must not outweigh the rest. */
   private static final int LONGEST_STAY_IN_TARGETS = 4;
@@ -49,6 +51,9 @@ final class InFlightLimit {
 
   /** When requests last seemed not to wait for each other. */
   private long unqueuedAt;
+
+  /** It doubles while the same is learned, since each time costs some throughput. */
+  private long relearnAfterNanos = SOONEST_RELEARNING_NANOS;
 
   /**
    * @param queue how long requests may wait for each other
@@ -125,13 +130,7 @@ final class InFlightLimit {
     long meanBytes = byteMicros / ((now - reviewedAt) / 1000);
     reviewedAt = now;
 
-    long unqueuedStay = unqueuedNanos.sumThenReset() / Math.max(1, unqueued.sumThenReset());
-    unavoidableNanos = unqueuedStay > 0 ? unqueuedStay : Math.min(unavoidableNanos, stayNanos);
-    if (unavoidableNanos <= queueNanos || stayNanos < unavoidableNanos * 3 / 2) {
-      unqueuedAt = now;
-    } else if (now - unqueuedAt > LEARN_AGAIN_NANOS) {
-      unavoidableNanos = 0;
-    }
+    learnUnavoidable(stayNanos, now);
     targetNanos = unavoidableNanos + Math.max(queueNanos, unavoidableNanos);
     late = stayNanos > targetNanos;
 
@@ -147,6 +146,20 @@ final class InFlightLimit {
     if (next != limitBytes) {
       changedAt = now;
       limitBytes = next;
+    }
+  }
+
+  private void learnUnavoidable(long stayNanos, long now) {
+    long unqueuedStay = unqueuedNanos.sumThenReset() / Math.max(1, unqueued.sumThenReset());
+    unavoidableNanos = unqueuedStay > 0 ? unqueuedStay : Math.min(unavoidableNanos, stayNanos);
+    if (stayNanos < queueNanos) {
+      relearnAfterNanos = SOONEST_RELEARNING_NANOS;
+    }
+    if (unavoidableNanos <= queueNanos / 4 || stayNanos < unavoidableNanos * 3 / 2) {
+      unqueuedAt = now;
+    } else if (now - unqueuedAt > Math.max(relearnAfterNanos, 2 * targetNanos)) {
+      unavoidableNanos = 0;
+      relearnAfterNanos = Math.min(2 * relearnAfterNanos, LATEST_RELEARNING_NANOS);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.runtime.http;
 
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,7 +10,7 @@ import java.util.List;
  * flight.
  */
 final class ReceiveWindow {
-  private static final int FIRST_BYTES = 128 << 10;
+  private static final int FIRST_BYTES = Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 
   private final class Use {
     final InFlightLimit limit;

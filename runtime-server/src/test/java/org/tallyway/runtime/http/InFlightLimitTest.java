@@ -49,6 +49,16 @@ class InFlightLimitTest {
   }
 
   @Test
+  void aLaneThatWarmsSlowlyDoesNotKeepTheQueueThatItHadWhenCold() {
+    for (int capacity = 400; capacity < 3000; capacity += capacity / 2) {
+      run(300_000, capacity, 10, 1);
+    }
+    run(300_000, 3000, 10, 4);
+
+    assertThat(run(300_000, 3000, 10, 5).longestStayMs()).isLessThan(250);
+  }
+
+  @Test
   void aLongCalmEarnsNoRoomForALongQueue() {
     run(6000, 20_000, 10, 60);
 

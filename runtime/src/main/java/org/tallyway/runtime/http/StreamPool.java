@@ -117,10 +117,12 @@ final class StreamPool implements Pool {
       StreamConnection best = leastBusy();
       if (best == null || usable.size() < wanted()) {
         // A connection whose server reads nothing is pushing back, and another would evade that.
-        int most =
+        long most =
             usable.stream().allMatch(StreamConnection::lacksStreams)
                 ? MAX_CONNECTIONS
-                : MAX_FOR_SPEED;
+                : usable.stream().anyMatch(StreamConnection::lacksWindow)
+                    ? wanted()
+                    : MAX_FOR_SPEED;
         dialIf(
             usable.isEmpty() || (usable.size() < most && (!lastDialFailed || isTimeToAskAgain())));
       }

@@ -30,7 +30,25 @@ class ConveyorTest {
     clock.runFor(Duration.ofSeconds(1));
 
     assertThat(sizes).hasSizeBetween(rounds, rounds + 2);
-    assertThat(Collections.max(waitsMicros)).isLessThanOrEqualTo(5000L * beats);
+    assertThat(Collections.max(waitsMicros)).isLessThanOrEqualTo(5000L * beats + 1100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 700", "1400, 1900", "2100, 2900"})
+  void whatTwoLoopsReadOnOneBeatLeavesTogetherAsTheSecondBringsIt(
+      long firstMicros, long secondMicros) {
+    Conveyor<Long> conveyor = paced(1);
+    for (int beat = 0; beat < 20; beat++) {
+      for (long micros : List.of(firstMicros, secondMicros)) {
+        loop.schedule(
+            Pace.BEAT.multipliedBy(beat).plusNanos(1000 * micros),
+            () -> IntStream.range(0, 15).forEach(_ -> conveyor.add(loop.nanoTime())));
+      }
+    }
+    clock.runFor(Duration.ofSeconds(1));
+
+    assertThat(sizes.subList(4, sizes.size())).containsOnly(30);
+    assertThat(waitsMicros.subList(4, sizes.size())).containsOnly(secondMicros - firstMicros);
   }
 
   @Test

@@ -36,9 +36,8 @@ public final class Conveyor<T> {
   private long spacingNanos = SPACING_NANOS;
   private long departedAt;
   private int inFlight;
-  private Pace pace = Pace.NONE;
-  private long dueAt;
-  private boolean awaitingPace;
+  private Pace pace = Pace.none();
+  private Loop.Timer paceTimer = () -> {};
   private boolean departureScheduled;
   private boolean awaitingSpace;
 
@@ -80,13 +79,14 @@ public final class Conveyor<T> {
   /** Also holds light batches back until their instant. */
   public Conveyor<T> at(Pace wanted) {
     pace = wanted;
-    dueAt = loop.nanoTime();
+    pace.begin(loop.nanoTime());
     return this;
   }
 
   public void add(T item) {
     queue.add(item);
     queuedWeight += weight.applyAsInt(item);
+    pace.arrived(loop.nanoTime());
     scheduleDeparture();
   }
 
@@ -104,7 +104,7 @@ public final class Conveyor<T> {
   }
 
   private boolean isDue() {
-    return queuedWeight >= pace.fullWeight() || loop.nanoTime() - dueAt >= 0;
+    return pace.waitNanos(queuedWeight, loop.nanoTime()) <= 0;
   }
 
   private boolean mayLeave() {
@@ -117,8 +117,10 @@ public final class Conveyor<T> {
     if (departureScheduled || queue.isEmpty()) {
       return;
     }
-    if (!isDue()) {
-      awaitPace();
+    paceTimer.cancel();
+    long waitNanos = pace.waitNanos(queuedWeight, loop.nanoTime());
+    if (waitNanos > 0) {
+      paceTimer = loop.schedule(Duration.ofNanos(waitNanos), this::scheduleDeparture);
     } else if (mayLeave()) {
       departureScheduled = true;
       loop.execute(this::depart);
@@ -129,18 +131,6 @@ public final class Conveyor<T> {
           Duration.ofNanos(spacingNanos - (loop.nanoTime() - departedAt)),
           () -> {
             awaitingSpace = false;
-            scheduleDeparture();
-          });
-    }
-  }
-
-  private void awaitPace() {
-    if (!awaitingPace) {
-      awaitingPace = true;
-      loop.schedule(
-          Duration.ofNanos(dueAt - loop.nanoTime()),
-          () -> {
-            awaitingPace = false;
             scheduleDeparture();
           });
     }
@@ -159,7 +149,7 @@ public final class Conveyor<T> {
       inFlight++;
       long now = loop.nanoTime();
       departedAt = now;
-      dueAt = pace.nextAfter(now);
+      pace.departed(load, now);
       carrier.carry(batch, () -> returned(now));
     }
     scheduleDeparture();

@@ -3,14 +3,25 @@ package org.tallyway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.sandbox.crooked.party.ForwardingRequest;
 import org.tallyway.simulator.cluster.Cluster;
 import org.tallyway.simulator.cluster.Host;
+import org.tallyway.spend.Deadlines;
 
 /** No fault here takes a lane's quorum away, so a missed seal is a breach. */
 class SlowDisksTest {
@@ -77,5 +88,62 @@ class SlowDisksTest {
                         Simulation.runPlanted(
                             seed, new SlowDisks(role, seed == 1), SLOW_FOR, _ -> {})))
         .allSatisfy(result -> assertThat(result.breaches()).as("seed %d", result.seed()).isEmpty());
+  }
+
+  /** A claim waits for the sync that is running, and then for its own. */
+  @Test
+  void aShardWhoseSyncsAllTakeTheLongestGrantsEachClaimWhileItMayStillBeUsed() {
+    List<Duration> took = new ArrayList<>();
+    var slowShard =
+        new Simulation.Defect() {
+
+          @Override
+          public int raftSegmentBytes() {
+            return 1 << 20;
+          }
+
+          @Override
+          public void begin(Cluster cluster, Dice dice, Journal journal) {
+            Loop own = cluster.newLoop();
+            cluster
+                .group(Role.LEDGER, 0)
+                .forEach(host -> own.schedule(SLOW_FOR, host.slowLogSyncs(LONGEST_SYNC)));
+          }
+
+          @Override
+          public Rpc rpc(String host, Rpc rpc) {
+            return new Rpc() {
+              @Override
+              public void serve(RpcMethod method, Loop on, Consumer<RpcRequest> handler) {
+                rpc.serve(
+                    method,
+                    on,
+                    method.equals(LedgerMethods.PRESENT)
+                        ? request -> handler.accept(timed(request, on, took))
+                        : handler);
+              }
+
+              @Override
+              public RpcPeer connect(String node, Loop on) {
+                return rpc.connect(node, on);
+              }
+            };
+          }
+        };
+    assertThat(Simulation.runPlanted(1, slowShard, SLOW_FOR, _ -> {}).breaches()).isEmpty();
+    assertThat(Collections.max(took))
+        .isGreaterThan(LONGEST_SYNC)
+        .isLessThan(Deadlines.STANDARD.grantLife());
+  }
+
+  private static RpcRequest timed(RpcRequest request, Loop loop, List<Duration> took) {
+    long cameAt = loop.nanoTime();
+    return new ForwardingRequest(request) {
+      @Override
+      public void reply(byte[] body) {
+        took.add(Duration.ofNanos(loop.nanoTime() - cameAt));
+        request.reply(body);
+      }
+    };
   }
 }

@@ -30,8 +30,7 @@ public record Deadlines(
 
   public static final Deadlines STANDARD =
       new Deadlines(
-          Duration.ofSeconds(4),
-          Duration.ofSeconds(5),
+          Duration.ofMillis(6500), Duration.ofSeconds(3),
           Duration.ofSeconds(10),
           Duration.ofMinutes(30),
           Duration.ofHours(1),

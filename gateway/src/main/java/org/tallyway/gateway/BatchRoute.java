@@ -24,6 +24,7 @@ final class BatchRoute {
   private static final long HELP_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Map<Loop, Gateway> cores;
+  private final List<Loop> allLoops;
   private final List<Loop> frontLoops;
   private final List<Loop> bulkLoops;
   private final Map<Loop, BatchAnswers> answers = new HashMap<>();
@@ -34,7 +35,8 @@ final class BatchRoute {
   BatchRoute(Map<Loop, Gateway> cores, List<Loop> bulkLoops, ResultCounts counts) {
     this.cores = cores;
     this.bulkLoops = bulkLoops;
-    frontLoops = cores.keySet().stream().filter(loop -> !bulkLoops.contains(loop)).toList();
+    allLoops = List.copyOf(cores.keySet());
+    frontLoops = allLoops.stream().filter(loop -> !bulkLoops.contains(loop)).toList();
     for (Loop loop : cores.keySet()) {
       answers.put(
           loop, new BatchAnswers(loop, counts, () -> crowdedAt = OptionalLong.of(loop.nanoTime())));
@@ -53,9 +55,12 @@ final class BatchRoute {
     if (priority == Priority.BULK && !bulkLoops.isEmpty()) {
       return inTurn(bulkLoops, bulkTurns);
     }
+    if (bytes >= LONG_FRAME_BYTES) {
+      return inTurn(allLoops, bulkTurns);
+    }
     OptionalLong crowded = crowdedAt;
     boolean needsHelp = crowded.isPresent() && own.nanoTime() - crowded.getAsLong() < HELP_NANOS;
-    return needsHelp || bytes >= LONG_FRAME_BYTES ? inTurn(frontLoops, frontTurns) : own;
+    return needsHelp ? inTurn(frontLoops, frontTurns) : own;
   }
 
   private static Loop inTurn(List<Loop> loops, AtomicInteger turns) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Run;
@@ -20,10 +22,11 @@ import org.tallyway.spend.Presentation;
  *
  * @param receipts their public parts, as {@link PackedReceipts}. The ledger keeps these as evidence
  *     until a watch has checked the claims.
- * @param plain whether it is the log's claim on each of the receipts, in order, with no proof and
- *     no sender. Then only banks and attempts are written beside the receipts, which give the rest.
+ * @param plain its priority, if it is the log's claim on each of the receipts, in order, with no
+ *     proof and no sender. Then only banks and attempts are written beside the receipts, which give
+ *     the rest.
  */
-public record Bundle(List<Presentation> presentations, byte[] receipts, boolean plain)
+public record Bundle(List<Presentation> presentations, byte[] receipts, Optional<Priority> plain)
     implements Wire {
   /** Stands where another bundle has the number of its presentations. */
   private static final int PLAIN = 0;
@@ -37,7 +40,7 @@ public record Bundle(List<Presentation> presentations, byte[] receipts, boolean 
   }
 
   public Bundle(List<Presentation> presentations, byte[] receipts) {
-    this(presentations, receipts, false);
+    this(presentations, receipts, Optional.empty());
   }
 
   /** One presentation of a plain bundle. */
@@ -49,17 +52,38 @@ public record Bundle(List<Presentation> presentations, byte[] receipts, boolean 
         new Presentation.Claim(bank, attempt, "", true));
   }
 
+  /**
+   * Whether a call begins with a claim that a person may be waiting for. One with a proof has
+   * already waited for its seal. It reads only a few bytes.
+   */
+  public static boolean areInstant(byte[] bundles) {
+    try {
+      var in = new Decoder(bundles);
+      if (in.u8() != VERSION || in.number() == 0) {
+        return false;
+      }
+      if (in.number() == PLAIN) {
+        return in.choice(Priority.values()) == Priority.INSTANT;
+      }
+      Presentation first = Presentation.decode(in);
+      return first.intent() instanceof Presentation.Claim
+          && first.seal() == Presentation.SealCheck.NOT_MADE;
+    } catch (InvalidException malformed) {
+      return false;
+    }
+  }
+
   public Run run() {
     return presentations.getFirst().slot().run();
   }
 
   @Override
   public void encode(Encoder out) {
-    if (!plain) {
+    if (plain.isEmpty()) {
       out.list(presentations).bytes(receipts);
       return;
     }
-    out.number(PLAIN).bytes(receipts);
+    out.number(PLAIN).choice(plain.get()).bytes(receipts);
     Map<String, Integer> banks = new HashMap<>();
     for (Presentation presented : presentations) {
       var claim = (Presentation.Claim) presented.intent();
@@ -75,12 +99,14 @@ public record Bundle(List<Presentation> presentations, byte[] receipts, boolean 
 
   static Bundle decode(Decoder in) {
     int count = in.number(LedgerWire.MAX_ITEMS);
+    Optional<Priority> plain =
+        count == PLAIN ? Optional.of(in.choice(Priority.values())) : Optional.empty();
     List<Presentation> presentations = new ArrayList<>();
     while (presentations.size() < count) {
       presentations.add(Presentation.decode(in));
     }
     byte[] receipts = in.bytes(Rpc.MAX_MESSAGE_BYTES).array();
-    if (count == PLAIN) {
+    if (plain.isPresent()) {
       List<String> banks = new ArrayList<>();
       PackedReceipts.forEachLeaf(
           receipts,
@@ -92,6 +118,6 @@ public record Bundle(List<Presentation> presentations, byte[] receipts, boolean 
             presentations.add(plainClaim(slot, leaf, banks.get(bank), in.i64()));
           });
     }
-    return new Bundle(presentations, receipts, count == PLAIN);
+    return new Bundle(presentations, receipts, plain);
   }
 }

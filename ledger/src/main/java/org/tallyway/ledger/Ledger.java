@@ -24,6 +24,7 @@ import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.LatePayers;
 import org.tallyway.ledger.store.Origin.Rank;
 import org.tallyway.ledger.store.StoreScrub;
+import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerMethods;
@@ -112,12 +113,17 @@ public final class Ledger implements AutoCloseable {
       Metrics metrics) {}
 
   private record Call(
-      Command command, Consumer<byte[]> applied, Runnable malformed, Runnable lost) {}
+      Command command,
+      Consumer<byte[]> applied,
+      Runnable malformed,
+      Runnable lost,
+      Runnable noRoom) {}
 
   private final Shard shard;
   private final World world;
   private final Replica<List<Optional<byte[]>>> replica;
   private final Batcher<Call, List<Optional<byte[]>>> batcher;
+  private final Riders<Call> riders;
   private final Founder founder;
   private final Peers peers;
   private final RollbackGuard guard;
@@ -173,6 +179,7 @@ public final class Ledger implements AutoCloseable {
             () -> restored && !served.isDone());
     reach = new Reach(world, replica, peers, board);
     batcher = new Batcher<>(world.loop(), replica, Batcher.Limits.DEFAULT, new Calls());
+    riders = new Riders<>(world.loop(), this::enterRound);
 
     serveWhileStopped(LedgerMethods.LEADS, this::leads);
     serveWhileStopped(Witness.METHOD, guard::hear);
@@ -339,14 +346,15 @@ public final class Ledger implements AutoCloseable {
   private void recordMap(LedgerMachine state) {
     ShardMap heard = shard.heard().get();
     if (!recordingMap && heard.count() > state.shardMap().count()) {
-      recordingMap =
-          offer(new Command(Command.Type.FOLLOW_MAP, heard.toBytes()), _ -> recordingMap = false);
+      recordingMap = true;
+      offer(new Command(Command.Type.FOLLOW_MAP, heard.toBytes()), () -> recordingMap = false);
     }
   }
 
   private void numberReturns(LedgerMachine state) {
     if (!numberingReturns && !state.store().returns().unnumbered().isEmpty()) {
-      numberingReturns = offer(Command.numberReturns(), _ -> numberingReturns = false);
+      numberingReturns = true;
+      offer(Command.numberReturns(), () -> numberingReturns = false);
     }
   }
 
@@ -356,7 +364,8 @@ public final class Ledger implements AutoCloseable {
         && state.store().facts().hasOpen()
         && (factsClosedAt == null || now - factsClosedAt >= FACTS_GAP_NANOS)) {
       factsClosedAt = now;
-      closingFacts = offer(Command.closeFacts(world.loop().utcMillis()), _ -> closingFacts = false);
+      closingFacts = true;
+      offer(Command.closeFacts(world.loop().utcMillis()), () -> closingFacts = false);
     }
   }
 
@@ -367,7 +376,8 @@ public final class Ledger implements AutoCloseable {
 
   private void orphanEarmarks() {
     if (!orphaning && hasEarmarks()) {
-      orphaning = offer(Command.orphanEarmarks(), _ -> orphaning = false);
+      orphaning = true;
+      offer(Command.orphanEarmarks(), () -> orphaning = false);
     }
   }
 
@@ -539,14 +549,19 @@ public final class Ledger implements AutoCloseable {
                     lost.run();
                   }
                 });
-    if (!batcher.offer(new Call(command, onceSure, malformed, lost))) {
-      request.decline("the ledger is overloaded");
+    Runnable noRoom = () -> request.decline("the ledger is overloaded");
+    boolean urgent = command.type() == Command.Type.PRESENT && Bundle.areInstant(command.body());
+    riders.add(new Call(command, onceSure, malformed, lost, noRoom), command.size(), urgent);
+  }
+
+  private void enterRound(Call call) {
+    if (!batcher.offer(call)) {
+      call.noRoom().run();
     }
   }
 
-  private boolean offer(Command own, Consumer<Optional<byte[]>> done) {
-    Runnable failed = () -> done.accept(Optional.empty());
-    return batcher.offer(new Call(own, reply -> done.accept(Optional.of(reply)), failed, failed));
+  private void offer(Command own, Runnable ended) {
+    riders.add(new Call(own, _ -> ended.run(), ended, ended, ended), own.size(), false);
   }
 
   private void look(RpcRequest request) {

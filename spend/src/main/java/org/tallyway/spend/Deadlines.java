@@ -28,9 +28,11 @@ public record Deadlines(
   /** An attempt's birth is rounded down to this. */
   private static final Duration ROUNDING = Duration.ofMinutes(1);
 
+  /** A grant outlasts three syncs of 2 s, which a claim takes at worst on the slowest disks. */
   public static final Deadlines STANDARD =
       new Deadlines(
-          Duration.ofMillis(6500), Duration.ofSeconds(3),
+          Duration.ofMillis(6500),
+          Duration.ofSeconds(3),
           Duration.ofSeconds(10),
           Duration.ofMinutes(30),
           Duration.ofHours(1),

@@ -2,6 +2,7 @@ package org.tallyway.gateway.pay;
 
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.InvalidException;
@@ -54,7 +55,10 @@ final class BatchOrder extends Order implements PlainRun.Owner {
     try {
       decision = batch.body(position).decrypt();
       bank = parts.world().banks().get(decision.bank());
-      if (bank == null || bank.key() == null || bank.desk().cannotBarLateTransfers()) {
+      if (decision.kind() != Kind.PAY
+          || bank == null
+          || bank.key() == null
+          || bank.desk().cannotBarLateTransfers()) {
         return false;
       }
       Receipt.checkReadable(

@@ -442,7 +442,13 @@ final class Payer {
   private void recordThenAnswer(Payment payment, long attempt) {
     Runnable recorded = Countdown.of(2, () -> payment.finish(payment.executedBy(attempt)));
     for (long number : new long[] {attempt, new AttemptNumber(attempt).shared().bits()}) {
-      settler.now(new Settlement(payment.slot, number, Ending.EXECUTED), _ -> recorded.run());
+      var settlement = new Settlement(payment.slot, number, Ending.EXECUTED);
+      if (payment.forLog && payment.sealedIn != null) {
+        // It has waited far longer for its seal.
+        settler.unhurried(settlement, _ -> recorded.run());
+      } else {
+        settler.now(settlement, _ -> recorded.run());
+      }
     }
   }
 

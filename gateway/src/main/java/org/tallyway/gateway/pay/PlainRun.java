@@ -114,7 +114,7 @@ final class PlainRun implements ShardQueues.Item {
               transfer.decision().bank(),
               transfer.attempt().number()));
     }
-    return new Bundle(claims, PackedReceipts.pack(batch, positions), true);
+    return new Bundle(claims, PackedReceipts.pack(batch, positions), Optional.of(priority));
   }
 
   @Override

@@ -88,6 +88,13 @@ public final class Settler {
     linger(shard, settlement, groundsOf(settlement), ofGranted);
   }
 
+  /** As {@link #now}, but it may wait for company. */
+  void unhurried(Settlement settlement, Consumer<Boolean> done) {
+    linger(
+        new Waiting(
+            ledger.shardOf(settlement.slot()), settlement, groundsOf(settlement), ofGranted, done));
+  }
+
   /** Whether {@link #soon} would keep a settlement, and not drop it. */
   boolean hasRoom() {
     return ofGranted.taken < UNRECORDED_LIMIT / 2;
@@ -122,15 +129,18 @@ public final class Settler {
   }
 
   private void linger(int shard, Settlement settlement, @Nullable Grounds grounds, Places places) {
-    if (places.taken >= UNRECORDED_LIMIT) {
-      return;
+    if (places.taken < UNRECORDED_LIMIT) {
+      linger(new Waiting(shard, settlement, grounds, places, _ -> {}));
     }
+  }
+
+  private void linger(Waiting waiting) {
     if (lingerTimer == null) {
       lingeringSince = loop.nanoTime();
       lingerTimer = loop.schedule(LINGER, this::sendLingering);
     }
-    places.taken++;
-    lingering.add(new Waiting(shard, settlement, grounds, places, _ -> {}));
+    waiting.places().taken++;
+    lingering.add(waiting);
   }
 
   private void sendLingering() {

@@ -199,7 +199,10 @@ class WholeBatchesTest {
                           "bank-" + side.random.nextInt(200),
                           side.random.nextLong()))
               .toList();
-      byte[] bytes = LedgerWire.BUNDLES.encode(List.of(new Bundle(claims, packed, true)));
+      byte[] bytes =
+          LedgerWire.BUNDLES.encode(
+              List.of(new Bundle(claims, packed, Optional.of(Priority.INSTANT))));
+      assertThat(Bundle.areInstant(bytes)).isTrue();
       assertThat(LedgerWire.BUNDLES.decode(bytes).getFirst().presentations()).isEqualTo(claims);
       byte[] cut = Arrays.copyOf(bytes, side.random.nextInt(bytes.length));
       assertThatThrownBy(() -> LedgerWire.BUNDLES.decode(cut)).isInstanceOf(InvalidException.class);

@@ -37,6 +37,7 @@ import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.PostalAddress;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.Bytes;
@@ -110,7 +111,11 @@ class BinaryFuzzTest {
     Set<String> seen = new HashSet<>();
     List<byte[]> vectors = vectors();
     List<byte[]> seeds =
-        Stream.of(vectors.stream(), listsOfParties(), Stream.of(amendment(), raftFrame()))
+        Stream.of(
+                vectors.stream(),
+                listsOfParties(),
+                textsWithAForm(),
+                Stream.of(amendment(), raftFrame()))
             .flatMap(each -> each)
             .toList();
     int accepted = 0;
@@ -220,6 +225,12 @@ class BinaryFuzzTest {
         .number(0)
         .put(Anchor.founding(List.of("a")))
         .toArray();
+  }
+
+  private static Stream<byte[]> textsWithAForm() {
+    return Stream.of(
+        new Encoder().put(new PostalAddress("Quay", "1", "20457", "Hamburg", null, "DE")).toArray(),
+        new Encoder().text("https://store.example:9000/history/lane?region=eu-1").toArray());
   }
 
   /** Zeros around one count of the parties, for values that must have an item for each. */

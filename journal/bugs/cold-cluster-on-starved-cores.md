@@ -28,4 +28,16 @@ It paid 362 a second. No answer was wrong, and every window was sealed. Each thr
 So the log's share grows with the requests that it holds, while the one gateway, through which every payment must pass, gets a twentieth to a tenth of the machine.
 It is no storm of elections: the lane changed its leader twice, and the shard once. Why 10,835 refusals were `no_leader` was not traced. Nor were a warm cluster or a lighter load run on the same cores, so how much less this is than they could pay is not known.
 
-**Fix.** None, and no test. The cluster kept paying and sealing. The likely remedy is for the log to take in no more than its gateways finish. The stalls across three sites and in `scale proofs` with 90 million accounts were not run.
+**A second cause** showed once the log pushed back. A cold node answers its health probes late, so the client gave up all that it had out, and sent it to the next node. In one flood the lane issued 5,700 decisions, and counted over 20,000 other results.
+
+**Fix.** The log [takes in no more than it passes on](../pushing-back.md), and the rest stays with the sender. A client that keeps giving up on a node waits longer each time.
+
+| Just after `up`, singly | Cores | Paid a second | Median wait | Changes of a lane's or shard's leader |
+| --- | --- | --- | --- | --- |
+| 300,000 a second for 10 s, not shed, with an early form of the push-back | 32 | 26,000 | 2.5 s, probably most of it in the generator | none |
+| 30,000 a second for 15 s, with `--shed`, three runs | 4, of a machine with a load average of 110 to 160 | 250 to 610 | 5 to 22 s | 3 to 5 |
+
+**What remains.** Seventeen cold Java processes and a generator on four shared cores still pay little, and change leaders. Why each leader changed was not traced. In those runs no answer was wrong, and every payout that was sent was paid.
+The stalls across three sites and in `scale proofs` with 90 million accounts were not run.
+
+**Test.** `PushBackTest.aFloodStaysWithItsSenderWhoKnowsThatItWasNotSent` floods a route that finishes nothing, and fails without the fix. `InFlightLimitTest` has a lane that is slow at first, on a clock of its own.

@@ -127,10 +127,10 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
     channel.flush();
   }
 
-  /** An exception may be a stranger's doing, and ends only its connection. */
+  /** An exception or a lack of buffers may be a stranger's doing, and ends only its connection. */
   final void failed(Throwable failure) {
     cut();
-    if (failure instanceof Error error) {
+    if (failure instanceof Error error && !(error instanceof OutOfMemoryError)) {
       EventLoop.run(
           () -> {
             throw error;

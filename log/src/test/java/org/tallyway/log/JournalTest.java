@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.journal.Journal;
 import org.tallyway.protocol.decision.Decision;
@@ -106,6 +107,75 @@ class JournalTest {
     assertIsRebuiltAlike(rig, () -> {});
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anIndexIsRebuiltAfterTheOldPiecesAreDropped(long seed) {
+    Rig rig = trimming(seed);
+    work(rig);
+    rig.nodes.forEach(RigNode::persist);
+    rig.order(rig.node(0), Control.Order.RESUME);
+    work(rig);
+
+    assertThat(rig.nodes)
+        .allMatch(node -> journalOf(node).first().number() > 0)
+        .noneMatch(node -> node.journal.names().contains("journal-0000000000000000.seg"));
+    assertIsRebuiltAlike(rig, () -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void droppedPiecesComeBackFromAWatchIfTheExportIsLostWithTheIndex(boolean wholeFolder) {
+    Rig rig = trimming(1);
+    work(rig);
+    rig.nodes.forEach(RigNode::persist);
+    rig.order(rig.node(0), Control.Order.RESUME);
+    work(rig);
+    assertThat(rig.nodes).allMatch(node -> journalOf(node).first().number() > 0);
+
+    assertIsRebuiltAlike(
+        rig,
+        () -> {
+          for (RigNode node : rig.nodes) {
+            node.crash();
+            node.journal.names().stream()
+                .filter(name -> wholeFolder || name.endsWith("-size"))
+                .forEach(node.journal::delete);
+            node.restart();
+          }
+          rig.node(0).lead();
+          rig.run(150);
+        });
+  }
+
+  @Test
+  void noPieceIsDroppedBeforeTheWatchHasIt() {
+    Rig rig = trimming(1);
+    rig.watch.running = false;
+    work(rig);
+    rig.nodes.forEach(RigNode::persist);
+    rig.run(20);
+    assertThat(rig.nodes).allMatch(node -> journalOf(node).first().number() == 0);
+
+    rig.watch.running = true;
+    rig.run(20);
+
+    assertThat(rig.nodes).allMatch(node -> journalOf(node).first().number() > 0);
+    assertThat(rig.watch.copyOf(0)).hasSize((int) journalOf(rig.node(0)).pieces());
+  }
+
+  private static Rig trimming(long seed) {
+    var rig = new Rig(seed, 1);
+    rig.idSizes = IdSizes.TINY.withJournalBytes(1 << 10);
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.forEach(RigNode::restart);
+    rig.node(0).lead();
+    return rig;
+  }
+
+  private static Journal journalOf(RigNode node) {
+    return node.core.lane().machine().orElseThrow().store().journal();
+  }
+
   @Test
   void aWatchsCopyShowsNoIdsHash() {
     var rig = new Rig(1, 1);
@@ -122,7 +192,7 @@ class JournalTest {
 
   /** Each piece's name and plain text. */
   static List<String> piecesOf(RigNode node) {
-    Journal journal = node.core.lane().machine().orElseThrow().store().journal();
+    Journal journal = journalOf(node);
     return LongStream.range(0, journal.pieces())
         .mapToObj(journal::piece)
         .map(piece -> piece.name() + HexFormat.of().formatHex(piece.text()))

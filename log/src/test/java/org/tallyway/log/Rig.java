@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.LogState;
+import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.crypto.Hash;
@@ -53,6 +54,9 @@ final class Rig {
 
   /** What the trust file lists for a lane. */
   IntFunction<List<String>> listed = Rig::names;
+
+  /** For the nodes that start from now on. */
+  IdSizes idSizes = IdSizes.TINY.withJournalBytes(IdSizes.USUAL.journalBytes());
 
   final List<RigNode> nodes = new ArrayList<>();
   UnaryOperator<byte[]> commands = UnaryOperator.identity();

@@ -10,7 +10,6 @@ import org.tallyway.archive.Salvage;
 import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.window.Packer;
 import org.tallyway.log.book.PayoutRules;
-import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.state.Operator;
@@ -244,7 +243,7 @@ final class RigNode {
             _ ->
                 new LaneStore(
                     new IdIndexPlace(),
-                    new IdWorld(lane, IdSizes.TINY, prints, objects, writers),
+                    new IdWorld(lane, rig.idSizes, prints, objects, writers),
                     journal,
                     sealers ->
                         Salvage.open(lane, files, new ArchiveIndex(), sealers)

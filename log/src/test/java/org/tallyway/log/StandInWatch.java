@@ -15,7 +15,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.journal.JournalCopy;
+import org.tallyway.archive.journal.PackedPieces;
 import org.tallyway.archive.serve.HistoryApi;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.window.WindowRecord;
@@ -23,6 +26,7 @@ import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryFolders;
 import org.tallyway.testkit.MemoryKeyValue;
 
 /** Keeps each lane's sealed entries, and a real copy of its journal. */
@@ -57,7 +61,15 @@ final class StandInWatch {
         lane,
         new JournalCopy(
             new JournalCopy.World(
-                lane, loop, loop, new MemoryDirectory(), logs, () -> sealed(lane).size())));
+                lane,
+                loop,
+                loop,
+                new MemoryDirectory(),
+                new PackedPieces.Home(
+                    StoredObjects.localOnly(LocalFolder.withoutSyncs(MemoryFolders.create())),
+                    2 << 10),
+                logs,
+                () -> sealed(lane).size())));
     mirrors.put(lane, new ArrayList<>());
     loop.every(PERIOD, () -> mirror(lane));
   }

@@ -19,6 +19,7 @@ import org.tallyway.archive.Answerer;
 import org.tallyway.archive.board.DemandResponder;
 import org.tallyway.archive.board.RecordFollower;
 import org.tallyway.archive.journal.JournalCopy;
+import org.tallyway.archive.journal.PackedPieces;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.board.BoardApi;
@@ -96,6 +97,7 @@ public final class Watch {
       Supplier<List<ArchiveApi>> sources,
       Supplier<List<HistoryApi>> logs,
       Directory journal,
+      PackedPieces.Home oldJournal,
       Executor journalWriter) {}
 
   private final World world;
@@ -242,6 +244,7 @@ public final class Watch {
             lane.loop(),
             lane.journalWriter(),
             lane.journal(),
+            lane.oldJournal(),
             lane.logs(),
             () ->
                 boardStatus()

@@ -6,14 +6,17 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.journal.PackedPieces;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.ledgerapi.ClaimAudit;
+import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.testkit.MemoryAppendFile;
 import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryFolders;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedLoop;
@@ -110,6 +113,8 @@ final class Rig {
                     () -> List.<ArchiveApi>copyOf(servers),
                     List::of,
                     new MemoryDirectory(),
+                    new PackedPieces.Home(
+                        StoredObjects.localOnly(LocalFolder.withoutSyncs(MemoryFolders.create()))),
                     loop),
             new Metrics()));
   }

@@ -1,13 +1,17 @@
 package org.tallyway.archive.journal;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tallyway.archive.serve.HistoryApi;
+import org.tallyway.archive.serve.HistoryRoutes;
 import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.DamagedException;
@@ -41,10 +45,12 @@ public final class JournalCopy implements AutoCloseable {
       Loop loop,
       Executor writer,
       Directory files,
+      PackedPieces.Home home,
       Supplier<List<HistoryApi>> logs,
       LongSupplier sealedWindows) {}
 
   private final World world;
+  private final PackedPieces packed;
   private final JournalFiles files;
   private int turn;
   private boolean closed;
@@ -52,21 +58,47 @@ public final class JournalCopy implements AutoCloseable {
   /** Opens the files, which blocks, and starts. */
   public JournalCopy(World world) {
     this.world = world;
-    files = new JournalFiles(world.files());
+    packed = new PackedPieces(world.lane(), world.files(), world.home());
+    files = new JournalFiles(world.files(), packed);
     world.writer().execute(this::ask);
     after(REPAIR_PAUSE, this::scrub);
     after(REPAIR_PAUSE, () -> mendFrom(0));
   }
 
-  /** See {@link HistoryApi#pieces}. It is empty if that part is damaged. It reads the disk. */
+  /**
+   * See {@link HistoryApi#pieces}. It is empty if that part is damaged, or is being fetched. It
+   * reads the disk.
+   */
   public Optional<List<JournalPiece>> pieces(JournalPiece.Name first, int limit) {
-    return use(() -> files.from(first, limit));
+    return use(() ->
+            files.hasPacked(first)
+                ? packed.from(first).map(pieces -> pageOf(pieces, limit))
+                : Optional.of(files.from(first, limit)))
+        .flatMap(page -> page);
+  }
+
+  /** Gathers its files for a backup, and says whether it could. It waits for the disk. */
+  public boolean export(Path target) {
+    return use(() -> {
+          files.export(target);
+          return true;
+        })
+        .isPresent();
+  }
+
+  private static List<JournalPiece> pageOf(Stream<JournalPiece> pieces, int limit) {
+    var bytes = new AtomicLong();
+    return pieces
+        .limit(limit)
+        .takeWhile(piece -> bytes.getAndAdd(piece.ciphertext().length()) < HistoryRoutes.PAGE_BYTES)
+        .toList();
   }
 
   @Override
   public synchronized void close() {
     closed = true;
     files.close();
+    packed.close();
   }
 
   private void ask() {
@@ -83,6 +115,7 @@ public final class JournalCopy implements AutoCloseable {
     long sealed = world.sealedWindows().getAsLong();
     // Damage or its repair may have changed what is wanted since the request.
     if (use(() -> asked.equals(files.wanted()) && files.take(page, sealed)).orElse(false)) {
+      var _ = use(files::pack);
       ask();
     } else {
       turn = (turn + 1) % Integer.MAX_VALUE;

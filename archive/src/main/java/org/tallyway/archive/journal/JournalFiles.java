@@ -1,8 +1,10 @@
 package org.tallyway.archive.journal;
 
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -14,6 +16,7 @@ import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.DiskDirectory;
 
 /**
  * A watch's copy of one lane's journal of ids, which it cannot read. The pieces follow each other
@@ -37,9 +40,13 @@ final class JournalFiles implements AutoCloseable {
   /** Twice a full window's ids and outcomes, so that the operator cannot fill the disk with one. */
   private static final long MAX_WINDOW_BYTES = 160L << 20;
 
+  private static final int ROWS_IN_WRITE = 1 << 14;
+
   private final Directory directory;
   private final AppendFile rows;
   private SegmentedFile pieces;
+  private final PackedPieces objects;
+  private Optional<PackedPieces.Listing> packed;
 
   /** The numbers of the pieces that were found bad, and are not mended yet. */
   private final BitSet bad = new BitSet();
@@ -47,14 +54,22 @@ final class JournalFiles implements AutoCloseable {
   private int mending;
   private long scrubbed;
 
-  JournalFiles(Directory directory) {
+  JournalFiles(Directory directory, PackedPieces objects) {
+    this.objects = objects;
+    packed = objects.newest();
     this.directory = directory;
     rows = directory.open("pieces");
     long count = count();
-    while (count > 0 && storedRow(count - 1).isEmpty()) {
+    while (count > firstUnpacked() && storedRow(count - 1).isEmpty()) {
       count--;
     }
     rows.truncate(count * ROW_SPAN);
+    // The rows of packed pieces are never read, and only hold their places.
+    while (count() < firstUnpacked()) {
+      rows.appendAll(
+          Collections.nCopies(
+              (int) Math.min(firstUnpacked() - count(), ROWS_IN_WRITE), new byte[PieceRow.BYTES]));
+    }
     addLostRows();
     pieces = openPieces(startOf(count()));
   }
@@ -131,8 +146,46 @@ final class JournalFiles implements AutoCloseable {
     return page;
   }
 
+  /** Whether the first piece with this name or a later one is in an object. */
+  synchronized boolean hasPacked(JournalPiece.Name name) {
+    return packed.filter(newest -> name.compareTo(newest.last().name()) <= 0).isPresent();
+  }
+
+  /** Moves the oldest windows into an object, if there are enough and all are sound. */
+  synchronized boolean pack() {
+    long first = firstUnpacked();
+    long enough = startOf(first) + objects.objectBytes();
+    // The newest window stays, since the log is asked for what follows it.
+    long closed = pieces.size() < enough ? first : count() - 1 - row(count() - 1).name().part();
+    if (startOf(closed) < enough || bad.previousSetBit(Math.toIntExact(closed - 1)) >= first) {
+      return false;
+    }
+    List<JournalPiece> taken = new ArrayList<>();
+    for (var next = piece(first); next.isPresent(); next = piece(first + taken.size())) {
+      PieceRow row = row(first + taken.size());
+      taken.add(next.get());
+      if (row.last() && row.end() >= enough) {
+        packed = Optional.of(objects.add(taken, row));
+        pieces.beginAt(row.end());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Puts the copy as it is now into a directory, without the rows, which are made again. */
+  synchronized void export(Path target) {
+    objects.copyListTo(new DiskDirectory(target));
+    pieces.export(target);
+  }
+
+  private long firstUnpacked() {
+    return packed.map(PackedPieces.Listing::pieces).orElse(0L);
+  }
+
   /** Checks about this many more bytes, and returns whether that ended a pass. */
   synchronized boolean scrub(long bytes) {
+    scrubbed = Math.max(scrubbed, firstUnpacked());
     for (long left = bytes; left > 0 && scrubbed < count(); scrubbed++) {
       left -= SECTOR_BYTES + piece(scrubbed).map(piece -> piece.ciphertext().length()).orElse(0);
     }
@@ -249,7 +302,8 @@ final class JournalFiles implements AutoCloseable {
   }
 
   private SegmentedFile openPieces(long size) {
-    return SegmentedFile.withGaps(directory, "journal", SegmentedFile.LARGE_SEGMENT_BYTES, size);
+    return SegmentedFile.withGaps(
+        directory, "journal", objects.objectBytes(), startOf(firstUnpacked()), size);
   }
 
   private long count() {
@@ -261,7 +315,9 @@ final class JournalFiles implements AutoCloseable {
   }
 
   private long firstFrom(JournalPiece.Name name) {
-    return PieceRow.firstFrom(name, count(), this::rowAtOrAfter);
+    long first = firstUnpacked();
+    return first
+        + PieceRow.firstFrom(name, count() - first, number -> rowAtOrAfter(first + number));
   }
 
   private PieceRow rowAtOrAfter(long number) {
@@ -312,6 +368,9 @@ final class JournalFiles implements AutoCloseable {
   }
 
   private Optional<PieceRow> storedRow(long number) {
+    if (number == firstUnpacked() - 1) {
+      return packed.map(PackedPieces.Listing::last);
+    }
     try {
       return Optional.of(PieceRow.parse(rows.read(number * ROW_SPAN)));
     } catch (DamagedException damage) {

@@ -3,6 +3,8 @@ package org.tallyway.archive.journal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,14 +18,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryFolders;
 import org.tallyway.testkit.SimulatedClock;
+import org.tallyway.testkit.SimulatedStore;
 
 class JournalCopyTest {
   private static final SigningKey KEY = new SigningKey(new Hash(1, 2, 3, 4));
@@ -34,6 +41,8 @@ class JournalCopyTest {
   private final SimulatedClock clock = new SimulatedClock();
   private final MemoryDirectory directory = new MemoryDirectory();
   private List<JournalPiece> offered = JOURNAL.subList(0, HELD);
+  private final LocalFolder folder = LocalFolder.withoutSyncs(MemoryFolders.create());
+  private PackedPieces.Home home = new PackedPieces.Home(StoredObjects.localOnly(folder));
   private JournalCopy copy = open();
 
   @BeforeEach
@@ -131,6 +140,53 @@ class JournalCopyTest {
     assertThat(missing()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oldWindowsMoveIntoObjectsAndAreServedFromThere(boolean rowsAreLost) {
+    packSome(StoredObjects.localOnly(folder));
+    copy.close();
+    if (rowsAreLost) {
+      directory.delete("pieces");
+    }
+
+    copy = open();
+    offered = JOURNAL.subList(HELD, JOURNAL.size());
+    runForSomeMinutes();
+
+    assertThat(directory.names()).doesNotContain("journal-0000000000000000.seg");
+    assertThat(JOURNAL).allMatch(this::holds);
+  }
+
+  @Test
+  void aPieceWhoseStoreIsDownIsUnavailableAndNotDenied() throws IOException {
+    var loop = clock.newLoop();
+    var store = new SimulatedStore("store", loop);
+    var objects = new StoredObjects(folder, loop, loop);
+    objects.useStores(List.of(store));
+    packSome(objects);
+    ObjectId first = new PackedPieces(0, directory, home).at(0).orElseThrow();
+    store.plant(first, Files.readAllBytes(folder.file(first)));
+    folder.delete(first);
+
+    for (var condition : List.of(SimulatedStore.Condition.DOWN, SimulatedStore.Condition.WELL)) {
+      store.set(condition);
+      assertThat(copy.pieces(JOURNAL.getFirst().name(), 1)).isEmpty();
+      runForSomeMinutes();
+    }
+
+    assertThat(holds(JOURNAL.getFirst())).isTrue();
+  }
+
+  private void packSome(StoredObjects objects) {
+    copy.close();
+    home = new PackedPieces.Home(objects, 1 << 10);
+    copy = open();
+    for (int held = HELD; held < 250; held++) {
+      offered = JOURNAL.subList(0, held);
+      clock.runFor(Duration.ofSeconds(1));
+    }
+  }
+
   private List<Integer> missing() {
     return IntStream.range(0, HELD).filter(number -> !holds(JOURNAL.get(number))).boxed().toList();
   }
@@ -162,7 +218,8 @@ class JournalCopyTest {
   private JournalCopy open() {
     var loop = clock.newLoop();
     return new JournalCopy(
-        new JournalCopy.World(0, loop, loop, directory, () -> List.of(new LogNode()), () -> 1000));
+        new JournalCopy.World(
+            0, loop, loop, directory, home, () -> List.of(new LogNode()), () -> 1000));
   }
 
   private final class LogNode implements HistoryApi {

@@ -9,6 +9,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
@@ -16,12 +18,13 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryFolders;
 
 class JournalFilesTest {
   private static final SigningKey KEY = new SigningKey(new Hash(1, 2, 3, 4));
 
   private MemoryDirectory directory = new MemoryDirectory();
-  private JournalFiles files = new JournalFiles(directory);
+  private JournalFiles files = open();
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -46,7 +49,7 @@ class JournalFilesTest {
         directory = directory.afterCrash(random);
         var rows = directory.open("pieces");
         rows.damage(rows.size() - 1 - random.nextLong(Math.min(rows.size(), 200)));
-        files = new JournalFiles(directory);
+        files = open();
       }
       assertThat(all()).isEqualTo(journal.subList(0, all().size()));
     }
@@ -106,5 +109,12 @@ class JournalFilesTest {
         new Encoder().i32(text).toArray(),
         KEY,
         Hash.ZERO);
+  }
+
+  private JournalFiles open() {
+    var home =
+        new PackedPieces.Home(
+            StoredObjects.localOnly(LocalFolder.withoutSyncs(MemoryFolders.create())));
+    return new JournalFiles(directory, new PackedPieces(0, directory, home));
   }
 }

@@ -128,6 +128,10 @@ public final class StoredIds implements AutoCloseable {
     }
   }
 
+  public IdWorld world() {
+    return world;
+  }
+
   /** What it was first begun with. */
   public Hash secret() {
     return Objects.requireNonNull(begun).progress().secret();

@@ -1,11 +1,11 @@
 package org.tallyway.log.journal;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.protocol.wire.Decoder;
@@ -17,52 +17,69 @@ import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * All that the index held at one moment after the journal began, which the journal's events bring
- * up to date. Any such moment will do: the index may be ahead of the events, as it is after a
- * crash. A new lane's is nearly empty.
+ * All that the index held at one moment after a mark, which the journal's events from that mark on
+ * bring up to date. Any such moment will do, since an event may be applied twice. It names the
+ * index's objects, and does not hold them.
  *
- * <p>Its size is recorded last, in a file of its own, so a crash leaves it whole or absent. One
- * thread writes it; any may read.
+ * <p>There are two places for it, so that it stays whole while its successor is written. Its size
+ * is recorded last, in a file of its own. One thread writes it; any may read.
  */
 public final class IndexExport implements Stored {
-  private static final String STREAM = "index";
-  private static final String SIZE_FILE = "index-size";
+  private static final List<String> PLACES = List.of("index", "export");
+  private static final String SIZE_SUFFIX = "-size";
   private static final int RECORD_BYTES = 64 << 10;
 
   /** Every key of the index begins with a letter. */
   private static final byte[] END_OF_KEYS = {(byte) 0xff};
 
+  private record Whole(String place, long serial, IndexMark from, SegmentedFile stream) {}
+
   private final Directory directory;
-  private volatile @Nullable SegmentedFile whole;
-  private volatile long generation;
+  private volatile Optional<Whole> whole;
 
   public IndexExport(Directory directory) {
     this.directory = directory;
-    if (directory.names().contains(SIZE_FILE)) {
-      try (AppendFile size = directory.open(SIZE_FILE)) {
+    List<Whole> found = PLACES.stream().flatMap(place -> openWhole(place).stream()).toList();
+    whole = found.stream().max(Comparator.comparingLong(Whole::serial));
+    found.stream().filter(each -> !whole.equals(Optional.of(each))).forEach(this::discard);
+  }
+
+  private Optional<Whole> openWhole(String place) {
+    if (directory.names().contains(place + SIZE_SUFFIX)) {
+      try (AppendFile size = directory.open(place + SIZE_SUFFIX)) {
         var in = new Decoder(size.read(0));
-        generation = in.i64();
-        whole = open(in.i64());
+        return Optional.of(new Whole(place, in.i64(), IndexMark.decode(in), open(place, in.i64())));
       } catch (DamagedException tornOrDamaged) {
         // It is made again, if the index is sound.
       }
     }
+    return Optional.empty();
   }
 
-  /** Whether it is whole, and was made after this journal began. */
-  public boolean suits(Journal journal) {
-    return isWhole() && generation == journal.origin().generation();
+  /** Its mark, if it is whole and the journal leads from there to this one. */
+  public Optional<IndexMark> markBefore(Journal.Mark end) {
+    return whole
+        .map(Whole::from)
+        .filter(
+            from ->
+                from.journal().origin().equals(end.origin())
+                    && from.journal().size() <= end.size());
   }
 
-  private boolean isWhole() {
-    return whole != null;
+  public long bytes() {
+    return whole.map(each -> each.stream().size()).orElse(0L);
   }
 
-  /** Replaces it by what the index holds now. It is absent if it stops being wanted meanwhile. */
-  public void write(KeyValue index, Journal journal, BooleanSupplier wanted) {
-    discard();
-    generation = journal.origin().generation();
-    SegmentedFile stream = open(0);
+  /**
+   * Replaces it by what the index holds now, unless that stops being wanted.
+   *
+   * @param from the index has had all before this mark
+   */
+  public void write(KeyValue index, IndexMark from, BooleanSupplier wanted) {
+    String place = PLACES.get(whole.map(last -> 1 - PLACES.indexOf(last.place())).orElse(0));
+    directory.delete(place + SIZE_SUFFIX);
+    var next = new Whole(place, whole.map(Whole::serial).orElse(0L) + 1, from, open(place, 0));
+    SegmentedFile stream = next.stream();
     try {
       var pairs = new Encoder[] {new Encoder()};
       index.scan(
@@ -77,10 +94,10 @@ public final class IndexExport implements Stored {
           });
       if (wanted.getAsBoolean()) {
         stream.append(List.of(pairs[0].toArray()));
-        finish(stream);
+        finish(next);
       }
     } finally {
-      if (!isWhole()) {
+      if (!whole.equals(Optional.of(next))) {
         stream.close();
       }
     }
@@ -93,10 +110,10 @@ public final class IndexExport implements Stored {
    * @throws DamagedException if it is damaged or absent
    */
   public boolean read(Predicate<Batch> reader) {
-    SegmentedFile stream = whole;
-    if (stream == null) {
-      throw new DamagedException("The id index was never exported in full.");
-    }
+    SegmentedFile stream =
+        whole
+            .orElseThrow(() -> new DamagedException("The id index was never exported in full."))
+            .stream();
     for (long position = 0; position < stream.size(); ) {
       byte[] record = stream.read(position);
       var batch = new Batch();
@@ -113,33 +130,44 @@ public final class IndexExport implements Stored {
 
   @Override
   public List<SegmentedFile> files() {
-    return Optional.ofNullable(whole).stream().toList();
+    return whole.map(Whole::stream).stream().toList();
   }
 
   @Override
   public synchronized void export(Path target) {
-    if (isWhole()) {
-      Stored.super.export(target);
-      directory.link(SIZE_FILE, target);
-    }
+    Stored.super.export(target);
+    whole.ifPresent(each -> directory.link(each.place() + SIZE_SUFFIX, target));
   }
 
-  private synchronized void discard() {
-    close();
-    whole = null;
-    directory.delete(SIZE_FILE);
+  /** For an export that no journal leads on from. */
+  public synchronized void discard() {
+    whole.ifPresent(this::discard);
+    whole = Optional.empty();
   }
 
-  private void finish(SegmentedFile stream) {
-    stream.sync();
-    try (AppendFile size = directory.open(SIZE_FILE)) {
-      size.append(new Encoder().i64(generation).i64(stream.size()).toArray());
+  /** The scrub may still be reading it, and then finds that it has ended. */
+  private void discard(Whole old) {
+    directory.delete(old.place() + SIZE_SUFFIX);
+    old.stream().beginAt(old.stream().size());
+    old.stream().close();
+    open(old.place(), 0).close();
+  }
+
+  private void finish(Whole next) {
+    next.stream().sync();
+    try (AppendFile size = directory.open(next.place() + SIZE_SUFFIX)) {
+      size.append(
+          new Encoder().i64(next.serial()).put(next.from()).i64(next.stream().size()).toArray());
       size.sync();
     }
-    whole = stream;
+    synchronized (this) {
+      Optional<Whole> former = whole;
+      whole = Optional.of(next);
+      former.ifPresent(this::discard);
+    }
   }
 
-  private SegmentedFile open(long size) {
-    return new SegmentedFile(directory, STREAM, SegmentedFile.LARGE_SEGMENT_BYTES, size);
+  private SegmentedFile open(String place, long size) {
+    return new SegmentedFile(directory, place, SegmentedFile.LARGE_SEGMENT_BYTES, size);
   }
 }

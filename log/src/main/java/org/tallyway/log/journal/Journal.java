@@ -1,17 +1,18 @@
 package org.tallyway.log.journal;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.tallyway.archive.journal.PieceRow;
 import org.tallyway.archive.store.Bisection;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
-import org.tallyway.archive.store.Table;
 import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -20,9 +21,10 @@ import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
 
 /**
- * Every {@link Event} of a lane, in one stream that only grows. It is cut into pieces: at the end
- * of each window, after an urgent event, and when a piece is full. The cuts too follow from the
- * commands, so the pieces can be kept as immutable objects.
+ * Every {@link Event} of a lane, in one stream. It is cut into pieces: at the end of each window,
+ * after an urgent event, and when a piece is full. The cuts too follow from the commands, so the
+ * pieces are alike on every replica. Each replica drops the old ones by itself, once an {@link
+ * IndexExport} covers them.
  *
  * <p>One thread adds and syncs; any may read. The owner stores the {@link Mark}, and opens it
  * there. It opens though its files are cut short, since a lane with a sound index does not need it.
@@ -44,7 +46,7 @@ public final class Journal implements Stored {
       implements Wire {
     public static final Mark EMPTY = at(new Origin(0, JournalPiece.Name.firstOf(0)));
 
-    private static Mark at(Origin origin) {
+    public static Mark at(Origin origin) {
       return new Mark(origin, 0, 0, origin.first().part(), 0, 0);
     }
 
@@ -103,7 +105,11 @@ public final class Journal implements Stored {
 
   private final Directory directory;
   private final SegmentedFile events;
-  private final Table rows;
+  private final SegmentedFile rows;
+  private final long segmentBytes;
+  private final KeptFrom keptNote;
+  private volatile Optional<Place> keptFrom;
+  private volatile long coveredPieces;
   private final List<byte[]> unwritten = new ArrayList<>();
   private long size;
   private long pieceAt;
@@ -114,19 +120,30 @@ public final class Journal implements Stored {
 
   /** {@code window} is the one that was open at the mark. */
   public Journal(Directory directory, Mark mark, long window) {
+    this(directory, mark, window, SegmentedFile.LARGE_SEGMENT_BYTES);
+  }
+
+  /** Old pieces are dropped in files of about {@code segmentBytes}. */
+  public Journal(Directory directory, Mark mark, long window, long segmentBytes) {
+    this.segmentBytes = segmentBytes;
     this.directory = directory;
     origin = mark.origin();
     check = mark.check();
+    keptNote = new KeptFrom(directory, origin.stream(EVENTS) + "-from-");
+    keptFrom = keptNote.read().filter(first -> first.number() < mark.pieces());
+    if (keptFrom.isEmpty()) {
+      wantAll();
+    }
     events =
         SegmentedFile.withGaps(
-            directory, origin.stream(EVENTS), SegmentedFile.LARGE_SEGMENT_BYTES, mark.size());
+            directory, origin.stream(EVENTS), segmentBytes, first().start(), mark.size());
     rows =
-        Table.withGaps(
+        SegmentedFile.withGaps(
             directory,
             origin.stream(ROWS),
-            SegmentedFile.LARGE_SEGMENT_BYTES,
-            PieceRow.BYTES,
-            mark.pieces());
+            segmentBytes,
+            first().number() * ROW_SPAN,
+            mark.pieces() * ROW_SPAN);
     size = mark.size();
     pieceAt = mark.pieceAt();
     filling = new JournalPiece.Name(window, mark.part());
@@ -148,7 +165,7 @@ public final class Journal implements Stored {
       rows.append(List.of(new PieceRow(filling, last, size).toRow()));
       pieceAt = size;
       filling = filling.next(last);
-      urgentPieces = event.isUrgent() ? rows.size() : urgentPieces;
+      urgentPieces = event.isUrgent() ? pieces() : urgentPieces;
     }
   }
 
@@ -170,7 +187,7 @@ public final class Journal implements Stored {
   /** The empty journal that takes this one's place. The piece being filled is given up too. */
   public Journal successor() {
     var next = new Origin(origin.generation() + 1, filling.next(false));
-    return new Journal(directory, Mark.at(next), filling.window());
+    return new Journal(directory, Mark.at(next), filling.window(), segmentBytes);
   }
 
   /** Deletes the files of every other journal in its directory. */
@@ -183,11 +200,65 @@ public final class Journal implements Stored {
     }
   }
 
+  /** The first piece that it keeps. */
+  public Place first() {
+    return keptFrom.orElseGet(() -> new Place(0, origin.first(), 0));
+  }
+
+  /** Whether it no longer has a piece, which it or an earlier journal had. */
+  public boolean hasDropped(JournalPiece.Name name) {
+    return origin.hasGivenUp(name)
+        || keptFrom.filter(first -> name.compareTo(first.name()) < 0).isPresent();
+  }
+
+  /** Says that a rebuild needs nothing before this mark. */
+  public void noteCovered(Mark mark) {
+    coveredPieces = mark.pieces();
+  }
+
+  /** A later piece from which it could be kept. It begins a window, as a new copy must. */
+  public Optional<Place> couldBeginAt() {
+    long covered = coveredPieces;
+    return covered <= first().number()
+        ? Optional.empty()
+        : Optional.of(firstFrom(JournalPiece.Name.firstOf(row(covered - 1).name().window())))
+            .filter(number -> number > first().number())
+            .map(this::placeOf);
+  }
+
+  /** Drops all before a piece that {@link #couldBeginAt} gave. */
+  public synchronized void beginAt(Place first) {
+    if (first.number() > first().number()) {
+      keptNote.write(first);
+      keptFrom = Optional.of(first);
+      events.beginAt(first.start());
+      rows.beginAt(first.number() * ROW_SPAN);
+    }
+  }
+
+  /** Has the dropped pieces count as missing once it is opened again, so that they are refilled. */
+  public synchronized void wantAll() {
+    keptNote.names().forEach(directory::delete);
+  }
+
+  /** Runs a reader again if pieces were dropped under it, since that is no damage. */
+  public <T> T steadily(Supplier<T> reader) {
+    Place first = first();
+    try {
+      return reader.get();
+    } catch (DamagedException damage) {
+      if (first.equals(first())) {
+        throw damage;
+      }
+      return steadily(reader);
+    }
+  }
+
   /** Makes all that was added durable. */
   public Mark save() {
     write();
     sync();
-    return new Mark(origin, size, rows.size(), filling.part(), pieceAt, check);
+    return new Mark(origin, size, pieces(), filling.part(), pieceAt, check);
   }
 
   /** The window that has no last piece yet. */
@@ -197,7 +268,7 @@ public final class Journal implements Stored {
 
   /** How many pieces have been cut. */
   public long pieces() {
-    return rows.size();
+    return rows.size() / ROW_SPAN;
   }
 
   /** So many of the first pieces hold every urgent event. */
@@ -207,24 +278,24 @@ public final class Journal implements Stored {
 
   /** The number of the first piece with this name or a later one, or else {@link #pieces}. */
   public long firstFrom(JournalPiece.Name name) {
-    return PieceRow.firstFrom(name, rows.size(), this::row);
+    return firstKept(row -> row.name().compareTo(name) >= 0);
   }
 
   public Piece piece(long number) {
     PieceRow row = row(number);
-    long start = number == 0 ? 0 : row(number - 1).end();
+    long start = placeOf(number).start();
     return new Piece(row.name(), row.last(), events.readAll(start, row.end()));
   }
 
   /**
-   * Gives the events below a mark in order, until the reader returns false.
+   * Gives the events between two marks in order, until the reader returns false.
    *
    * @return whether it took them all
    * @throws DamagedException at a bad record, or at the end if they were not this journal's own
    */
-  public boolean replay(Mark end, Predicate<Event> reader) {
-    long read = 0;
-    for (long position = 0; position < end.size(); ) {
+  public boolean replay(Mark from, Mark end, Predicate<Event> reader) {
+    long read = from.check();
+    for (long position = from.size(); position < end.size(); ) {
       byte[] record = events.read(position);
       if (!reader.test(Decoder.parse(record, Event::decode))) {
         return false;
@@ -241,14 +312,14 @@ public final class Journal implements Stored {
   /** The first piece in which a read has met a bad record, or whose row is bad. */
   public Optional<Place> firstFlawed() {
     Optional<Long> number =
-        rowsFile().flaws().stream()
+        rows.flaws().stream()
             .findFirst()
             .map(at -> at / ROW_SPAN)
             .or(
                 () ->
                     events.flaws().stream()
                         .findFirst()
-                        .map(at -> Bisection.first(rows.size(), each -> row(each).end() > at)));
+                        .map(at -> firstKept(row -> row.end() > at)));
     return number.map(this::placeOf);
   }
 
@@ -269,11 +340,11 @@ public final class Journal implements Stored {
       fits &= agrees(events, start, record);
     }
     byte[] row = new PieceRow(copy.name(), copy.last(), end).toRow();
-    if (!fits || !agrees(rowsFile(), place.number() * ROW_SPAN, row)) {
+    if (!fits || !agrees(rows, place.number() * ROW_SPAN, row)) {
       return Optional.empty();
     }
     events.mend(place.start(), copy.events());
-    rowsFile().mend(place.number() * ROW_SPAN, List.of(row));
+    rows.mend(place.number() * ROW_SPAN, List.of(row));
     return Optional.of(new Place(place.number() + 1, copy.name().next(copy.last()), end));
   }
 
@@ -282,8 +353,9 @@ public final class Journal implements Stored {
   }
 
   private Place placeOf(long number) {
-    if (number == 0) {
-      return new Place(0, origin.first(), 0);
+    Place first = first();
+    if (number == first.number()) {
+      return first;
     }
     PieceRow before = row(number - 1);
     return new Place(number, before.name().next(before.last()), before.end());
@@ -295,17 +367,24 @@ public final class Journal implements Stored {
     return 31 * check + sum.getValue();
   }
 
-  private SegmentedFile rowsFile() {
-    return rows.files().getFirst();
+  private long firstKept(Predicate<PieceRow> passes) {
+    long first = first().number();
+    return first + Bisection.first(pieces() - first, number -> passes.test(row(first + number)));
+  }
+
+  @Override
+  public synchronized void export(Path target) {
+    Stored.super.export(target);
+    keptNote.names().forEach(name -> directory.link(name, target));
   }
 
   @Override
   public List<SegmentedFile> files() {
-    return List.of(events, rowsFile());
+    return List.of(events, rows);
   }
 
   private PieceRow row(long number) {
-    return PieceRow.parse(rows.get(number));
+    return PieceRow.parse(rows.read(number * ROW_SPAN, PieceRow.BYTES));
   }
 
   private void write() {

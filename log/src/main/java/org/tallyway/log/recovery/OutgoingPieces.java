@@ -44,12 +44,30 @@ final class OutgoingPieces {
                 lane.machine()
                     .flatMap(
                         machine ->
-                            machine.store().read(() -> page(machine, status, first, limit))));
+                            machine
+                                .store()
+                                .read(
+                                    () ->
+                                        machine
+                                            .store()
+                                            .journal()
+                                            .steadily(() -> page(machine, status, first, limit)))));
   }
 
-  /** The piece with this number, if it may leave by now. Call it inside {@link LaneStore#read}. */
+  /**
+   * The first piece that is kept from this number on, if it may leave by now. Call it inside {@link
+   * LaneStore#read}.
+   */
   Optional<JournalPiece> numbered(LaneMachine machine, Journal journal, long number) {
-    return board.status().flatMap(status -> outgoing(machine, status, journal.piece(number)));
+    return board
+        .status()
+        .flatMap(
+            status ->
+                outgoing(
+                    machine,
+                    status,
+                    journal.steadily(
+                        () -> journal.piece(Math.max(number, journal.first().number())))));
   }
 
   /** The key that signs a window, which also encrypts its pieces. */
@@ -82,7 +100,7 @@ final class OutgoingPieces {
     Journal journal = machine.store().journal();
     List<JournalPiece> page = new ArrayList<>();
     long bytes = 0;
-    JournalPiece.Name begins = journal.origin().first();
+    JournalPiece.Name begins = journal.first().name();
     // A new copy has no use for the windows before the journal.
     JournalPiece.Name name =
         first.equals(JournalPiece.Name.firstOf(0))
@@ -91,7 +109,7 @@ final class OutgoingPieces {
     for (long number = journal.firstFrom(first);
         number < journal.pieces() && page.size() < limit && bytes < HistoryRoutes.PAGE_BYTES; ) {
       Journal.Piece plain =
-          journal.origin().hasGivenUp(name)
+          journal.hasDropped(name)
               ? new Journal.Piece(name, name.window() < begins.window(), List.of())
               : journal.piece(number++);
       name = plain.name().next(plain.last());

@@ -33,6 +33,7 @@ public final class Recovery {
   public void start() {
     new Mending(lane, new JournalRefill(lane, outgoing, helpers), helpers).start();
     new JournalScrub(lane, helpers).start();
+    new JournalTrim(lane, helpers).start();
     board.start();
     catchUp.start();
   }

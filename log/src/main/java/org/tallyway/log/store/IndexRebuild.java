@@ -4,14 +4,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.journal.Event;
 import org.tallyway.log.journal.IndexExport;
+import org.tallyway.log.journal.IndexMark;
 import org.tallyway.log.journal.Journal;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.runtime.store.Batch;
@@ -39,11 +40,17 @@ record IndexRebuild(
   /**
    * Reads all that it needs, so that the old index is given up only for a whole one.
    *
+   * @return where to replay the journal from, unless the store is closing
    * @throws DamagedException if any of that is damaged or missing
    */
-  boolean check() {
-    return readExport(_ -> wanted.getAsBoolean())
-        && journal.replay(end, _ -> wanted.getAsBoolean());
+  Optional<IndexMark> check() {
+    IndexMark from =
+        export.markBefore(end).filter(_ -> isExportSound()).orElseGet(this::startOfLane);
+    return Optional.of(from)
+        .filter(
+            _ ->
+                journal.replay(from.journal(), end, _ -> wanted.getAsBoolean())
+                    && wanted.getAsBoolean());
   }
 
   /**
@@ -51,22 +58,24 @@ record IndexRebuild(
    *
    * @param lastingIds the least count of ids with which it may be opened
    */
-  boolean fill(KeyValue index, long nextSlot, long lastingIds) {
+  boolean fill(KeyValue index, IndexMark from, long nextSlot, long lastingIds) {
     index.write(IndexKeys.flushed(new Batch(), UNFINISHED));
     boolean loaded =
-        readExport(
-            batch -> {
-              index.write(IndexKeys.flushed(batch, UNFINISHED));
-              return wanted.getAsBoolean();
-            });
+        from.ids() == StoredIds.NOT_BEGUN
+            || export.read(
+                batch -> {
+                  index.write(IndexKeys.flushed(batch, UNFINISHED));
+                  return wanted.getAsBoolean();
+                });
     if (!loaded) {
       return false;
     }
     Deque<Runnable> merges = new ArrayDeque<>();
     try (StoredIds ids = lost.in(index, merges::add)) {
-      var replay = new Replay(index, ids, lastingIds);
+      var replay = new Replay(index, ids, from, lastingIds);
       boolean replayed =
           journal.replay(
+              from.journal(),
               end,
               event -> {
                 replay.apply(event);
@@ -85,44 +94,50 @@ record IndexRebuild(
     }
   }
 
-  private Event.Begun first() {
-    List<Event> first = new ArrayList<>();
-    var _ = journal.replay(end, event -> !first.add(event));
-    if (first.isEmpty()) {
-      throw new DamagedException("The lane has no journal of ids.");
+  private boolean isExportSound() {
+    try {
+      var _ = export.read(_ -> wanted.getAsBoolean());
+      return true;
+    } catch (DamagedException damage) {
+      return false;
     }
-    return (Event.Begun) first.getFirst();
   }
 
-  /** A journal that is as old as its lane needs no export. */
-  private boolean readExport(Predicate<Batch> reader) {
-
-    Event.Begun first = first();
-    if (first.nextSlot() == 0 && first.barrings() == 0) {
-      return true;
-    } else if (!export.suits(journal)) {
-      throw new DamagedException("The ids from before the journal were never exported in full.");
+  /** A journal that is as old as its lane needs no export, and a watch has its dropped pieces. */
+  private IndexMark startOfLane() {
+    if (journal.origin().equals(Journal.Mark.EMPTY.origin())) {
+      journal.wantAll();
+      List<Event> first = new ArrayList<>();
+      var _ = journal.replay(Journal.Mark.EMPTY, end, event -> !first.add(event));
+      if (first.stream()
+          .anyMatch(
+              event ->
+                  event instanceof Event.Begun(long slot, long barrings, _, _)
+                      && slot == 0
+                      && barrings == 0)) {
+        return IndexMark.EMPTY;
+      }
     }
-    return export.read(reader);
+    throw new DamagedException("No sound export has the ids from before the journal.");
   }
 
   private final class Replay {
     private final KeyValue index;
     private final StoredIds ids;
     private final Book book;
+    private final long lastingIds;
 
     /** So many of the ids to come are in the export. */
     private long exported;
 
-    Replay(KeyValue index, StoredIds ids, long lastingIds) {
+    Replay(KeyValue index, StoredIds ids, IndexMark from, long lastingIds) {
+      this.lastingIds = lastingIds;
       this.index = index;
       this.ids = ids;
       book = new Book(index);
-      Event.Begun first = first();
       ids.open(StoredIds.countIn(index));
-      ids.begin(first.secret(), first.nextSlot());
       ids.noteDurable(lastingIds);
-      exported = ids.writeOut() - first.ids();
+      exported = ids.writeOut() - from.ids();
     }
 
     void apply(Event event) {
@@ -137,7 +152,11 @@ record IndexRebuild(
         case Event.Barred(long barring, var barred) ->
             ids.bar(barring, barred.subList(skip(barred), barred.size()));
         case Event.Booked booked -> news.accept(booked, book);
-        case Event.Begun _, Event.Agreed _, Event.Tenured _, Event.Closed _ -> {}
+        case Event.Begun first -> {
+          ids.begin(first.secret(), first.nextSlot());
+          ids.noteDurable(lastingIds);
+        }
+        case Event.Agreed _, Event.Tenured _, Event.Closed _ -> {}
       }
     }
 

@@ -17,6 +17,7 @@ import org.tallyway.log.book.Book;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.journal.Event;
 import org.tallyway.log.journal.IndexExport;
+import org.tallyway.log.journal.IndexMark;
 import org.tallyway.log.journal.Journal;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.store.Directory;
@@ -28,6 +29,9 @@ import org.tallyway.runtime.store.KeyValue;
  */
 final class Journalling implements Stored {
   private static final System.Logger LOG = System.getLogger(Journalling.class.getName());
+
+  /** The journal between two exports lies in at least this many files. */
+  private static final int SEGMENTS = 4;
 
   volatile Journal journal;
 
@@ -43,11 +47,13 @@ final class Journalling implements Stored {
   private volatile IndexMark durable;
   private volatile long durableSlot;
 
-  /** The count of ids with which the next store may open. */
-  private volatile long lastingIds;
+  /** The next store opens here or later. */
+  private volatile IndexMark lasting;
 
-  /** For the index's writer. */
-  private boolean begun;
+  /** Where the journal began, until the lane has a durable point in it. */
+  private volatile IndexMark beginning;
+
+  private volatile boolean begun;
 
   /** {@code nextSlot} is the durable point's, like the mark. */
   Journalling(
@@ -63,11 +69,14 @@ final class Journalling implements Stored {
     this.ids = ids;
     this.pipeline = pipeline;
     this.background = background;
-    journal = new Journal(directory, mark.journal(), window);
+    journal =
+        new Journal(
+            directory, mark.journal(), window, ids.world().sizes().journalBytes() / SEGMENTS);
     journal.deleteOthers();
     export = new IndexExport(directory);
     durable = mark;
-    lastingIds = mark.ids();
+    lasting = mark;
+    beginning = mark;
     durableSlot = nextSlot;
     begun = mark.journal().size() > 0;
   }
@@ -83,9 +92,10 @@ final class Journalling implements Stored {
         journal.deleteOthers();
       }
       begun = true;
+      beginning = new IndexMark(Journal.Mark.at(journal.origin()), first.ids());
       journal.add(first);
     }
-    exportIfAbsent();
+    exportIfDue();
   }
 
   void add(Event event) {
@@ -98,21 +108,49 @@ final class Journalling implements Stored {
 
   /** Takes up the background work, once the index has passed every check. */
   void start() {
-    ids.noteDurable(lastingIds);
-    exportIfAbsent();
+    ids.noteDurable(lasting.ids());
+    noteCovered();
+    exportIfDue();
   }
 
   /** Says that the lane has a durable point with this {@link SavedMarker}. Any thread. */
   void noteDurable(byte[] marker) {
-    lastingIds = SavedMarker.parse(marker).index().ids();
-    ids.noteDurable(lastingIds);
+    lasting = SavedMarker.parse(marker).index();
+    ids.noteDurable(lasting.ids());
+    exportIfDue();
   }
 
-  /** A crash or a copy of the files may have cut an export short. */
-  private void exportIfAbsent() {
-    if (begun && !export.suits(journal)) {
+  /**
+   * Each export waits for as many bytes of events as the last had, so its cost for each is fixed.
+   */
+  private void exportIfDue() {
+    Journal.Mark now = exportable().journal();
+    long due = Math.max(ids.world().sizes().journalBytes(), export.bytes());
+    if (begun
+        && export
+            .markBefore(now)
+            .filter(from -> now.size() - from.journal().size() < due)
+            .isEmpty()) {
       exportAgain();
     }
+  }
+
+  /** The latest mark from which an export may be brought up to date. */
+  private IndexMark exportable() {
+    IndexMark point = lasting;
+    IndexMark first = beginning;
+    return point.journal().size() > 0 && point.journal().origin().equals(first.journal().origin())
+        ? point
+        : first;
+  }
+
+  private void noteCovered() {
+    Journal current = journal;
+    export
+        .markBefore(lasting.journal())
+        .map(IndexMark::journal)
+        .filter(from -> from.origin().equals(current.origin()))
+        .ifPresent(current::noteCovered);
   }
 
   /** Syncs the journal. A rebuild goes this far, which is never behind the lane's durable point. */
@@ -124,23 +162,24 @@ final class Journalling implements Stored {
 
   /** The streams of the export, which differ from replica to replica. */
   List<SegmentedFile> exportFiles() {
-    return export.suits(journal) ? export.files() : List.of();
+    return export.markBefore(exportable().journal()).isPresent() ? export.files() : List.of();
   }
 
   /** An index with a bad block cannot be read to its end, so its export is never given up. */
   void exportAgain() {
     if (!pipeline.isImpaired() && !index.hasDamageAside()) {
-      var _ =
-          alone(
-              () ->
-                  pipeline
-                      .read(
-                          () -> {
-                            export.write(index, journal, pipeline::isWanted);
-                            return true;
-                          })
-                      .orElse(false));
+      var _ = alone(() -> pipeline.read(this::writeExport).isPresent());
     }
+  }
+
+  private IndexMark writeExport() {
+    IndexMark from = exportable();
+    if (export.markBefore(from.journal()).isEmpty()) {
+      export.discard();
+    }
+    export.write(index, from, pipeline::isWanted);
+    noteCovered();
+    return from;
   }
 
   /** See {@link LaneStore#rebuildIndex}. */
@@ -153,20 +192,21 @@ final class Journalling implements Stored {
           LOG.log(
               Level.WARNING,
               "No replica has a sound index of ids, so this one rebuilds it from its journal");
-          if (!pipeline.read(rebuild::check).orElse(false)) {
+          Optional<IndexMark> from = pipeline.read(rebuild::check).flatMap(mark -> mark);
+          if (from.isEmpty()) {
             LOG.log(Level.ERROR, "The journal of ids is not whole, so the index is left as it is");
             return false;
           }
 
           pipeline.alone(index::giveUp);
-          return pipeline.read(() -> refill(place, rebuild)).orElse(false);
+          return pipeline.read(() -> refill(place, rebuild, from.get())).orElse(false);
         });
   }
 
-  private boolean refill(Salvage.IndexPlace place, IndexRebuild rebuild) {
+  private boolean refill(Salvage.IndexPlace place, IndexRebuild rebuild, IndexMark from) {
     place.clear();
     try (KeyValue empty = place.open()) {
-      return rebuild.fill(empty, durableSlot, lastingIds);
+      return rebuild.fill(empty, from, durableSlot, lasting.ids());
     }
   }
 

@@ -32,6 +32,7 @@ import org.tallyway.log.ids.InheritedIds;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.journal.Event;
 import org.tallyway.log.journal.IndexExport;
+import org.tallyway.log.journal.IndexMark;
 import org.tallyway.log.journal.Journal;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.LaneStatus;

@@ -1,5 +1,6 @@
 package org.tallyway.log.store;
 
+import org.tallyway.log.journal.IndexMark;
 import org.tallyway.log.journal.Journal;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;

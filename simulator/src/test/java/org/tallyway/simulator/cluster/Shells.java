@@ -1,7 +1,5 @@
 package org.tallyway.simulator.cluster;
 
-import org.tallyway.log.ids.IdSizes;
-import org.tallyway.log.ids.IdWorld;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -17,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.Salvage;
+import org.tallyway.archive.journal.PackedPieces;
 import org.tallyway.archive.serve.ArchiveRoutes;
 import org.tallyway.archive.serve.Forwarder;
 import org.tallyway.archive.serve.HistoryRoutes;
@@ -59,6 +58,8 @@ import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.ledgerapi.ShardWitnesses;
 import org.tallyway.ledgerapi.Witness;
 import org.tallyway.log.LogCore;
+import org.tallyway.log.ids.IdSizes;
+import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.node.LockedKeyRoute;
 import org.tallyway.log.node.LogRoutes;
 import org.tallyway.log.node.ObjectStoreRoutes;
@@ -204,7 +205,12 @@ final class Shells {
                 directory ->
                     new LaneStore(
                         undamaged(life, directory.resolve(LaneStore.IDS)),
- new IdWorld(lane, IdSizes.TINY, life.disk.directory(directory.resolve(LaneStore.FINGERPRINTS)), objects, writers.rebuilder()),
+                        new IdWorld(
+                            lane,
+                            IdSizes.TINY,
+                            life.disk.directory(directory.resolve(LaneStore.FINGERPRINTS)),
+                            objects,
+                            writers.rebuilder()),
                         life.disk.directory(directory.resolve(LaneStore.JOURNAL)),
                         sealers ->
                             openArchive(
@@ -441,6 +447,7 @@ final class Shells {
             HttpHistory.of(
                 http, life.deployment.genesis(), life.host.heard().group(Role.LOG, lane)),
         life.disk.directory(life.dataDir.resolve("journal-" + lane)),
+        new PackedPieces.Home(objects, 16 << 10),
         life.newWriter());
   }
 

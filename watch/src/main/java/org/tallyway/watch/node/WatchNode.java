@@ -1,5 +1,6 @@
 package org.tallyway.watch.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.archive.journal.PackedPieces;
 import org.tallyway.archive.serve.ArchiveRoutes;
 import org.tallyway.archive.serve.HistoryRoutes;
 import org.tallyway.archive.serve.HttpHistory;
@@ -95,7 +97,8 @@ public final class WatchNode {
               () ->
                   HttpHistory.of(
                       downloads, trust.genesis(), node.trust().group(Role.LOG, lane).reversed()),
-              DiskDirectory.mendingHeaders(config.dataDir().resolve("journal-" + lane)),
+              DiskDirectory.mendingHeaders(journalIn(config.dataDir(), lane)),
+              new PackedPieces.Home(objects),
               node.newWorker("journal-" + lane));
         };
     BoardApi board = BoardClient.overHttp(node::trust, loop, http);
@@ -126,7 +129,7 @@ public final class WatchNode {
         config.dataDir(),
         loop,
         node.newWorker("backup"),
-        target -> DiskStore.export(watch.lanes(), target));
+        target -> watch.exportJournals(lane -> journalIn(target, lane)) ? DiskStore.export(watch.lanes(), target) : completedFuture(false));
     return () -> {
       watch.stop().exceptionally(damaged -> null).join();
       stores.forEach(DiskStore::close);
@@ -136,7 +139,11 @@ public final class WatchNode {
     };
   }
 
-  /** It has threads of its own, so that a flood of convictions never delays the audit. */
+  private static Path journalIn(Path dataDir, int lane) {
+ return dataDir.resolve("journal-" + lane);
+ }
+
+ /** It has threads of its own, so that a flood of convictions never delays the audit. */
   private static ConvictionIndex convictions(NodeContext node, Watch watch) {
     Path directory = node.config().dataDir().resolve("convictions");
     FileWork.orHalt("delete the index of convictions", () -> FileTrees.delete(directory));

@@ -1,7 +1,6 @@
-package org.tallyway.log.store;
+package org.tallyway.log.journal;
 
 import org.tallyway.log.ids.StoredIds;
-import org.tallyway.log.journal.Journal;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -12,9 +11,9 @@ import org.tallyway.protocol.wire.Wire;
  * @param ids see {@link StoredIds#writeOut}
  */
 public record IndexMark(Journal.Mark journal, long ids) implements Wire {
-  static final IndexMark EMPTY = new IndexMark(Journal.Mark.EMPTY, StoredIds.NOT_BEGUN);
+  public static final IndexMark EMPTY = new IndexMark(Journal.Mark.EMPTY, StoredIds.NOT_BEGUN);
 
-  static IndexMark decode(Decoder in) {
+  public static IndexMark decode(Decoder in) {
     return new IndexMark(Journal.Mark.decode(in), in.i64());
   }
 

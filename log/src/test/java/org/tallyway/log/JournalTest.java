@@ -201,6 +201,8 @@ class JournalTest {
 
   private static void assertIsRebuiltAlike(Rig rig, Runnable meanwhile) {
     rig.nodes.forEach(RigNode::persist);
+    // A durable point lets handlings be packed.
+    rig.run(0.01);
     Map<String, String> lost = recordsOf(rig.node(0));
     rig.nodes.forEach(RigNode::crash);
     rig.nodes.forEach(node -> node.idsUnopenable = true);

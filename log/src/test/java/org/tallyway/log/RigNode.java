@@ -69,7 +69,7 @@ final class RigNode {
   MemoryDirectory prints = new MemoryDirectory();
   long objectTileBytes = Packer.LEAST_TILE_BYTES;
   final LocalFolder folder = LocalFolder.withoutSyncs(MemoryFolders.create());
-  StoredObjects objects;
+  StoredObjects objects = StoredObjects.localOnly(folder);
   private MemoryKeyValue archiveIndex = new MemoryKeyValue();
   MemoryKeyValue ids = new MemoryKeyValue();
 

@@ -1,5 +1,6 @@
 package org.tallyway.watch;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -235,6 +236,14 @@ public final class Watch {
             this::tellListeners,
             world.metrics());
     return new LaneWatch(auditWorld, lane.store());
+  }
+
+  /**
+   * Gathers each journal's files for a backup, and says whether it could. It waits for the disk.
+   */
+  public boolean exportJournals(IntFunction<Path> targets) {
+    return journals.entrySet().stream()
+        .allMatch(each -> each.getValue().export(targets.apply(each.getKey())));
   }
 
   private JournalCopy copyJournal(int number, Lane lane) {

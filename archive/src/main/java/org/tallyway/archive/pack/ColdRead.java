@@ -67,11 +67,21 @@ public enum ColdRead {
     var _ = fetch.all(missing.wants).thenRun(fetch::release);
   }
 
+  /** The same, for a fetch that has begun. */
+  public static void passOn(BeingFetched missing) {
+    if (RUNNING.isBound()) {
+      throw missing;
+    }
+  }
+
   private <T> CompletableFuture<Optional<T>> attempt(
       Supplier<Optional<T>> read, Executor readers, int triesLeft) {
     try {
       return completedFuture(
           triesLeft == 0 ? Optional.empty() : ScopedValue.where(RUNNING, this).call(read::get));
+    } catch (BeingFetched missing) {
+      return missing.arrived.thenComposeAsync(
+          arrived -> attempt(read, readers, arrived ? triesLeft - 1 : 0), readers);
     } catch (NotFetched missing) {
       var fetch = missing.fetcher.new Fetch(this, readers);
       return fetch

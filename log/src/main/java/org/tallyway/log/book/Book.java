@@ -109,7 +109,7 @@ public final class Book {
       long slot = ask.placement().slot();
       Page page = toChange(slot);
       if (page.get(slot).isEmpty()) {
-        StoredHandlings.put(
+        StoredHandlings.putLate(
             unwritten, new StoredHandlings.Span(ask.placement(), List.of(ask.handling())));
       }
       page.ask(slot, ask.handling(), utcMs);

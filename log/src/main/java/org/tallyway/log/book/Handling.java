@@ -1,5 +1,9 @@
 package org.tallyway.log.book;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
@@ -53,6 +57,32 @@ public record Handling(String bank, Hash lockedKey, Wish wish, boolean plain) im
 
   public static Handling decode(Decoder in) {
     return of(in.text(Genesis.MAX_NAME_BYTES), Hash.decode(in), in.u8());
+  }
+
+  /** Each bank is named once, so that a decision's bank and flags take a byte or two. */
+  public static Wire all(List<Handling> handlings) {
+    Map<String, Integer> banks = new LinkedHashMap<>();
+    handlings.forEach(each -> banks.putIfAbsent(each.bank, banks.size()));
+    return out ->
+        out.list(List.copyOf(banks.keySet()), Encoder::text)
+            .list(
+                handlings,
+                (to, each) ->
+                    to.number(
+                            (long) Objects.requireNonNull(banks.get(each.bank)) * FLAGS
+                                + each.flags())
+                        .put(each.lockedKey));
+  }
+
+  /** The inverse of {@link #all}. */
+  public static List<Handling> decodeAll(Decoder in) {
+    List<String> banks = in.list(in.remaining(), from -> from.text(Genesis.MAX_NAME_BYTES));
+    return in.list(
+        in.remaining(),
+        from -> {
+          int way = from.number(banks.size() * FLAGS - 1);
+          return of(banks.get(way / FLAGS), Hash.decode(from), way % FLAGS);
+        });
   }
 
   @Override

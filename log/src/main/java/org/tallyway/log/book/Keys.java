@@ -8,6 +8,12 @@ import org.tallyway.runtime.store.KeyValue;
 enum Keys {
   /** By the last slot of the batch. */
   HANDLINGS('k'),
+  /** The same, for a decision from before the book that the log was later asked to pay. */
+  LATE_HANDLINGS('l'),
+  /** By the last slot in a block of {@link PackedHandlings}: its {@link BlockStub}. */
+  PACKED_HANDLINGS('K'),
+  /** By number: the objects that hold those blocks. */
+  HANDLING_OBJECTS('O'),
   /** By page number, like the next two. */
   PAGE('p'),
   /** Empty, and present while any of the page is open: unfinished, or waiting for a person. */
@@ -39,6 +45,11 @@ enum Keys {
 
   Encoder begin(Encoder key) {
     return key.u8(prefix);
+  }
+
+  /** Visits those from one number up to but not another. */
+  void scan(KeyValue store, long from, long to, KeyValue.Visitor visitor) {
+    store.scan(of(from), of(to), visitor);
   }
 
   /** Visits the records of this kind, from a number on. */

@@ -57,10 +57,7 @@ public final class StoredBook {
 
   Tracked withBank(Tracked decision) {
     return decision.isFinished()
-        ? new StoredHandlings(store)
-            .around(decision.slot())
-            .map(span -> decision.withBank(span.handling(decision.slot()).bank()))
-            .orElse(decision)
+        ? StoredHandlings.bankOf(store, decision.slot()).map(decision::withBank).orElse(decision)
         : decision;
   }
 

@@ -11,7 +11,10 @@ import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
-/** Each decision's {@link Handling}, a record for each signed batch. Any thread may read. */
+/**
+ * Each decision's {@link Handling}, with a record for each signed batch until it is packed. Any
+ * thread may read.
+ */
 public final class StoredHandlings {
   /**
    * The handlings of consecutive slots in one batch.
@@ -48,15 +51,48 @@ public final class StoredHandlings {
 
   private final KeyValue store;
 
-  public StoredHandlings(KeyValue store) {
+  private final PackedHandlings packed;
+
+  public StoredHandlings(KeyValue store, PackedHandlings packed) {
+    this.packed = packed;
     this.store = store;
   }
 
-  /** Empty for a decision of release 0.1.0 that nobody has asked the log to pay. */
+  /**
+   * Empty for a decision of release 0.1.0 that nobody has asked the log to pay.
+   *
+   * @throws BeingFetched if it is in an object that this node's disk lacks
+   */
   public Optional<Span> around(long slot) {
+    return unpacked(store, slot)
+        .or(() -> BlockStub.around(store, slot).map(stub -> packed.around(stub, slot)));
+  }
+
+  /** The same for the bank alone, which needs no object. */
+  static Optional<String> bankOf(KeyValue store, long slot) {
+    return unpacked(store, slot)
+        .map(span -> span.handling(slot).bank())
+        .or(() -> BlockStub.around(store, slot).map(stub -> stub.bankOf(slot)));
+  }
+
+  /** Ask this first: a record goes only as its stub comes. */
+  private static Optional<Span> unpacked(KeyValue store, long slot) {
+    return among(Keys.HANDLINGS, store, slot).or(() -> among(Keys.LATE_HANDLINGS, store, slot));
+  }
+
+  private static Optional<Span> among(Keys kind, KeyValue store, long slot) {
     var found = new ArrayList<Span>(1);
-    Keys.HANDLINGS.scan(store, slot, (_, value) -> !found.add(Decoder.parse(value, Span::decode)));
+    kind.scan(
+        store,
+        slot,
+        slot + BatchHeader.MAX_COUNT,
+        (_, value) -> !found.add(Decoder.parse(value, Span::decode)));
     return found.stream().filter(span -> span.holds(slot)).findFirst();
+  }
+
+  /** It may lie among slots that are being packed, so it is kept apart. */
+  static void putLate(Batch write, Span span) {
+    write.put(Keys.LATE_HANDLINGS.of(span.lastSlot()), span.toBytes());
   }
 
   static void put(Batch write, Span span) {

@@ -1,6 +1,7 @@
 package org.tallyway.log.ids;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,14 +20,19 @@ import org.tallyway.runtime.Halt;
  * The lane's key for its ids. Ids can be guessed, so without it a caller could choose some that all
  * need an object store, and a store could tell which ids exist. Any thread may use it.
  */
-final class IdSecret {
+public final class IdSecret {
   private final Hash secret;
   private final SecretKeySpec printKey;
   private final Queue<Cipher> idle = new ConcurrentLinkedQueue<>();
 
-  IdSecret(Hash secret) {
+  public IdSecret(Hash secret) {
     this.secret = secret;
     printKey = new SecretKeySpec(Domain.ID.hmac(secret, new byte[0]).raw(), "AES");
+  }
+
+  /** A key of its own for another kind of object. */
+  public IdSecret forKind(String kind) {
+    return new IdSecret(Domain.JOURNAL.hmac(secret, kind.getBytes(StandardCharsets.US_ASCII)));
   }
 
   /** An id is one block of AES, so a whole batch takes one call. */
@@ -45,19 +51,19 @@ final class IdSecret {
   }
 
   /** Every replica makes the same bytes. The key follows from the text, so none is used twice. */
-  byte[] encrypt(int block, byte[] text) {
+  public byte[] encrypt(long block, byte[] text) {
     Hash salt = Domain.SALT.hmac(secret, text);
     return new Encoder().put(salt).raw(BodyCipher.encrypt(keyOf(block, salt), text)).toArray();
   }
 
   /** Refuses bytes that were changed, or were made for another block or lane. */
-  byte[] decrypt(int block, byte[] stored) {
+  public byte[] decrypt(long block, byte[] stored) {
     var in = new Decoder(stored);
     return BodyCipher.decrypt(keyOf(block, Hash.decode(in)), in.raw(in.remaining()));
   }
 
-  private Hash keyOf(int block, Hash salt) {
-    return Domain.KEY.hmac(secret, new Encoder().i32(block).put(salt).toArray());
+  private Hash keyOf(long block, Hash salt) {
+    return Domain.KEY.hmac(secret, new Encoder().i64(block).put(salt).toArray());
   }
 
   @SuppressWarnings("InsecureCryptoUsage") // Equal ids must have equal fingerprints.

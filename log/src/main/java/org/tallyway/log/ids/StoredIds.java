@@ -132,9 +132,16 @@ public final class StoredIds implements AutoCloseable {
     return world;
   }
 
-  /** What it was first begun with. */
+  /**
+   * What it was first begun with.
+   *
+   * @throws DamagedException if it has not begun, or its index is lost
+   */
   public Hash secret() {
-    return Objects.requireNonNull(begun).progress().secret();
+    return Optional.ofNullable(begun)
+        .orElseThrow(() -> new DamagedException("The id index has no key."))
+        .progress()
+        .secret();
   }
 
   private void start(Progress progress, long count) {

@@ -4,7 +4,6 @@ import java.util.List;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -93,28 +92,17 @@ public sealed interface Event extends Wire {
       long utcMs = in.number();
       long check = in.i64();
       List<IdKey> ids = in.list(BatchHeader.MAX_COUNT, IdKey::decode);
-      List<String> banks = in.list(ids.size(), from -> from.text(Genesis.MAX_NAME_BYTES));
-      List<Handling> handlings =
-          in.list(
-              ids.size(),
-              from -> {
-                int way = from.number(banks.size() * Handling.FLAGS - 1);
-                return Handling.of(
-                    banks.get(way / Handling.FLAGS), Hash.decode(from), way % Handling.FLAGS);
-              });
-      return new Placed(firstSlot, utcMs, check, ids, handlings);
+      return new Placed(firstSlot, utcMs, check, ids, Handling.decodeAll(in));
     }
 
-    /** Each bank is named once, so that a decision's bank and wish take one byte. */
     @Override
     public void encode(Encoder out) {
-      List<String> banks = handlings.stream().map(Handling::bank).distinct().toList();
-      out.u8(KIND).number(firstSlot).number(utcMs).i64(check).list(ids).list(banks, Encoder::text);
-      out.list(
-          handlings,
-          (to, each) ->
-              to.number((long) banks.indexOf(each.bank()) * Handling.FLAGS + each.flags())
-                  .put(each.lockedKey()));
+      out.u8(KIND)
+          .number(firstSlot)
+          .number(utcMs)
+          .i64(check)
+          .list(ids)
+          .put(Handling.all(handlings));
     }
   }
 

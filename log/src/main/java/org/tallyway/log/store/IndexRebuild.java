@@ -137,7 +137,10 @@ record IndexRebuild(
       book = new Book(index);
       ids.open(StoredIds.countIn(index));
       ids.noteDurable(lastingIds);
-      exported = ids.writeOut() - from.ids();
+      exported = Math.max(0, ids.writeOut()) - Math.max(0, from.ids());
+      if (exported < 0) {
+        throw new DamagedException("The export lacks ids from before its mark.");
+      }
     }
 
     void apply(Event event) {

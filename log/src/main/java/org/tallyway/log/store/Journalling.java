@@ -95,7 +95,7 @@ final class Journalling implements Stored {
       beginning = new IndexMark(Journal.Mark.at(journal.origin()), first.ids());
       journal.add(first);
     }
-    exportIfDue();
+    exportIf(this::isExportDue);
   }
 
   void add(Event event) {
@@ -110,29 +110,27 @@ final class Journalling implements Stored {
   void start() {
     ids.noteDurable(lasting.ids());
     noteCovered();
-    exportIfDue();
+    exportIf(this::isExportDue);
   }
 
   /** Says that the lane has a durable point with this {@link SavedMarker}. Any thread. */
   void noteDurable(byte[] marker) {
     lasting = SavedMarker.parse(marker).index();
     ids.noteDurable(lasting.ids());
-    exportIfDue();
+    exportIf(this::isExportDue);
   }
 
   /**
    * Each export waits for as many bytes of events as the last had, so its cost for each is fixed.
    */
-  private void exportIfDue() {
+  private boolean isExportDue() {
     Journal.Mark now = exportable().journal();
     long due = Math.max(ids.world().sizes().journalBytes(), export.bytes());
-    if (begun
+    return begun
         && export
             .markBefore(now)
             .filter(from -> now.size() - from.journal().size() < due)
-            .isEmpty()) {
-      exportAgain();
-    }
+            .isEmpty();
   }
 
   /** The latest mark from which an export may be brought up to date. */
@@ -165,10 +163,14 @@ final class Journalling implements Stored {
     return export.markBefore(exportable().journal()).isPresent() ? export.files() : List.of();
   }
 
-  /** An index with a bad block cannot be read to its end, so its export is never given up. */
   void exportAgain() {
-    if (!pipeline.isImpaired() && !index.hasDamageAside()) {
-      var _ = alone(() -> pipeline.read(this::writeExport).isPresent());
+    exportIf(() -> begun);
+  }
+
+  /** An index with a bad block cannot be read to its end, so its export is never given up. */
+  private void exportIf(BooleanSupplier needed) {
+    if (needed.getAsBoolean() && !pipeline.isImpaired() && !index.hasDamageAside()) {
+      var _ = alone(() -> needed.getAsBoolean() && pipeline.read(this::writeExport).isPresent());
     }
   }
 

@@ -25,6 +25,8 @@ import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.log.book.Book;
+import org.tallyway.log.book.HandlingPacker;
+import org.tallyway.log.book.PackedHandlings;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.StoredHandlings;
 import org.tallyway.log.ids.IdWorld;
@@ -91,6 +93,7 @@ public final class LaneStore {
   private final StoredIds ids;
   private final InheritedIds inherited;
   private final StoredHandlings handlings;
+  private final HandlingPacker packer;
 
   /** Used by the index's writer alone. Absent only in a store that was impaired as it opened. */
   private final Optional<Book> book;
@@ -129,7 +132,9 @@ public final class LaneStore {
     nextSlot = archive.nextSlot();
     SavedMarker saved = SavedMarker.parse(archive.marker());
     ids = new StoredIds(index, idWorld, new IdsGuard(pipeline), nextSlot);
-    handlings = new StoredHandlings(index);
+    var packed = new PackedHandlings(ids);
+    handlings = new StoredHandlings(index, packed);
+    packer = new HandlingPacker(index, packed, idWorld, new IdsGuard(pipeline));
     book =
         orCondemnIndex(
             () -> {
@@ -194,6 +199,7 @@ public final class LaneStore {
               return count;
             });
     journalling.start();
+    packer.packBelow(keepsJournal ? nextSlot : 0);
   }
 
   /** The listeners run on any thread. Damage stops the writers; a flaw has only failed a read. */
@@ -447,10 +453,15 @@ public final class LaneStore {
   }
 
   public CompletableFuture<Void> persist(byte[] marker) {
+    long packable = keepsJournal ? nextSlot : 0;
     return save(
         marker,
         ids::flush,
-        saved -> archive.persist(saved).thenRun(() -> journalling.noteDurable(saved)));
+        saved ->
+            archive
+                .persist(saved)
+                .thenRun(() -> journalling.noteDurable(saved))
+                .thenRun(() -> packer.packBelow(packable)));
   }
 
   public CompletableFuture<Void> export(byte[] marker, Path target) {

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.tallyway.archive.pack.BeingFetched;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.runtime.Halt;
@@ -125,6 +126,9 @@ final class Pipeline {
       return closed ? Optional.empty() : Optional.of(reader.get());
     } catch (DamagedException damage) {
       ifDamaged.accept(damage);
+      return Optional.empty();
+    } catch (BeingFetched missing) {
+      ColdRead.passOn(missing);
       return Optional.empty();
     } catch (NotFetched missing) {
       ColdRead.OWN.passOnOrFetch(missing);

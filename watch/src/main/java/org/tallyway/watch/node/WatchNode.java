@@ -1,6 +1,7 @@
 package org.tallyway.watch.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -129,7 +130,10 @@ public final class WatchNode {
         config.dataDir(),
         loop,
         node.newWorker("backup"),
-        target -> watch.exportJournals(lane -> journalIn(target, lane)) ? DiskStore.export(watch.lanes(), target) : completedFuture(false));
+        target ->
+            watch.exportJournals(lane -> journalIn(target, lane))
+                ? DiskStore.export(watch.lanes(), target)
+                : completedFuture(false));
     return () -> {
       watch.stop().exceptionally(damaged -> null).join();
       stores.forEach(DiskStore::close);
@@ -140,10 +144,10 @@ public final class WatchNode {
   }
 
   private static Path journalIn(Path dataDir, int lane) {
- return dataDir.resolve("journal-" + lane);
- }
+    return dataDir.resolve("journal-" + lane);
+  }
 
- /** It has threads of its own, so that a flood of convictions never delays the audit. */
+  /** It has threads of its own, so that a flood of convictions never delays the audit. */
   private static ConvictionIndex convictions(NodeContext node, Watch watch) {
     Path directory = node.config().dataDir().resolve("convictions");
     FileWork.orHalt("delete the index of convictions", () -> FileTrees.delete(directory));

@@ -107,6 +107,7 @@ public final class Fingerprints implements AutoCloseable {
    *
    * @return false if a bad page may have named more
    */
+  @SuppressWarnings("ReferenceEquality")
   public boolean search(long print, IntConsumer blocks) {
     Losses before = losses;
     @Nullable PrintFile[][] now = files.now();

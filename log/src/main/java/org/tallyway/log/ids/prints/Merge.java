@@ -7,7 +7,6 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.runtime.store.Directory;
 
@@ -76,8 +75,11 @@ final class Merge {
         Sha256.of(
                 new Encoder().i64(one.stamp()).i64(other.stamp()).put(range).i64(serial).toArray())
             .w0();
+    // After a crash, a merge may be repeated while its first result still waits to be deleted.
+    for (List<String> taken = directory.names(); taken.contains(PrintFile.nameOf(stamp)); ) {
+      stamp++;
+    }
     try (AppendFile file = directory.open(PrintFile.nameOf(stamp))) {
-      Halt.check(file.size() == 0, "a new file of fingerprints is empty");
       var merge = new Merge(range, page, expected, file, filterBits, wanted);
       merge.run(one.entries(), other.entries());
       var listing =

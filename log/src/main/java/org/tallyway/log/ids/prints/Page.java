@@ -65,7 +65,7 @@ record Page(int lowBits, int leastBlock, int blockBits) {
     int count = countOf(page);
     for (int i = 0, at = unaryAt(count), bits = 0; i < count; at += Long.BYTES, bits += Long.SIZE) {
       for (long ones = word(page, at); ones != 0; ones &= ones - 1, i++) {
-        long high = bits + Long.numberOfTrailingZeros(ones) - i;
+        long high = (long) bits + Long.numberOfTrailingZeros(ones) - i;
         prints[i] = first + ((high << lowBits) | low(page, i));
         blocks[i] = block(page, i);
       }
@@ -87,7 +87,7 @@ record Page(int lowBits, int leastBlock, int blockBits) {
         continue;
       }
       for (; ones != 0; ones &= ones - 1, i++) {
-        long high = bits + Long.numberOfTrailingZeros(ones) - i;
+        long high = (long) bits + Long.numberOfTrailingZeros(ones) - i;
         long found = (high << lowBits) | low(page, i);
         if (found > distance) {
           return false;

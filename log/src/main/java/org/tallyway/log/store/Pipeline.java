@@ -131,7 +131,7 @@ final class Pipeline {
       ColdRead.passOn(missing);
       return Optional.empty();
     } catch (NotFetched missing) {
-      ColdRead.OWN.passOnOrFetch(missing);
+      ColdRead.RECEIPTS.passOnOrFetch(missing);
       return Optional.empty();
     } finally {
       open.readLock().unlock();

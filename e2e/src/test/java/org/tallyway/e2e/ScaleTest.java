@@ -3,6 +3,7 @@ package org.tallyway.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -14,20 +15,25 @@ import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.sandbox.cluster.Shell;
 import org.tallyway.sandbox.cluster.Throwaway;
 
-/** Each scale scenario in miniature, on one preloaded cluster. A scenario exits 1 on any fault. */
+/**
+ * Each scale scenario in miniature, on one preloaded cluster whose history is only in stores, of
+ * which one is down. A scenario exits 1 on any fault.
+ */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init") // Set before all tests.
 @Tag("long")
 class ScaleTest {
-  private static final int LEAVES = 81_920;
+  /** Enough to fill a volume of ids. */
+  private static final int LEAVES = 614_400;
+
   private static Throwaway trial;
 
   @BeforeAll
   static void preloadAndStart() throws Exception {
     trial = new Throwaway(Cluster.LAUNCHER);
-    JsonValue built =
-        scale("preload --sample 10000 --leaves " + LEAVES + " --port " + Throwaway.freePorts());
+    JsonValue built = scale("preload --leaves " + LEAVES + " --port " + Throwaway.freePorts());
     assertThat(built.number("leaves")).isEqualTo(LEAVES);
+    var _ = trial.shell().start(List.of("scale", "stores", "--only", "2"));
     trial.up();
   }
 
@@ -40,8 +46,8 @@ class ScaleTest {
   void aPreloadedLogProvesItsEntriesAndGivesWholeStatements() throws Exception {
     JsonValue report = scale("proofs --proofs 500");
 
-    assertThat(report.get("busy").number("entries")).isEqualTo(2000);
-    assertThat(report.get("ordinary_cold").number("entries")).isEqualTo(2);
+    assertThat(report.get("long_serving_cold").number("entries")).isEqualTo(1499);
+    assertThat(report.get("ordinary").number("entries")).isGreaterThanOrEqualTo(749);
   }
 
   @Test
@@ -59,10 +65,10 @@ class ScaleTest {
 
   @Test
   void askingForMoreThanWasKeptNamesTheOption() throws Exception {
-    assertThat(trial.shell().run("scale", "proofs").expect(2).err())
-        .contains("--proofs", "10000 or fewer", "--sample");
-    assertThat(trial.shell().run("scale", "flood", "--demands", "10000").expect(2).err())
-        .contains("--demands", "9999 or fewer");
+    assertThat(trial.shell().run("scale", "proofs", "--proofs", "700000").expect(2).err())
+        .contains("--proofs", "614400 or fewer", "--leaves");
+    assertThat(trial.shell().run("scale", "flood", "--demands", "614400").expect(2).err())
+        .contains("--demands", "614399 or fewer");
   }
 
   @Test

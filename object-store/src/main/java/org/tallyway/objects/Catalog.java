@@ -8,6 +8,9 @@ import org.tallyway.runtime.store.ObjectId;
  * objects are uploaded, checked and mended. It is asked on a worker, so it may read the disk.
  */
 public interface Catalog {
+  /** So many of the newest keep their local copies: two hours of an old log at the design load. */
+  int NEWEST_KEPT = 4;
+
   /** The number that the next object will get. */
   long end();
 

@@ -2,7 +2,6 @@ package org.tallyway.objects;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
@@ -75,19 +75,20 @@ public final class HttpPeer implements ObjectSource {
   public CompletableFuture<ObjectRead<byte[]>> get(ObjectId id, long offset, int length) {
     return length <= WholeRead.PIECE_BYTES
         ? getPiece(id, offset, length)
-        : getRest(id, offset, ByteBuffer.allocate(length));
+        : getRest(id, offset, length, new Encoder(length));
   }
 
-  private CompletableFuture<ObjectRead<byte[]>> getRest(ObjectId id, long offset, ByteBuffer into) {
-    int length = Math.min(into.remaining(), WholeRead.PIECE_BYTES);
+  private CompletableFuture<ObjectRead<byte[]>> getRest(
+      ObjectId id, long offset, int whole, Encoder into) {
+    int length = Math.min(whole - into.size(), WholeRead.PIECE_BYTES);
     if (length == 0) {
-      return completedFuture(new ObjectRead.Found<>(into.array()));
+      return completedFuture(new ObjectRead.Found<>(into.toArray()));
     }
-    return getPiece(id, offset + into.position(), length)
+    return getPiece(id, offset + into.size(), length)
         .thenCompose(
             read ->
                 read instanceof ObjectRead.Found<byte[]>(var bytes) && bytes.length == length
-                    ? getRest(id, offset, into.put(bytes))
+                    ? getRest(id, offset, whole, into.raw(bytes))
                     : completedFuture(read));
   }
 

@@ -41,7 +41,7 @@ final class Keeper {
   /** With this many failures in hand, the walks wait. */
   private static final int MAX_RETRIES = 1000;
 
-  private record Walks(Walk placing, Walk revisiting, Walk verifying) {}
+  private record Walks(Walk newest, Walk placing, Walk revisiting, Walk verifying) {}
 
   /**
    * @param mends whether the copy was sound once, so that a change is a repair
@@ -97,9 +97,15 @@ final class Keeper {
         kind -> new Walk(kind + " " + list + " in " + name, catalog, progress);
     Walks before =
         walks.put(
-            list, new Walks(walk.apply("place"), walk.apply("revisit"), walk.apply("verify")));
+            list,
+            new Walks(
+                walk.apply("newest"),
+                walk.apply("place"),
+                walk.apply("revisit"),
+                walk.apply("verify")));
     if (before != null) {
-      List.of(before.placing(), before.revisiting(), before.verifying()).forEach(Walk::end);
+      List.of(before.newest(), before.placing(), before.revisiting(), before.verifying())
+          .forEach(Walk::end);
     }
   }
 
@@ -123,11 +129,18 @@ final class Keeper {
 
   private CompletableFuture<Duration> placeNext() {
     return placeFirst(
-        walks.values().stream()
-            .map(Walks::placing)
-            .flatMap(walk -> walk.peek().stream())
-            .toList()
-            .iterator());
+        walks.values().stream().flatMap(each -> nextToPlace(each).stream()).toList().iterator());
+  }
+
+  /**
+   * A walk through ten years takes hours, and the objects with the fewest copies come last in it.
+   */
+  private static Optional<Walk.Stop> nextToPlace(Walks walks) {
+    Optional<Walk.Stop> oldest = walks.placing().peek();
+    return oldest
+        .filter(stop -> !stop.isRecent())
+        .flatMap(_ -> walks.newest().peekRecent())
+        .or(() -> oldest);
   }
 
   private CompletableFuture<Duration> placeFirst(Iterator<Walk.Stop> stops) {

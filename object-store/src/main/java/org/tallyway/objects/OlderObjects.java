@@ -8,8 +8,6 @@ import org.tallyway.runtime.store.ObjectId;
  * unfinished payouts and a watch that lags all read those.
  */
 record OlderObjects(Catalog whole) implements Catalog {
-  /** In an old log at the design load, that is the last two hours. */
-  static final int NEWEST_KEPT = 4;
 
   @Override
   public long end() {

@@ -22,7 +22,7 @@ final class Upkeep {
   private static final Duration SAVE_PERIOD = Duration.ofSeconds(5);
   private static final Keeper.Pace LOCAL_PACE = new Keeper.Pace(Duration.ofMillis(20), 4 << 20);
 
-  /** With a request's own time, ten years' 100,000 objects are asked for every 7 hours. */
+  /** Ten years' 440,000 objects are then each asked for about once a day. */
   private static final Duration STORE_REVISIT = Duration.ofMillis(200);
 
   private record Kept(String number, Places.Store store, StoreDuty duty, Keeper keeper) {}

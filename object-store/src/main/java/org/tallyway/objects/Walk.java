@@ -8,7 +8,7 @@ final class Walk {
   /** An object, and where its catalog lists it. */
   record Stop(Walk walk, long number, ObjectId id) {
     boolean isRecent() {
-      return number >= walk.end - OlderObjects.NEWEST_KEPT;
+      return number >= walk.end - Catalog.NEWEST_KEPT;
     }
 
     /** An owner may give an object up. One whose list cannot be read now has not. */
@@ -68,6 +68,13 @@ final class Walk {
     } catch (RuntimeException unreadable) {
       // The older note stands, which only repeats some work after a restart.
     }
+  }
+
+  /** As {@link #peek}, after skipping to the newest objects. */
+  Optional<Stop> peekRecent() {
+    var _ = peek();
+    position = Math.max(position, end - Catalog.NEWEST_KEPT);
+    return peek();
   }
 
   boolean hasPassed(Stop stop) {

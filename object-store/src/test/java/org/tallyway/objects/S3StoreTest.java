@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,8 @@ import org.tallyway.runtime.store.ObjectRead;
 class S3StoreTest {
   private static final ObjectId ID = ObjectId.of("history/1", new byte[100]);
 
-  private final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
   private final S3Store store =
       new S3Store(StoreUrl.parse("http://127.0.0.1:" + server.getAddress().getPort() + "/bucket"));
 

@@ -221,6 +221,19 @@ class UpkeepTest {
   }
 
   @Test
+  void aNewObjectIsUploadedWhileOldOnesAreStillBeingLookedFor() {
+    objects.keep("history", new Listed(ids, 1));
+    add(300);
+    a.delay(Duration.ofMillis(200));
+    objects.follow(KEEP);
+    clock.runFor(Duration.ofSeconds(4));
+    add(1);
+    clock.runFor(Duration.ofSeconds(4));
+    assertThat(a.holdsSound(ids.getLast())).isTrue();
+    assertThat(a.holdsSound(ids.get(200))).isFalse();
+  }
+
+  @Test
   void aCatalogThatARollbackHasChangedIsWalkedAgain() {
     add(3);
     run(KEEP);
@@ -271,7 +284,7 @@ class UpkeepTest {
                 _ -> hasRoom,
                 StoredObjects.USUAL_STORE_CHECK_BYTES_PER_SECOND,
                 new Metrics()));
-    started.keep("history", new Listed(ids, OlderObjects.NEWEST_KEPT + 1));
+    started.keep("history", new Listed(ids, Catalog.NEWEST_KEPT + 1));
     return started;
   }
 

@@ -73,7 +73,7 @@ final class FloodCommand extends ScenarioCommand {
   Findings runOn(Site site) throws IOException, InterruptedException {
     requirePositive("--demands", demands);
     // A flood uses one receipt besides those that it demands.
-    requireKept("--demands", demands, site.history().sampled() - 1);
+    requireKept("--demands", demands, site.history().leaves() - 1);
     if (rate != 0 || overSeconds != 0) {
       requirePositive("--over", overSeconds);
     }

@@ -24,43 +24,27 @@ import picocli.CommandLine.Option;
     name = "preload",
     description = {
       "Create a local cluster that already has a long history. It starts nothing.",
-      "The nodes share one copy of the files. A leaf takes 34 bytes, a kept entry 260, an id 35 and a window 900."
+      "Every decision is complete. The objects are deleted, since `scale stores` makes them again."
     },
-    footer = "  tallyway scale preload --leaves 1000000000")
+    footer = "  tallyway scale preload --leaves 100000000")
 final class PreloadCommand extends Subcommand {
-  // By default the rest are in these proportions to a billion leaves.
-  private static final int LEAVES_PER_WINDOW = 500;
-  private static final int LEAVES_PER_SUBJECT = 100;
-  private static final int LEAVES_PER_ENTRY = 200;
-  private static final int MAX_SUBJECTS = 9_000_000;
-  private static final double IDS_PER_LEAF = 0.3;
+  /** As in ten years of 200 million accounts. */
+  private static final int LEAVES_PER_SUBJECT = 750;
 
   @Option(names = "--leaves", required = true, paramLabel = "N", description = "Decisions.")
   private long leaves;
 
   @Option(
-      names = "--windows",
-      paramLabel = "N",
-      description = "Most are void. Default: 1 for 500 leaves")
-  private @Nullable Long windows;
-
-  @Option(
       names = "--subjects",
       paramLabel = "N",
-      description = "Default: 1 for 100 leaves, up to 9 million")
+      description = "Accounts. Default: 1 for 750 leaves")
   private @Nullable Integer subjects;
 
   @Option(
-      names = "--sample",
-      paramLabel = "N",
-      description = "Leaves that keep their entries, and can be proved. Default: 1 in 200")
-  private @Nullable Integer sample;
-
-  @Option(
-      names = "--ids",
-      paramLabel = "N",
-      description = "Keys in the id index. Default: 3 for 10 leaves")
-  private @Nullable Long ids;
+      names = "--keep-objects",
+      description =
+          "Leave the objects in the nodes' folders, at 230 bytes a decision, and set no stores.")
+  private boolean keepObjects;
 
   @Mixin private ShapeOptions shape = new ShapeOptions();
   @Mixin private ClusterOptions where = new ClusterOptions();
@@ -72,21 +56,23 @@ final class PreloadCommand extends Subcommand {
       LocalCluster.create(
           where.dir(), shape.over(Shape.DEFAULT), Hosts.LOOPBACK, Terms.standard(Timing.DEFAULT));
     }
-    Preload.Built built = new Preload(where.open(false), history, err()::println).run(where.dir());
-    report(built, built.text());
+    Preload.Built built =
+        new Preload(where.open(false), history, keepObjects, err()::println).run(where.dir());
+    report(
+        built,
+        built.text()
+            + (keepObjects
+                ? "\nStart it with `tallyway up`."
+                : "\nRun `tallyway scale stores &`, and then `tallyway up`."));
     return Exit.DONE;
   }
 
   private History history() {
     try {
       return new History(
-          leaves,
-          Objects.requireNonNullElse(windows, leaves / LEAVES_PER_WINDOW),
+          Math.ceilDiv(leaves, History.PER_WINDOW) * History.PER_WINDOW,
           Objects.requireNonNullElse(
-              subjects, Math.clamp(leaves / LEAVES_PER_SUBJECT, 1, MAX_SUBJECTS)),
-          Objects.requireNonNullElse(
-              sample, Math.clamp(leaves / LEAVES_PER_ENTRY, 2, Integer.MAX_VALUE)),
-          Objects.requireNonNullElse(ids, (long) (leaves * IDS_PER_LEAF)));
+              subjects, Math.clamp(leaves / LEAVES_PER_SUBJECT, 1, Integer.MAX_VALUE)));
     } catch (InvalidException impossible) {
       throw new Failure(Exit.USAGE, String.valueOf(impossible.getMessage()), "Give other sizes.");
     }

@@ -25,7 +25,7 @@ final class ProofsCommand extends ScenarioCommand {
   @Override
   Findings runOn(Site site) throws IOException, InterruptedException {
     requirePositive("--proofs", proofs);
-    requireKept("--proofs", proofs, site.history().sampled());
+    requireKept("--proofs", proofs, site.history().leaves());
     return new Proofs(site, node).run(proofs);
   }
 }

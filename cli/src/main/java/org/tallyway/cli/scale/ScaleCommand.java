@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
     description = "Try a local cluster at full size: a long history, a flood of demands, races.",
     subcommands = {
       PreloadCommand.class,
+      SeededStoresCommand.class,
       FloodCommand.class,
       ProofsCommand.class,
       RaceCommand.class,
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
     },
     footer = {
       "  tallyway scale preload --leaves 10000000",
+      "  tallyway scale stores &",
       "  tallyway up",
       "  tallyway scale flood"
     })

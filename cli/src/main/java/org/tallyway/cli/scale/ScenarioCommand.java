@@ -37,8 +37,8 @@ abstract class ScenarioCommand extends Subcommand {
     if (value > most) {
       throw new Failure(
           Exit.USAGE,
-          option + " needs more entries than the log has kept",
-          "Give " + most + " or fewer, or preload with a larger --sample.");
+          option + " needs more entries than the log has",
+          "Give " + most + " or fewer, or preload with a larger --leaves.");
     }
   }
 

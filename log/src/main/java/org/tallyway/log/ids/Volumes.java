@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -65,17 +66,21 @@ final class Volumes {
 
   /** Stores a volume durably, and adds its listing to a write. */
   void store(int volume, IdList ids, Batch write) {
-    IdSizes sizes = world.sizes();
     try (ObjectWriter out = world.objects().local().create()) {
       List<Integer> ends = new ArrayList<>();
-      for (int block = 0; block < sizes.blocks(); block++) {
-        int from = block * sizes.blockIds();
-        byte[] text =
-            ids.encode(Math.min(from, ids.size()), Math.min(from + sizes.blockIds(), ids.size()));
-        ends.add((int) out.write(secret.encrypt(volume * sizes.blocks() + block, text)).size());
-      }
+      encode(volume, ids, world.sizes(), secret, block -> ends.add((int) out.write(block).size()));
       ObjectId object = out.finish(folder() + (volume < 0 ? "/old" : "/") + volume);
       write.put(key(volume), new Listing(object, ids.firstSlot(), ends).toBytes());
+    }
+  }
+
+  static void encode(
+      int volume, IdList ids, IdSizes sizes, IdSecret secret, Consumer<byte[]> blocks) {
+    for (int block = 0; block < sizes.blocks(); block++) {
+      int from = block * sizes.blockIds();
+      byte[] text =
+          ids.encode(Math.min(from, ids.size()), Math.min(from + sizes.blockIds(), ids.size()));
+      blocks.accept(secret.encrypt(volume * sizes.blocks() + block, text));
     }
   }
 

@@ -56,7 +56,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       long appliedIndex = in.number();
       Schedule schedule = Schedule.decode(in);
       if (in.remaining() == 0) {
-        return atFirstLevel(appliedIndex, schedule);
+        return atFirstLevel(appliedIndex, schedule, Terms.NONE);
       }
       int level = in.number(Level.NEWEST);
       Tenure tenure = Tenure.decode(in);
@@ -70,14 +70,14 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           appliedIndex, schedule, level, tenure, cession, terms, barrings, tenureOwed, recent);
     }
 
-    static Marker atFirstLevel(long appliedIndex, Schedule schedule) {
+    static Marker atFirstLevel(long appliedIndex, Schedule schedule, Terms terms) {
       return new Marker(
           appliedIndex,
           schedule,
           Level.FIRST,
           Tenure.NONE,
           Cession.NONE,
-          Terms.NONE,
+          terms,
           0,
           0,
           Optional.empty());
@@ -115,7 +115,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         store
             .marker()
             .map(bytes -> Decoder.parse(bytes, Marker::decode))
-            .orElse(Marker.atFirstLevel(0, Schedule.NEW));
+            .orElse(Marker.atFirstLevel(0, Schedule.NEW, Terms.NONE));
     appliedIndex = marker.appliedIndex();
     schedule = marker.schedule();
     level = marker.level();
@@ -130,8 +130,9 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   }
 
   /** The marker under which a new group takes over an archive that has these windows sealed. */
-  public static byte[] foundingMarker(long sealedWindows) {
-    return Marker.atFirstLevel(0, new Schedule(sealedWindows, List.of(), Grant.NONE, Pause.NONE))
+  public static byte[] foundingMarker(long sealedWindows, Terms terms) {
+    return Marker.atFirstLevel(
+            0, new Schedule(sealedWindows, List.of(), Grant.NONE, Pause.NONE), terms)
         .toBytes();
   }
 

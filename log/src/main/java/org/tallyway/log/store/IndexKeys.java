@@ -5,7 +5,7 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Batch;
 
 /** The records that a lane's store keeps for itself in the id index. */
-final class IndexKeys {
+public final class IndexKeys {
   /** Holds the next slot as of the index's last flush. */
   static final byte[] FLUSHED = {'f'};
 
@@ -18,11 +18,11 @@ final class IndexKeys {
   }
 
   /** Adds to a write that the index has everything below a slot. */
-  static Batch flushed(Batch write, long nextSlot) {
+  public static Batch flushed(Batch write, long nextSlot) {
     return write.put(FLUSHED, new Encoder().i64(nextSlot).toArray());
   }
 
-  static Batch reservation(ReservedWindow window) {
+  public static Batch reservation(ReservedWindow window) {
     return new Batch().put(window(window.window()), window.toBytes());
   }
 }

@@ -143,7 +143,7 @@ final class BoardMonitor {
       Thread.sleep(POLL);
       Collections.rotate(servers, 1);
       List<URI> inTurn = List.copyOf(servers);
-      long slot = history.sampledSlot(ThreadLocalRandom.current().nextInt(history.sampled()));
+      long slot = History.slot(ThreadLocalRandom.current().nextLong(history.leaves()));
       var wait = new Stopwatch();
       faults.unless(
           new HttpArchive(site.asideHttp(), site.genesis(), _ -> inTurn)

@@ -1,6 +1,7 @@
 package org.tallyway.sandbox.scale;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,8 +19,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.archive.SlotList;
+import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.statement.HistorySource;
 import org.tallyway.client.statement.StatementFetcher;
+import org.tallyway.log.node.LogRoutes;
 import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.board.Checkpoint;
@@ -31,21 +34,29 @@ import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Results;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.sandbox.cluster.ClusterException;
 import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.sandbox.scale.preload.Accounts;
 import org.tallyway.sandbox.scale.preload.History;
+import org.tallyway.sandbox.scale.preload.SeededLog;
 
-/** Asks one node for proofs from all over a preloaded tree, and for two statements. */
+/**
+ * Asks one node for proofs from all over a preloaded tree, and for two statements. Then repeats
+ * some old ids.
+ */
 public final class Proofs {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int REQUESTS_AT_ONCE = 32;
+  private static final int OLD_IDS = 20;
   private static final int SLOTS_PER_REQUEST = 100;
 
   /** A first pass warms the page cache, and a second the compiler. */
@@ -63,14 +74,18 @@ public final class Proofs {
   /** One account's history, fetched and verified. */
   public record Statement(long entries, long ms) {}
 
+  /** Old decisions that were sent again. */
+  public record Repeats(int sent, long msEach) {}
+
   /** What was measured. */
   public record Report(
       int proofs,
       Pass cold,
       Pass warm,
-      Statement ordinaryCold,
-      Statement ordinaryWarm,
-      Statement busy,
+      Statement ordinary,
+      Statement longServingCold,
+      Statement longServingWarm,
+      Repeats oldIds,
       Map<String, Long> faults)
       implements Findings {}
 
@@ -102,10 +117,36 @@ public final class Proofs {
       warm = pass(requests, proofs);
     }
     site.evictArchives();
-    Statement ordinaryCold = statement(history.ordinaryAccount());
-    Statement ordinaryWarm = statement(history.ordinaryAccount());
-    Statement busy = statement(history.busyAccount());
-    return new Report(proofs, cold, warm, ordinaryCold, ordinaryWarm, busy, faults.byName());
+    SeededLog log = SeededLog.open(site.directory(), site.operator());
+    Statement ordinary = statement(log.accountOf(1), history.entriesOfFirstInTurn());
+    Statement longCold = statement(history.longServingAccount(), history.longServingEntries());
+    Statement longWarm = statement(history.longServingAccount(), history.longServingEntries());
+    return new Report(
+        proofs, cold, warm, ordinary, longCold, longWarm, repeat(log), faults.byName());
+  }
+
+  /** Sends old decisions again, one at a time. Each must get its old slot. */
+  private Repeats repeat(SeededLog log) {
+    URI node = site.urls(Role.LOG).getFirst();
+    String token = site.operator().tokens(Token.LOG).newest();
+    var clock = new Stopwatch();
+    for (long number : site.history().spread(OLD_IDS, 0).toArray()) {
+      byte[] body = Json.list("decisions", List.of(log.decision(number)), DecisionJson::write);
+      HttpResult result =
+          site.http()
+              .send(Request.post(node, LogRoutes.DECISIONS_PATH, body, PATIENCE).withToken(token))
+              .join();
+      faults.unless(
+          result instanceof HttpResult.Answered(Response response)
+              && response.status() == 200
+              && Results.read(
+                      response.body(),
+                      1,
+                      its -> its.has("slot") && its.number("slot") == History.slot(number))
+                  .getFirst(),
+          "an old id did not get its old slot");
+    }
+    return new Repeats(OLD_IDS, clock.millis() / OLD_IDS);
   }
 
   private Pass pass(List<List<Long>> requests, int proofs) throws IOException {
@@ -164,7 +205,7 @@ public final class Proofs {
     return Merkle.rootFromPath(leaf, slot, log.size(), path).equals(log.root());
   }
 
-  private Statement statement(int account) throws IOException {
+  private Statement statement(int account, long preloaded) throws IOException {
     Passbook passbook = Accounts.of(site.operator()).passbook(account);
     var clock = new Stopwatch();
     var archive = new HttpArchive(site.http(), site.genesis(), _ -> List.of(server.node().url()));
@@ -175,8 +216,7 @@ public final class Proofs {
         new StatementFetcher(Charter.of(site.genesis()), passbook, List.of(sources), PATIENCE)
             .fetch(site.board().status(0, false).join().certificate(), _ -> {});
     faults.unless(
-        verdict.matchesCount() && verdict.entries() == site.history().entriesOf(account),
-        "a statement is not whole");
+        verdict.matchesCount() && verdict.entries() >= preloaded, "a statement is not whole");
     return new Statement(verdict.entries(), clock.millis());
   }
 

@@ -14,6 +14,9 @@ import org.tallyway.sandbox.bench.Workload;
 public record Accounts(List<String> banks, Map<String, BankKey> keys) {
   private static final int AMOUNT_MINOR = 12_550;
 
+  /** Of a bank's name and a worker's number together. */
+  private static final int NAMES_LENGTH = 16;
+
   public static Accounts of(NodeConfig log) {
     return new Accounts(log.trust().bankNames(), log.bankKeys());
   }
@@ -22,10 +25,15 @@ public record Accounts(List<String> banks, Map<String, BankKey> keys) {
     return Objects.requireNonNull(keys.get(bank(account))).passbook(Workload.account(account));
   }
 
+  Passbook passbookFor(Decision decision) {
+    return Objects.requireNonNull(keys.get(decision.bank())).passbook(decision.account());
+  }
+
+  /** With ids of one length, all have one size. */
   public Decision payment(String id, int account) {
     return new Decision(
         id,
-        "w-" + account,
+        "w-" + "0".repeat(Math.max(0, NAMES_LENGTH - (bank(account) + account).length())) + account,
         Kind.PAY,
         AMOUNT_MINOR,
         "EUR",

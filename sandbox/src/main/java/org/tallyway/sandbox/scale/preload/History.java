@@ -3,6 +3,7 @@ package org.tallyway.sandbox.scale.preload;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.nio.file.Path;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.tallyway.protocol.receipt.BatchHeader;
@@ -11,26 +12,31 @@ import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.PrivateFiles;
 
 /**
- * The shape of a preloaded lane. Everything in it follows from these numbers, so that a scenario
- * can work out where the entries are, and several machines with the same keys build the same bytes.
+ * The shape of a preloaded lane. Every decision follows from these numbers and the deployment's
+ * keys, so a scenario can work out what to expect, and a store can make any object again.
  *
- * @param leaves at least this many, in a few nearly full windows spread among void ones
- * @param sample at least this many of the leaves keep their entries; the rest keep only a hash
- * @param ids made-up keys that fill the id index
+ * <p>Decisions are numbered from 0. One long-serving account has entries spread evenly over them.
+ * The other accounts take the rest in turn.
  */
-public record History(long leaves, long windows, int subjects, int sample, long ids) {
-  private static final int LEAST_USED_WINDOWS = 8;
+public record History(long leaves, int subjects) {
+  /** About a second of the design load, in whole signed batches. */
+  public static final int PER_WINDOW = 2 * BatchHeader.MAX_COUNT;
 
-  /** The busy account has one sampled entry in five, and the ordinary one a thousandth as many. */
-  private static final int BUSY_EVERY = 5;
+  /** Three decisions a week for ten years. */
+  private static final int LONG_SERVICE = 1500;
 
-  private static final int ORDINARY_EVERY = 1000 * BUSY_EVERY;
+  /** Their order must fit one mapped file. */
+  private static final int MOST_SUBJECTS = 500_000_000;
+
+  private static final int LEAST_LEAVES = 8 * PER_WINDOW;
 
   public History {
-    require(sample >= 2 && sample <= leaves, "the sample must be from 2 to the number of leaves");
-    require(subjects >= 1 && subjects <= leaves, "there must be from 1 subject to one a leaf");
-    require(ids >= 0 && ids <= leaves, "there cannot be more ids than leaves");
-    require(windows >= usedWindows(leaves), "the leaves need " + usedWindows(leaves) + " windows");
+    require(
+        leaves >= LEAST_LEAVES && leaves % PER_WINDOW == 0,
+        "there must be at least " + LEAST_LEAVES + " leaves, in whole windows");
+    require(
+        subjects >= 1 && subjects <= Math.min(leaves, MOST_SUBJECTS),
+        "there must be from 1 subject to one a leaf, and at most 500 million");
   }
 
   /** The history that a deployment was given. */
@@ -48,80 +54,76 @@ public record History(long leaves, long windows, int subjects, int sample, long 
     return directory.resolve("history.json");
   }
 
-  private static int usedWindows(long leaves) {
-    return Math.max(LEAST_USED_WINDOWS, Math.toIntExact(Math.ceilDiv(leaves, Windows.SIZE)));
+  public long windows() {
+    return leaves / PER_WINDOW;
   }
 
-  /** How many windows are not void. */
-  public int usedWindows() {
-    return usedWindows(leaves);
+  public static long slot(long decision) {
+    return Windows.firstSlot(decision / PER_WINDOW) + decision % PER_WINDOW;
   }
 
-  /** The number of the nth window that is not void. */
-  public long window(int nth) {
-    return nth * (windows / usedWindows());
+  /** The log knows an id by its hash, so these reach its index in random order. */
+  public static String id(long decision) {
+    return "old-" + (1_000_000_000_000L + decision);
   }
 
-  /** The used slots of each such window: a whole number of the largest signed batches. */
-  public int used() {
-    long batches = Math.ceilDiv(leaves, (long) usedWindows() * BatchHeader.MAX_COUNT);
-    return (int) batches * BatchHeader.MAX_COUNT;
-  }
-
-  /** The slot of the nth leaf. */
-  long slot(long nth) {
-    return Windows.firstSlot(window((int) (nth / used()))) + nth % used();
-  }
-
-  public int sampledPerWindow() {
-    return Math.ceilDiv(sample, usedWindows());
-  }
-
-  /** How many entries are kept. */
-  public int sampled() {
-    return sampledPerWindow() * usedWindows();
-  }
-
-  /** The slot of the nth kept entry, which lies at random within its own stretch of its window. */
-  public long sampledSlot(int nth) {
-    int stretch = used() / sampledPerWindow();
-    return Windows.firstSlot(window(nth / sampledPerWindow()))
-        + (long) (nth % sampledPerWindow()) * stretch
-        + new SplittableRandom(nth).nextInt(stretch);
-  }
-
-  /**
-   * Kept entries' slots, evenly spread. Seeds that differ by less than their spacing share none.
-   */
-  public long[] spreadSlots(int count, long seed) {
-    require(count <= sampled(), "the log has only " + sampled() + " kept entries");
-    int offset = Math.floorMod(seed, sampled() / count);
+  /** Decisions, evenly spread. Seeds that differ by less than their spacing share none. */
+  public LongStream spread(int count, long seed) {
+    require(count <= leaves, "the log has only " + leaves + " entries");
+    long spacing = leaves / count;
     return LongStream.range(0, count)
-        .map(i -> sampledSlot((int) (i * sampled() / count) + offset))
-        .toArray();
+        .map(i -> i * spacing + Math.floorMod(new SplittableRandom(i).nextInt() + seed, spacing));
   }
 
-  /** An account that has all its entries kept, and a great many of them. */
-  public int busyAccount() {
-    return subjects;
+  public long[] spreadSlots(int count, long seed) {
+    return spread(count, seed).map(History::slot).toArray();
   }
 
-  /** An account that has all its entries kept, and few of them. */
-  public int ordinaryAccount() {
-    return subjects + 1;
+  public int longServingAccount() {
+    return MOST_SUBJECTS;
   }
 
-  /** How many entries the busy or the ordinary account has. */
-  public int entriesOf(int account) {
-    return account == busyAccount()
-        ? Math.ceilDiv(sampled(), BUSY_EVERY)
-        : Math.ceilDiv(sampled() - 1, ORDINARY_EVERY);
+  public long longServingEntries() {
+    return Math.ceilDiv(leaves, longServingEvery());
   }
 
-  int accountOfSampled(int nth, int otherwise) {
-    if (nth % BUSY_EVERY == 0) {
-      return busyAccount();
+  /** Of the account that has decision 1. */
+  public long entriesOfFirstInTurn() {
+    return Math.ceilDiv(leaves - longServingEntries(), subjects);
+  }
+
+  /** Which of the accounts that take turns has a decision, unless the long-serving one has it. */
+  OptionalInt turnOf(long decision) {
+    return isLongServing(decision)
+        ? OptionalInt.empty()
+        : OptionalInt.of((int) (turnsBefore(decision) % subjects));
+  }
+
+  long ordinalOf(long decision) {
+    return 1
+        + (isLongServing(decision)
+            ? decision / longServingEvery()
+            : turnsBefore(decision) / subjects);
+  }
+
+  /** The same account's decision before one whose ordinal is not 1. */
+  long previous(long decision) {
+    if (isLongServing(decision)) {
+      return decision - longServingEvery();
     }
-    return nth % ORDINARY_EVERY == 1 ? ordinaryAccount() : otherwise;
+    long turns = turnsBefore(decision) - subjects;
+    return turns + turns / (longServingEvery() - 1) + 1;
+  }
+
+  private long turnsBefore(long decision) {
+    return decision - decision / longServingEvery() - 1;
+  }
+
+  private boolean isLongServing(long decision) {
+    return decision % longServingEvery() == 0;
+  }
+
+  private long longServingEvery() {
+    return Math.ceilDiv(leaves, LONG_SERVICE);
   }
 }

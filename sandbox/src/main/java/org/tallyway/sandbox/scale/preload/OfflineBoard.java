@@ -3,6 +3,7 @@ package org.tallyway.sandbox.scale.preload;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,6 +27,7 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signable;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.Reservation;
+import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Bytes;
@@ -80,7 +82,8 @@ final class OfflineBoard {
   }
 
   /** Gives an archive every window's record, under a certificate by the parties with these keys. */
-  void mirrorInto(Archive archive, List<SigningKey> parties) {
+  void mirrorInto(
+      Archive archive, List<SigningKey> parties, Consumer<ReservedWindow> reservations) {
     Status status = store.head().status();
     var certificate = new Certificate(status, signatures(parties, status));
     var checkpoint = new Checkpoint(0, status.lane(0).log());
@@ -88,7 +91,9 @@ final class OfflineBoard {
     StoredList<WindowRecord> records = store.at(store.head()).lane(0).records();
     for (long from = 0; from < records.size(); from += BoardApi.MAX_ITEMS) {
       long to = Math.min(records.size(), from + BoardApi.MAX_ITEMS);
-      archive.mirror(certificate, note, LongStream.range(from, to).mapToObj(records::get).toList());
+      List<WindowRecord> page = LongStream.range(from, to).mapToObj(records::get).toList();
+      archive.mirror(certificate, note, page);
+      page.forEach(record -> reservations.accept(record.reserved()));
     }
   }
 

@@ -1,32 +1,43 @@
 package org.tallyway.sandbox.scale.preload;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
 import org.tallyway.board.BoardNode;
 import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.state.Terms;
 import org.tallyway.log.store.LaneStore;
-import org.tallyway.protocol.window.Seal;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.objects.StorePlan;
+import org.tallyway.objects.StoreUrl;
+import org.tallyway.objects.StoredObjects;
+import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.NodeSettings;
+import org.tallyway.runtime.config.ObjectStoreSettings;
+import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.WatchTeam;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.KeyValue;
-import org.tallyway.runtime.store.RocksKeyValue;
 import org.tallyway.sandbox.cluster.LocalCluster;
 import org.tallyway.sandbox.cluster.LocalNode;
 
@@ -35,10 +46,12 @@ import org.tallyway.sandbox.cluster.LocalNode;
  * them into each node of a one-lane deployment that has never run.
  */
 public final class Preload {
-  private static final int PROGRESS_LINES = 20;
+  /** The usual rate would keep the test stores busy making objects. */
+  private static final Map<String, Long> SLOW_CHECKS = Map.of("store_check_kib_per_s", 16L);
 
   private final LocalCluster cluster;
   private final History history;
+  private final boolean keepsObjects;
   private final Consumer<String> progress;
   private final NodeConfig operator;
 
@@ -46,27 +59,36 @@ public final class Preload {
    * What was built.
    *
    * @param bytes on disk, once for all the nodes
+   * @param objectBytes in objects, whether those were kept or not
    */
   public record Built(
-      long leaves, long windows, long subjects, long entries, long ids, long bytes, long seconds) {
+      long leaves,
+      long windows,
+      long subjects,
+      int objects,
+      long objectBytes,
+      long bytes,
+      long seconds) {
     public String text() {
       return String.format(
           Locale.ROOT,
-          "%,d leaves of %,d subjects in %,d windows, with %,d entries and %,d ids: %,d MB in %,d s."
-              + "%nStart it with `tallyway up`.",
+          "%,d decisions about %,d accounts in %,d windows: %,d MB in %,d objects, and %,d MB on disk, in %,d s.",
           leaves,
           subjects,
           windows,
-          entries,
-          ids,
+          objectBytes / 1_000_000,
+          objects,
           bytes / 1_000_000,
           seconds);
     }
   }
 
-  public Preload(LocalCluster cluster, History history, Consumer<String> progress) {
+  /** Unless it {@code keepsObjects}, the nodes are set to read them from a {@link SeededStore}. */
+  public Preload(
+      LocalCluster cluster, History history, boolean keepsObjects, Consumer<String> progress) {
     this.cluster = cluster;
     this.history = history;
+    this.keepsObjects = keepsObjects;
     this.progress = progress;
     operator = cluster.config(cluster.trust().nodes(Role.LOG).getFirst());
   }
@@ -78,23 +100,36 @@ public final class Preload {
     Path scratch = directory.resolve("preload");
     FileTrees.delete(scratch);
     Files.createDirectories(scratch.resolve(LaneStore.ARCHIVE));
+    Path seeded = Files.createDirectories(directory.resolve(SeededLog.FOLDER));
+    Accounts accounts = Accounts.of(operator);
+    var log = new SeededLog(history, accounts, AccountOrder.create(seeded, history, accounts));
+    var objects =
+        StoredObjects.localOnly(LocalFolder.withoutSyncs(scratch.resolve(LocalFolder.NAME)));
+    var made = new MadeObjects(objects.local(), keepsObjects);
     Built built;
     try (ExecutorService threads = Executors.newCachedThreadPool();
-        KeyValue ids =
-            RocksKeyValue.open(scratch.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE);
-        KeyValue board = BoardNode.ON_DISK.open(scratch);
-        Archive archive = Archive.openOnDisk(0, scratch.resolve(LaneStore.ARCHIVE), threads)) {
-      var indexed = CompletableFuture.runAsync(() -> IdFiller.fill(ids, history), threads);
-      build(archive, board, threads);
+        var ids = new IdFiller(scratch, objects);
+        KeyValue boardFiles = BoardNode.ON_DISK.open(scratch);
+        Archive archive =
+            Archive.openOnDisk(0, scratch.resolve(LaneStore.ARCHIVE), threads)
+                .keepHistoryIn(objects, threads)) {
+      var indexed = CompletableFuture.runAsync(() -> ids.fill(history, made), threads);
+      var positions = supplyAsync(() -> Positions.of(history, log.window(0).getFirst()), threads);
+      var board =
+          new OfflineBoard(
+              boardFiles, cluster.trust().genesis(), operator.signingKeys().getFirst());
+      new WindowFiller(history.windows(), log, archive, made).fill(board, threads, progress);
+      board.mirrorInto(archive, partyKeys(), ids::note);
       indexed.join();
-      install(archive, ids, board);
+      new Recipes(positions.join(), made.recipes()).save(seeded);
+      install(archive, ids, boardFiles, made);
       built =
           new Built(
-              (long) history.used() * history.usedWindows(),
+              history.leaves(),
               archive.sealedWindows(),
               archive.subjects(),
-              history.sampled(),
-              history.ids(),
+              made.recipes().size(),
+              made.recipes().stream().mapToLong(recipe -> recipe.id().size()).sum(),
               FileTrees.walk(scratch).stream().mapToLong(file -> file.toFile().length()).sum(),
               Duration.ofNanos(System.nanoTime() - began).toSeconds());
     }
@@ -117,63 +152,59 @@ public final class Preload {
     }
   }
 
-  /**
-   * The archive works on one used window, and the void ones after it, while the board does the
-   * last.
-   */
-  private void build(Archive archive, KeyValue boardFiles, Executor threads) {
-    var board =
-        new OfflineBoard(boardFiles, cluster.trust().genesis(), operator.signingKeys().getFirst());
-    archive.keepCountsFrom(history.windows());
-    var filler = new WindowFiller(history, Accounts.of(operator), archive);
-    CompletableFuture<Void> confirmed = CompletableFuture.completedFuture(null);
-    for (int nth = 0; nth < history.usedWindows(); nth++) {
-      filler.fill(nth);
-      long end = nth + 1 < history.usedWindows() ? history.window(nth + 1) : history.windows();
-      List<CompletableFuture<Seal>> seals = new ArrayList<>();
-      while (archive.openWindow() < end) {
-        seals.add(archive.closeWindow());
-      }
-      List<Seal> sealed = seals.stream().map(CompletableFuture::join).toList();
-      confirmed.join();
-      confirmed =
-          CompletableFuture.runAsync(
-              () ->
-                  sealed.stream()
-                      .gather(Gatherers.windowFixed(OfflineBoard.WINDOWS_PER_BLOCK))
-                      .forEach(board::confirm),
-              threads);
-      if ((nth + 1) % Math.ceilDiv(history.usedWindows(), PROGRESS_LINES) == 0) {
-        archive.persist(new byte[0]).join();
-        progress.accept(100 * (nth + 1) / history.usedWindows() + "% of the leaves are written.");
-      }
-    }
-    confirmed.join();
-    board.mirrorInto(
-        archive,
-        cluster.trust().nodes(Role.BOARD).stream()
-            .map(node -> cluster.config(node).nodeKey())
-            .toList());
+  private List<SigningKey> partyKeys() {
+    return cluster.trust().nodes(Role.BOARD).stream()
+        .map(node -> cluster.config(node).nodeKey())
+        .toList();
   }
 
-  private void install(Archive archive, KeyValue ids, KeyValue board) throws IOException {
+  private void install(Archive archive, IdFiller ids, KeyValue board, MadeObjects made)
+      throws IOException {
     for (LocalNode local : cluster.nodes(Role.BOARD)) {
       BoardNode.ON_DISK.export(board, state(local));
     }
+    List<StoreUrl> stores =
+        SeededStore.urls(cluster.trust(), Role.LOG).stream().map(StoreUrl::parse).toList();
+    Terms terms =
+        keepsObjects ? Terms.NONE : Terms.NONE.with(StorePlan.NONE.changedTo(stores, true));
     for (LocalNode local : cluster.nodes(Role.LOG)) {
-      ids.checkpoint(state(local).resolve(LaneStore.IDS));
-      export(
-          archive,
-          LaneMachine.foundingMarker(history.windows()),
-          state(local).resolve(LaneStore.ARCHIVE));
+      byte[] marker =
+          ids.export(state(local), LaneMachine.foundingMarker(history.windows(), terms));
+      export(archive, marker, state(local).resolve(LaneStore.ARCHIVE));
+      NodeConfig node = cluster.config(local.node());
+      made.linkInto(node.dataDir(), Set.of(Recipes.Piece.values()));
+      useTestStores(node, null);
     }
+    var own = new ObjectStoreSettings(SeededStore.urls(cluster.trust(), Role.WATCH), true, null);
     for (LocalNode local : cluster.nodes(Role.WATCH)) {
-      if (!WatchTeam.holds(local.node(), 0, cluster.trust())) {
-        continue;
+      if (WatchTeam.holds(local.node(), 0, cluster.trust())) {
+        NodeConfig node = cluster.config(local.node());
+        // With no findings saved, a watch compares every window's roots with the board's at start.
+        export(archive, new byte[0], node.dataDir().resolve("lane-0"));
+        made.linkInto(node.dataDir(), Set.of(Recipes.Piece.WINDOW));
+        useTestStores(node, own);
       }
-      // With no findings saved, a watch compares every window's roots with the board's at start.
-      export(archive, new byte[0], cluster.config(local.node()).dataDir().resolve("lane-0"));
     }
+  }
+
+  private void useTestStores(NodeConfig node, @Nullable ObjectStoreSettings own) {
+    if (keepsObjects) {
+      return;
+    }
+    NodeSettings old = node.settings();
+    var limits = new TreeMap<>(SLOW_CHECKS);
+    limits.putAll(old.limits());
+    PrivateFiles.publish(
+        node.files().settings(node.name()),
+        JsonFiles.text(
+            new NodeSettings(
+                old.version(),
+                old.dataDir(),
+                old.listen(),
+                old.pinnedWatches(),
+                old.banks(),
+                limits,
+                own)));
   }
 
   private static void export(Archive archive, byte[] marker, Path target) throws IOException {

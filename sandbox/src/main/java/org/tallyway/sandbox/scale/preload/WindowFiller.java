@@ -1,91 +1,103 @@
 package org.tallyway.sandbox.scale.preload;
 
-import java.util.Arrays;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.pack.Block;
+import org.tallyway.archive.pack.BlockRow;
+import org.tallyway.archive.pack.PackedWindows;
 import org.tallyway.protocol.archive.RawEntry;
-import org.tallyway.protocol.counts.CountsTree;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.decision.Body;
-import org.tallyway.protocol.decision.Passbook;
-import org.tallyway.protocol.receipt.Entry;
-import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Seal;
 import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.store.ObjectId;
 
 /**
- * Writes a history's leaves into an archive. Each window has its own few thousand subjects, because
- * a window of a million different ones takes eight times as long. Their tags are neighbours, so
- * that each bucket of the counts is written once, and not once for each of its accounts.
+ * Takes a history's windows through the archive and the board. While the archive appends one lot,
+ * other threads encrypt the next, confirm the last on the board, and pack earlier ones.
  */
 final class WindowFiller {
-  private record Sampled(int account, Hash tag, Body body) {}
+  private static final int LOT = OfflineBoard.WINDOWS_PER_BLOCK;
 
-  private final History history;
-  private final Accounts accounts;
+  /** About half a million decisions. */
+  private static final int LOTS_BETWEEN_SAVES = 10;
+
+  private static final int PROGRESS_LINES = 20;
+  private static final int BLOCKS_PER_WINDOW = History.PER_WINDOW / Block.SLOTS;
+
+  private final long windows;
+  private final SeededLog log;
   private final Archive archive;
-  private final int[] counts;
+  private final MadeObjects made;
+  private long objectsTaken;
+  private long windowsTaken;
 
-  /** Each subject's number, below its tag's first bits, in rising order. */
-  private final long[] byTag;
-
-  WindowFiller(History history, Accounts accounts, Archive archive) {
-    this.history = history;
-    this.accounts = accounts;
+  WindowFiller(long windows, SeededLog log, Archive archive, MadeObjects made) {
+    this.windows = windows;
+    this.log = log;
     this.archive = archive;
-    counts = new int[history.ordinaryAccount() + 1];
-    byTag = new long[history.subjects()];
-    Arrays.parallelSetAll(
-        byTag, i -> (long) CountsTree.bucketOf(accounts.passbook(i).tag()) << Integer.SIZE | i);
-    Arrays.parallelSort(byTag);
+    this.made = made;
   }
 
-  /** Fills the open window as the nth that is not void. */
-  void fill(int nth) {
-    int subjects = Math.ceilDiv(history.subjects(), history.usedWindows());
-    int[] own =
-        IntStream.range(0, subjects)
-            .map(i -> (int) byTag[(nth * subjects + i) % history.subjects()])
-            .toArray();
-    Hash[] tags =
-        Arrays.stream(own)
-            .parallel()
-            .mapToObj(i -> accounts.passbook(i).tag())
-            .toArray(Hash[]::new);
-    archive.ordinals().fetch(Arrays.asList(tags), Runnable::run).join();
-    int firstSampled = nth * history.sampledPerWindow();
-    var random = new SplittableRandom(nth);
-    long firstSlot = archive.nextSlot();
-    int hashed = 0;
-    List<Sampled> sample =
-        IntStream.range(firstSampled, firstSampled + history.sampledPerWindow())
-            .parallel()
-            .mapToObj(i -> sampled(i, history.accountOfSampled(i, own[i % subjects])))
-            .toList();
-    for (int i = 0; i <= sample.size(); i++) {
-      long end =
-          i < sample.size() ? history.sampledSlot(firstSampled + i) : firstSlot + history.used();
-      for (long slot = archive.nextSlot(); slot < end; slot++) {
-        int at = hashed++ % subjects;
-        archive.appendHashOnly(new Leaf(slot, tags[at], ++counts[own[at]], Hash.random(random)));
+  void fill(OfflineBoard board, Executor threads, Consumer<String> progress) {
+    archive.keepCountsFrom(windows);
+    CompletableFuture<?> confirmed = completedFuture(true);
+    CompletableFuture<?> packed = completedFuture(true);
+    CompletableFuture<List<List<RawEntry>>> next = encrypt(0, threads);
+    long lots = Math.ceilDiv(windows, LOT);
+    for (long done = 1; done <= lots; done++) {
+      List<List<RawEntry>> lot = next.join();
+      next = encrypt(done * LOT, threads);
+      List<CompletableFuture<Seal>> seals = lot.stream().map(this::append).toList();
+      confirmed.join();
+      confirmed =
+          CompletableFuture.runAsync(
+              () -> board.confirm(seals.stream().map(CompletableFuture::join).toList()), threads);
+      if (done % LOTS_BETWEEN_SAVES == 0 || done == lots) {
+        confirmed.join();
+        packed.join();
+        save();
+        packed = CompletableFuture.runAsync(archive::pack, threads);
       }
-      if (i < sample.size()) {
-        keep(sample.get(i), end);
+      if (done % Math.ceilDiv(lots, PROGRESS_LINES) == 0) {
+        progress.accept(100 * done / lots + "% of the leaves are written.");
       }
     }
+    packed.join();
+    save();
   }
 
-  private Sampled sampled(int nth, int account) {
-    Passbook passbook = accounts.passbook(account);
-    Body body = passbook.encrypt(accounts.payment("preloaded-" + nth, account)).published();
-    return new Sampled(account, passbook.tag(), body);
+  private CompletableFuture<List<List<RawEntry>>> encrypt(long firstWindow, Executor threads) {
+    long end = Math.min(windows, firstWindow + LOT);
+    return supplyAsync(
+        () -> LongStream.range(firstWindow, end).parallel().mapToObj(log::window).toList(),
+        threads);
   }
 
-  private void keep(Sampled entry, long slot) {
-    var leaf = new Leaf(slot, entry.tag(), ++counts[entry.account()], entry.body().commitment());
+  private CompletableFuture<Seal> append(List<RawEntry> window) {
     Halt.check(
-        archive.append(List.of(RawEntry.of(new Entry(leaf, entry.body())))).isEmpty(),
-        "a preloaded entry carries its tag's next ordinal");
+        archive.append(window).isEmpty(), "a preloaded entry carries its tag's next ordinal");
+    return archive.closeWindow();
+  }
+
+  private void save() {
+    archive.persist(new byte[0]).join();
+    PackedWindows packed = archive.packed();
+    while (objectsTaken < packed.saved().objects()) {
+      ObjectId id = packed.object(objectsTaken++);
+      long first = windowsTaken;
+      List<Integer> ends = new ArrayList<>();
+      while (ends.isEmpty() || ends.getLast() < id.size()) {
+        BlockRow last = packed.block(++windowsTaken * BLOCKS_PER_WINDOW - 1);
+        ends.add((int) last.offset() + last.length());
+      }
+      made.add(id, Recipes.Piece.WINDOW, first, ends);
+    }
   }
 }

@@ -1,0 +1,84 @@
+package org.tallyway.sandbox.scale.preload;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.tallyway.archive.store.Bisection;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ObjectRead;
+
+/** What a test store needs in order to make a preloaded lane's objects again: 4 bytes a window. */
+record Recipes(Positions positions, List<Recipe> objects) implements Wire {
+  private static final String FILE = "recipes";
+
+  /** What an object's pieces are. */
+  enum Piece {
+    WINDOW,
+    VOLUME_OF_IDS
+  }
+
+  /**
+   * @param lastByte is what a node asks for to see that the object is there
+   * @param ends where each piece ends in the object
+   */
+  record Recipe(ObjectId id, int lastByte, Piece piece, long firstPiece, List<Integer> ends)
+      implements Wire {
+    /** For an object whose file is still there. */
+    static Recipe of(ObjectId id, LocalFolder folder, Piece piece, long first, List<Integer> ends) {
+      var last = (ObjectRead.Found<byte[]>) folder.read(id, id.size() - 1, 1);
+      return new Recipe(id, Byte.toUnsignedInt(last.value()[0]), piece, first, ends);
+    }
+
+    static Recipe decode(Decoder in) {
+      return new Recipe(
+          ObjectId.decode(in),
+          in.u8(),
+          Piece.values()[in.u8()],
+          in.number(),
+          in.list(Integer.MAX_VALUE, Decoder::i32));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.put(id).u8(lastByte).choice(piece).number(firstPiece).list(ends, Encoder::i32);
+    }
+
+    /** A range of the object, from the pieces that it touches. */
+    byte[] range(int offset, int length, LongFunction<byte[]> pieces) {
+      if (offset == id.size() - 1) {
+        return new byte[] {(byte) lastByte};
+      }
+      ByteBuffer out = ByteBuffer.allocate(length);
+      for (int at = (int) Bisection.first(ends.size(), i -> ends.get((int) i) > offset);
+          out.hasRemaining();
+          at++) {
+        byte[] bytes = pieces.apply(firstPiece + at);
+        int left = ends.get(at) - offset - out.position();
+        out.put(bytes, bytes.length - left, Math.min(left, out.remaining()));
+      }
+      return out.array();
+    }
+  }
+
+  static Recipes open(Path folder) throws IOException {
+    return Decoder.parse(
+        Files.readAllBytes(folder.resolve(FILE)),
+        in -> new Recipes(Positions.decode(in), in.list(Integer.MAX_VALUE, Recipe::decode)));
+  }
+
+  void save(Path folder) throws IOException {
+    Files.write(folder.resolve(FILE), toBytes());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.put(positions).list(objects);
+  }
+}

@@ -1,0 +1,81 @@
+package org.tallyway.sandbox.scale.preload;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.tallyway.archive.pack.Block;
+import org.tallyway.archive.pack.BlockWriter;
+import org.tallyway.archive.pack.StoredEntry;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.merkle.MemoryTree;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.config.NodeConfig;
+
+/** Makes any part of a preloaded lane, always the same. Any thread may use it. */
+public final class SeededLog {
+  /** In a deployment's directory: what its test stores need, and what was uploaded to them. */
+  static final String FOLDER = "seeded";
+
+  private final History history;
+  private final Accounts accounts;
+  private final AccountOrder order;
+
+  SeededLog(History history, Accounts accounts, AccountOrder order) {
+    this.history = history;
+    this.accounts = accounts;
+    this.order = order;
+  }
+
+  public static SeededLog open(Path directory, NodeConfig operator) throws IOException {
+    return new SeededLog(
+        History.of(directory), Accounts.of(operator), AccountOrder.open(directory.resolve(FOLDER)));
+  }
+
+  public int accountOf(long decision) {
+    return order.accountOf(decision, history);
+  }
+
+  public Decision decision(long number) {
+    return accounts.payment(History.id(number), accountOf(number));
+  }
+
+  List<RawEntry> window(long window) {
+    long first = window * History.PER_WINDOW;
+    return LongStream.range(first, first + History.PER_WINDOW).mapToObj(this::entry).toList();
+  }
+
+  /** A window's part of the object that holds it. */
+  byte[] packed(long window, Positions positions) {
+    List<RawEntry> entries = window(window);
+    var tree = new MemoryTree();
+    entries.forEach(entry -> tree.add(Merkle.leaf(entry.leaf().array())));
+    var out = new Encoder();
+    for (int index = 0; index < entries.size(); index += Block.SLOTS) {
+      long first = window * History.PER_WINDOW + index;
+      var block = new BlockWriter(History.slot(first), positions.of(first));
+      for (int i = 0; i < Block.SLOTS; i++) {
+        block.add(new StoredEntry(positions.linkFrom(first + i, history), entries.get(index + i)));
+      }
+      out.raw(block.finish(entries.size(), Windows.withVoids(entries.size(), tree)));
+    }
+    return out.toArray();
+  }
+
+  private RawEntry entry(long number) {
+    Decision decision = decision(number);
+    Passbook passbook = accounts.passbookFor(decision);
+    Body body = passbook.encrypt(decision).published();
+    var leaf =
+        new Leaf(
+            History.slot(number), passbook.tag(), history.ordinalOf(number), body.commitment());
+    return new RawEntry(leaf.bytes(), Optional.of(body));
+  }
+}

@@ -19,6 +19,7 @@ import org.tallyway.sandbox.cluster.LocalNode;
 class SecondFaultTest {
   private static final int DECISIONS = 4000;
   private static final int MORE_WINDOWS = 3;
+  private static final String TILES = "tiles-0000000000000000.seg";
 
   @Test
   void aKilledReplicaRejoinsWhileAnotherIsDownUnlessItsDiskIsOld() throws Exception {
@@ -58,6 +59,7 @@ class SecondFaultTest {
       cluster.payroll().decide(Payroll.ids("packed", DECISIONS));
       assertSealingGoesOn(cluster);
       long firstEntry = Files.size(entries(cluster, log.getFirst())) + 32;
+      long firstTile = Files.size(entries(cluster, log.getFirst()).resolveSibling(TILES)) + 32;
       List<String> ids = Payroll.ids("old", DECISIONS / 2);
       long slot =
           cluster.payroll().decide(ids).jsonLines().stream()
@@ -89,6 +91,11 @@ class SecondFaultTest {
         flip(entries(cluster, node), firstEntry);
       }
       log.forEach(node -> askForProof(node, slot));
+      // With a sound tile, a watch would refill the entry in 10 s, whatever had been checked by
+      // then.
+      for (LocalNode node : log) {
+        flip(entries(cluster, node).resolveSibling(TILES), firstTile);
+      }
       Files.writeString(
           cluster.file("again.jsonl"),
           Payroll.decision(
@@ -106,6 +113,10 @@ class SecondFaultTest {
               .resolve(unnoticed.getFileName());
       cluster.stop(mended);
       Files.write(unnoticed, Files.readAllBytes(mirror), StandardOpenOption.WRITE);
+      Files.write(
+          unnoticed.resolveSibling(TILES),
+          Files.readAllBytes(mirror.resolveSibling(TILES)),
+          StandardOpenOption.WRITE);
       cluster.start(mended);
       Web.until(
           "every replica proves the slot",

@@ -11,8 +11,8 @@ from promisecheck.faults.trial import Trial
 
 PAST_A_SEAL_S = 33
 NOTICE_S = 10
-FIRST_ROW_AT = 40
-"""A byte of the first window's root, past the headers of the file and of its record. It is never packed."""
+FIRST_RECORD_AT = 40
+"""A byte of a file's first record, past the headers of both."""
 CLOSED_PORT = 699
 """From the cluster's first port. No node listens there."""
 
@@ -31,13 +31,28 @@ def restart_beside_loss(trial: Trial) -> None:
         trial.hold(PAST_A_SEAL_S, PAST_A_SEAL_S)
 
 
-def _flip_first_root(trial: Trial, node: Node) -> None:
-    rows = min((trial.cluster.deployment.data_dir(node) / "state").rglob("windows-*.seg"))
-    with rows.open("r+b") as file:
-        file.seek(FIRST_ROW_AT)
-        byte = file.read(1)[0]
-        file.seek(FIRST_ROW_AT)
+def _byte_at(path: Path, offset: int) -> int:
+    with path.open("rb") as file:
+        file.seek(offset)
+        return file.read(1)[0]
+
+
+def _flip(path: Path, offset: int) -> None:
+    byte = _byte_at(path, offset)
+    with path.open("r+b") as file:
+        file.seek(offset)
         file.write(bytes([byte ^ 1]))
+
+
+def _flip_first_root(trial: Trial, node: Node) -> None:
+    _flip(min((trial.cluster.deployment.data_dir(node) / "state").rglob("windows-*.seg")), FIRST_RECORD_AT)
+
+
+def _first_entry(trial: Trial, node: Node) -> tuple[Path, int]:
+    """A byte of the first block, or of the first entry until that is packed."""
+    data = trial.cluster.deployment.data_dir(node)
+    packed = sorted(data.glob("objects/lane-*/history/*"))
+    return (packed[0] if packed else min((data / "state").rglob("entries-*.seg"))), FIRST_RECORD_AT
 
 
 def _reports_damage(trial: Trial, node: Node) -> bool:
@@ -47,8 +62,11 @@ def _reports_damage(trial: Trial, node: Node) -> bool:
 def shared_damage(trial: Trial) -> None:
     """Every replica has the same bad bit, and says so. One disk is then mended, and the rest follow."""
     first = {"slots": [{"lane": trial.group[0].group, "slot": 0}]}
+    places = [_first_entry(trial, node) for node in trial.group]
+    sound = {path: _byte_at(path, offset) for path, offset in places if path.suffix != ".seg"}
     with trial.logged([], "every replica is damaged"):
-        for node in trial.group:
+        for node, place in zip(trial.group, places, strict=True):
+            _flip(*place)
             _flip_first_root(trial, node)
         for node in trial.group:
             trial.cluster.ask(node, "/v1/proofs", first)
@@ -59,6 +77,10 @@ def shared_damage(trial: Trial) -> None:
     with trial.logged([], "repairing"):
         wait_until("all were mended", lambda: not any(_reports_damage(trial, node) for node in trial.group))
         trial.cluster.wait_until_ready(trial.group)
+        wait_until(
+            "the objects were mended",
+            lambda: all(_byte_at(path, FIRST_RECORD_AT) == byte for path, byte in sound.items()),
+        )
 
 
 def _write_atomically(file: Path, text: str) -> None:

@@ -83,11 +83,14 @@ final class Frames {
     private final long sentAt;
     private final Loop.Timer hold;
     private boolean holding = true;
-    private boolean whole = true;
+
+    /** The payouts that have not gone on by themselves. With none, the frame may have failed. */
+    private int kept;
 
     Trip(Loop loop, List<FramePart> parts) {
       this.loop = loop;
       this.parts = parts;
+      parts.forEach(part -> kept += part.end() - part.first());
       sentAt = loop.nanoTime();
       hold =
           loop.schedule(
@@ -108,7 +111,7 @@ final class Frames {
 
     @Override
     public Courier.Rest leftOver(BitSet positions) {
-      whole = false;
+      kept -= positions.cardinality();
       List<Courier.Load> loads = new ArrayList<>();
       NavigableMap<Integer, PayoutOrder> orders = new TreeMap<>();
       for (FramePart part : parts) {
@@ -129,10 +132,10 @@ final class Frames {
       noteProgress();
       // The last to join the round waited least for the pace, which bulk work does not change.
       FramePart last = parts.getLast();
-      if (last.isInstant() && whole) {
+      if (last.isInstant() && kept > 0) {
         allowance.noteWait(loop.nanoTime() - last.began());
       }
-      leaveDoor(whole);
+      leaveDoor(kept > 0);
     }
 
     private void noteProgress() {

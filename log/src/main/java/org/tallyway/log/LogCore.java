@@ -190,13 +190,12 @@ public final class LogCore {
     terms = new TermsExchange(lane, operator, leaders, loop);
     terms.start();
     logMetrics = new LogMetrics(world.metrics(), lane, keeper, loop, world.accountLimit());
-    Supplier<Intake> intakes = () -> new Intake(threads.workers(), loop::nanoTime, allowance);
-    Intake intake = intakes.get();
-    Intake forwarded = intakes.get();
+    var intake = new Intake(threads.workers(), loop::nanoTime, allowance);
+    var forwarded = new Intake(threads.workers(), loop::nanoTime, allowance);
     var plain =
         new PlainPath(
             new PlainIssuer(lane, operator, working, earlier, issuer),
-            intakes.get(),
+            Intake.patient(threads.workers(), loop::nanoTime, allowance, paying.inHandLimit()),
             allowance,
             logMetrics::countIssued);
     Function<Purpose, Function<Urgency, Decisions>> doors =

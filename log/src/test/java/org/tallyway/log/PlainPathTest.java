@@ -103,6 +103,17 @@ class PlainPathTest {
   }
 
   @Test
+  void aBurstBeyondTheRoomWaitsAndIsNotRefused() {
+    List<Decision> all = RigEngine.decisions(Rig.BANK, 21_000);
+    for (int from = 0; from < all.size(); from += 100) {
+      start(all.subList(from, from + 100).toArray(Decision[]::new));
+    }
+    rig.run(1.5);
+
+    assertThat(results).hasSameSizeAs(all).hasOnlyElementsOfType(PayoutResult.Logged.class);
+  }
+
+  @Test
   void aSilentPaymentSideDoesNotStopTheLogging() {
     rig.gateway.takesNoPayments = true;
     List<Decision> all = RigEngine.decisions(Rig.BANK, 21_000);

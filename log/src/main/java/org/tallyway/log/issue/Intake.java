@@ -43,14 +43,32 @@ public final class Intake {
   private final Stage stage;
 
   public Intake(Executor workers, LongSupplier nanoTime, BulkAllowance allowance) {
+    this(workers, nanoTime, allowance, 0, MAX_BULK_WAITING);
+  }
+
+  /**
+   * For requests that push their callers back while they wait, so that this many of each priority
+   * wait in place of being refused.
+   */
+  public static Intake patient(
+      Executor workers, LongSupplier nanoTime, BulkAllowance allowance, int waiting) {
+    return new Intake(workers, nanoTime, allowance, waiting, Math.max(waiting, MAX_BULK_WAITING));
+  }
+
+  private Intake(
+      Executor workers,
+      LongSupplier nanoTime,
+      BulkAllowance allowance,
+      int instantWaiting,
+      int bulkWaiting) {
     this.workers = workers;
     this.allowance = allowance;
     stage =
         new Stage(
             nanoTime,
             PATIENCE,
-            new Stage.Limits(MAX_INSTANT_IN_HAND, 0),
-            new Stage.Limits(allowance::room, MAX_BULK_WAITING));
+            new Stage.Limits(MAX_INSTANT_IN_HAND, instantWaiting),
+            new Stage.Limits(allowance::room, bulkWaiting));
   }
 
   /** Call it on {@code front}, with at least one decision. */

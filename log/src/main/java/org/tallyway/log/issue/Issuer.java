@@ -2,6 +2,7 @@ package org.tallyway.log.issue;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +60,11 @@ public final class Issuer {
   /** Each lane adds a beat between rounds, so that they do not multiply, until the wait shows. */
   private static final int MOST_BEATS = 4;
 
+  /** Plain payouts wait 10 s for writers that are behind, which pushes their callers back. */
+  private static final int PAUSES_FOR_WRITERS = 500;
+
+  private static final Duration PAUSE_FOR_WRITERS = Duration.ofMillis(20);
+
   private final Lane lane;
   private final Operator operator;
   private final WindowKeeper keeper;
@@ -111,10 +117,7 @@ public final class Issuer {
       Priority priority,
       Executor front,
       Consumer<Outcome<List<Fate>>> ended) {
-    afterCounts(
-        store,
-        rows,
-        diskFor(store, front),
+    Runnable submit =
         () -> {
           LaneMachine machine = leadingMachine().orElse(null);
           if (machine != null
@@ -130,7 +133,22 @@ public final class Issuer {
             newAccounts.release(sorted.rows());
           }
           ended.accept(new Outcome.NotLeader<>(Optional.empty()));
-        });
+        };
+    afterWriters(
+        store,
+        PAUSES_FOR_WRITERS,
+        front,
+        () -> afterCounts(store, rows, diskFor(store, front), submit));
+  }
+
+  private void afterWriters(LaneStore store, int pausesLeft, Executor front, Runnable onFront) {
+    if (store.lagging() && pausesLeft > 0 && lane.replica().leading()) {
+      loop.schedule(
+          PAUSE_FOR_WRITERS,
+          () -> front.execute(() -> afterWriters(store, pausesLeft - 1, front, onFront)));
+    } else {
+      onFront.run();
+    }
   }
 
   private void afterCounts(LaneStore store, Rows rows, Executor disk, Runnable onLoop) {

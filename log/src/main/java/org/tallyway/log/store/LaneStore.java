@@ -452,6 +452,11 @@ public final class LaneStore {
     return room.availablePermits() < MAX_UNWRITTEN / 2;
   }
 
+  /** Whether they will be that far behind unless new decisions wait. Any thread. */
+  public boolean lagging() {
+    return room.availablePermits() < MAX_UNWRITTEN * 5 / 8;
+  }
+
   public CompletableFuture<Void> persist(byte[] marker) {
     long packable = keepsJournal ? nextSlot : 0;
     return save(

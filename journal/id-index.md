@@ -1,5 +1,7 @@
 # One slot for each id, without a disk read in the state machine
 
+The store behind this was later replaced; see [ids at any age](ids-at-any-age.md). The look-up on the front threads stays.
+
 ## Problem
 
 Every decision needs a look-up of its id among hundreds of millions, and the answer must be the same

@@ -64,7 +64,27 @@ A cluster that took 30,000 single payouts had **63 bytes a decision**, outcomes 
 In that cluster, at 500 a second on four cores, all three replicas were killed, their indexes deleted, and their entries cut to a quarter. The lane had its indexes back about 7 s after its replicas were up, and its entries 10 s later.
 All 30,000 answers were right, and no bond was lost.
 
+## Later: a journal that does not grow
+
+With [ids in volumes](ids-at-any-age.md), a replica still stored each id twice and each locked key twice: 63 bytes a decision in the journal, and 41 in the book. Both were on its own disk, which is 15 TB after ten years.
+
+| Option | Bytes a decision for ids, keys and journal | Verdict |
+| --- | --- | --- |
+| Move closed pieces into objects | 126, of which 47 are local | It bounds the journal's disk, and saves nothing. Taken for the watches. |
+| Make closed pieces the exact index, and the home of the keys | about 60 | Reasoned, not built. Nothing would be a spare of anything, old ids have no pieces, and a hole that is [given up](bugs/journal-is-not-refilled-from-a-watch.md) would lose ids. |
+| **Pack the keys into objects, export the index again as it grows, and drop the pieces before the export** | 56, of which 7 are local | Chosen. The volumes and the packed keys are the journal's closed part. |
+
+The export names the objects, so it is only as large as the book's pages and events. The next one waits for as many bytes of journal as the last one had, so exporting never costs more than one byte for each byte of journal.
+An index is now cut back to the durable point as it opens, so a bar's event lists just the ids that it barred, and the trap above is gone.
+
+Keys are packed in blocks of about 1,000 decisions. A stub of each block stays in the index, with each slot's bank in a few bits, because lists of payouts are made on the index's writer, which must not wait for a store.
+
+Dropping must not undo the refill from a watch. So the note of what was dropped lies beside the export. If both are lost, or a rebuild finds the export damaged, the dropped pieces count as missing again and come back.
+
+A watch could drop old pieces too, and would then store about 170 bytes a decision in place of over 220. But a lane whose newest backup is older than that point would never issue again, so it keeps them.
+
 ## Not done
 
+- If every replica loses its journal's folder, each refills all of history from a watch before it drops it again, and bars wait meanwhile.
 - The export is not copied to the watches, so a backup must be no older than the journal.
 - A lane on old disks may take news of its payouts from the ledger before it has caught up. Its feed then numbers those events otherwise than the lost one did.

@@ -72,7 +72,8 @@ final class LookUp {
 
   /** If its fingerprint is lost and only a few volumes can have the id, they are read through. */
   private void search(IdKey id, long print) {
-    if (closed.prints.search(print, block -> match(id, block))) {
+    if (closed.prints.search(
+        print, closed.volumes.firstBlockOf(oldestVolume), block -> match(id, block))) {
       return;
     }
     if (oldestVolume < 0) {

@@ -103,6 +103,10 @@ final class Volumes {
     return IntStream.range(from * world.sizes().blocks(), to * world.sizes().blocks());
   }
 
+  long firstBlockOf(long volume) {
+    return volume * world.sizes().blocks();
+  }
+
   int volumeOf(int block) {
     return Math.floorDiv(block, world.sizes().blocks());
   }

@@ -125,12 +125,17 @@ final class Journalling implements Stored {
    */
   private boolean isExportDue() {
     Journal.Mark now = exportable().journal();
-    long due = Math.max(ids.world().sizes().journalBytes(), export.bytes());
     return begun
         && export
             .markBefore(now)
-            .filter(from -> now.size() - from.journal().size() < due)
+            .map(IndexMark::journal)
+            .filter(from -> now.size() - from.size() < bytesUntilNext(from))
             .isEmpty();
+  }
+
+  /** An upgraded lane's first export has all its old ids, and the next will be far smaller. */
+  private long bytesUntilNext(Journal.Mark last) {
+    return Math.max(ids.world().sizes().journalBytes(), last.size() == 0 ? 0 : export.bytes());
   }
 
   /** The latest mark from which an export may be brought up to date. */

@@ -99,23 +99,24 @@ public final class Fingerprints implements AutoCloseable {
   /** False only if no block has it. It may read the disk. */
   public boolean mayHold(long print) {
     var matched = new AtomicBoolean();
-    return !search(print, _ -> matched.set(true)) || matched.get();
+    return !search(print, Integer.MIN_VALUE, _ -> matched.set(true)) || matched.get();
   }
 
   /**
    * Gives each block that has a fingerprint, perhaps twice. It may read the disk.
    *
+   * @param leastBlock earlier blocks may be left out, which spares the reads of old files
    * @return false if a bad page may have named more
    */
   @SuppressWarnings("ReferenceEquality")
-  public boolean search(long print, IntConsumer blocks) {
+  public boolean search(long print, long leastBlock, IntConsumer blocks) {
     Losses before = losses;
     @Nullable PrintFile[][] now = files.now();
     boolean lost = isLost(print, before);
     try {
       for (int tier = 0; tier < now.length; tier++) {
         PrintFile file = now[tier][tiers.get(tier).fileOf(print)];
-        if (file != null && file.mayHold(print)) {
+        if (file != null && file.listing.mostBlock() >= leastBlock && file.mayHold(print)) {
           file.search(print, blocks);
         }
       }
@@ -126,7 +127,7 @@ public final class Fingerprints implements AutoCloseable {
       if (now == files.now()) {
         throw closed;
       }
-      return search(print, blocks);
+      return search(print, leastBlock, blocks);
     }
   }
 

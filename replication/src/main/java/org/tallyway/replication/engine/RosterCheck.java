@@ -78,6 +78,10 @@ final class RosterCheck {
       pause = PAUSE;
       nextReadAt = loop.nanoTime();
     }
+    if (mayBeReplaced) {
+      // Callers are waiting for the answer.
+      nextReadAt = loop.nanoTime();
+    }
     if (!settled && log.commitIndex() >= Math.max(own.index(), leadership.firstIndex())) {
       read(
           held -> {

@@ -3,6 +3,8 @@
 An archive must take 300,000 entries a second, prove any of a billion slots in a few reads, list one
 account's entries, and age by 31 million windows a year without its heap or its file count following.
 
+This is the form of the recent windows. Older ones are now [packed into objects](history-in-objects.md).
+
 ## Choices
 
 **Tiles of 32.** Only every fifth level of a tree is stored. By arithmetic, tiles of 256 (the usual

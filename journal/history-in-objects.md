@@ -63,22 +63,27 @@ Each piece of a chain goes on by itself, so one slow request delays no other. Re
 Letting a reader release the lock and block would have been the least code. But the simulator has one thread, and a silent store would have held every reader. So a read that lacks a block throws `NotFetched`, and is run again once the block has come.
 The provers stayed as they were. A request pins only the slots that it wants, about 1 KB each, since 1,500 blocks would be 39 MB. Demands have a queue of their own, so that no crowd of statements can cost the bond.
 
-A watch never needs an old entry to vouch. It compared roots through a seal's frontier, which is now in a block, and it looked up the earlier leaf of a reused ordinal while appending. It now excludes that window at once, and fetches the evidence afterwards.
+A watch never needs an old entry to vouch. It compared roots through a seal's frontier, which is now in a block, and it looked up the earlier leaf of a reused ordinal while appending. It now saves the link with its suspicion, and fetches the evidence afterwards.
 
 ## Measured
 
-`HistoryBenchmark`, with 10 million decisions about 300,000 accounts, a fifth of them about 1,000. Windows held 6,000, and ciphertexts 113.5 bytes. It is one run on three cores of a machine whose load average was 30 to 50.
+`HistoryBenchmark`, with 10 million decisions, a fifth of them about 1,000 accounts, and ciphertexts of 113.5 bytes. Each column is one run on three cores of a busy machine. The second has the shape of the ten-year target, and newer counts.
 The store was a folder that waits 60 ms, with no HTTP. Every answer was checked.
 
-| | |
-| --- | --- |
-| bytes a decision in objects | 199.1, against 290 |
-| on the node for good: rows of blocks; anchors | 0.34; 2.4, with 33 decisions an account |
-| processor time to append, counts included; to pack | 1.8 µs; 1.3 µs |
-| a cold statement of 1,500 entries | 1.05 to 1.14 s |
-| cold leaves a second; cold entries by ordinal | 1,950; 258 |
-| a statement from local objects | 170 to 270 ms |
-| leaves a second from local objects, on one thread | 6,000 |
+| Decisions in a window; for an account | 6,000; 33 | 476; 770 |
+| --- | --- | --- |
+| bytes a decision in objects, against 290 | 199.1 | 199.5 |
+| on the node for good: anchors; blocks' rows; windows | 2.4; 0.34; 0.05 | 1.7; 0.37; 0.70 |
+| µs to append, counts included; to pack | 1.8; 1.3 | 1.1; 1.4 |
+| a cold statement of 1,500 entries | 1.05 to 1.14 s | 1.07 to 1.12 s |
+| cold leaves a second; cold entries by ordinal | 1,950; 258 | 1,910; 242 |
+| a statement from local objects | 170 to 270 ms | 110 to 300 ms |
+| leaves a second from local objects, on one thread | 6,000 | 7,100 |
+
+So ten years leave 420 GB of the archive on each node, where 150 was hoped for. Compressing the anchors was not tried.
+
+On real processes, the last release logged 300,000 decisions. After the upgrade, all three replicas and both watches were killed while packing. All five then made the same 46 objects, and 1,500 old receipts came back unchanged and were proven.
+An emptied replica was ready after 8 s, and had every object 2 s later.
 
 Local reads became slower, since they rehash 32 entries. The [old layout](archive-layout.md#measured) made 21,000 proofs a second, and a page of 1,000 in 30 ms, on a quieter machine.
 
@@ -87,6 +92,10 @@ Two thirds of the packer's time is hashing: the commitment that it drops, the le
 ## What the tests found
 
 A test cut a recent file short inside its packed part. The search for gaps then failed on a position that had been given up, so the gap would never have been refilled.
+
+The first version cached single slots, and no blocks. A file that was sent again then read a whole block for each of its decisions, which took most of the leader's time. The last 64 blocks are now kept.
+
+It also fetched old receipts in the demands' queue, with no bound. They now have their own.
 
 Two fault tests flipped a bit in the lane's first entry, and waited for the damage to be noticed. Nothing reads that place once it is packed. They now damage bytes that are in use.
 

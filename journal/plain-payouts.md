@@ -38,7 +38,7 @@ The steps were not timed apart on a quiet machine. Four busy cores gave a third 
 
 ## Overload
 
-A cold cluster on four cores, offered 10,000 payouts at once, paid 1,800 a second and refused 11,460, mostly with `no_leader`. With 800 at once, and 25 s longer to warm up, it paid 9,200. The leader's profile was mostly repeats, so clients were sending their work again. They give a node up once a health probe has waited 250 ms, and the front loops were encrypting lists.
+A cold cluster on four cores, offered 10,000 payouts at once, paid 1,800 a second and refused 11,460, mostly with `no_leader`. With 800 at once, and 25 s longer to warm up, it paid 9,200. Repeats were the largest part of the leader's profile, so clients were sending their work again. The likely cause is that they give a node up once a health probe has waited 250 ms, while the front loops were encrypting lists. That run's logs were not kept.
 
 - Lists of over 64 are encrypted by workers.
 - A client that gives up on the same node again within 5 s waits twice as long each time, up to eight times.

@@ -35,4 +35,11 @@ So a request also stops counting once a clearly younger one has been passed on.
 Flow control only moves the queue. In order, each request would leave just before its time limit, and end unknown. The client therefore sends its newest instant request first once its queue is 100 ms long.
 It also no longer takes a node that pushes back for one that is down. That had sent the load round through the followers.
 
+## What it gained
+
+A warm local cluster and its generator shared four cores of a busy machine. Flat out it paid 7,900 single payouts a second. Offered 30,000 with `--shed`, it paid 8,600 and 7,500, of which 6,500 and 5,500 within 250 ms, and kept its leaders.
+An earlier run, less warm and on a busier machine, paid 5,900, only 2,200 of them in time, and had one change of leader. The goal of 90% in time was missed. How much of the wait was the starved generator's own was not measured.
+
+Without `--shed`, a flood measures only the generator's backlog: a tenth or less was in time.
+
 **Cost.** After a stall, the oldest requests wait longest. When disks turn very slow, the limit first falls, and in the model takes up to half a minute to recover from a path of 3 s.

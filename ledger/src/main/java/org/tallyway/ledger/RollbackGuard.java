@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.store.History;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledger.store.Roster;
@@ -23,6 +25,7 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replica.Holding;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
@@ -85,6 +88,8 @@ final class RollbackGuard {
 
     /** An open leader gives it no mark before this. */
     long leastIndex;
+
+    Loop.@Nullable Timer patience;
 
     Call(RpcRequest request) {
       this.request = request;
@@ -273,9 +278,11 @@ final class RollbackGuard {
       }
     }
     current.waiting.add(call);
-    world
-        .loop()
-        .schedule(newcomer && current.open ? NEWCOMERS_PACE : PACE, () -> answer(current, call));
+    call.patience =
+        world
+            .loop()
+            .schedule(
+                newcomer && current.open ? NEWCOMERS_PACE : PACE, () -> answer(current, call));
     review();
   }
 
@@ -552,6 +559,7 @@ final class RollbackGuard {
 
   private void answer(Spell current, Call call) {
     if (current.waiting.remove(call)) {
+      Objects.requireNonNull(call.patience).cancel();
       Optional<Mark> later = laterMarkFor(call);
       if (later.isPresent()) {
         current.testimony.pace().gave(call.request.caller(), call.held, world.loop().nanoTime());

@@ -22,7 +22,12 @@ final class PackedWindow implements WindowSlots, Windows.Filled {
     }
   }
 
-  private static final Predicate<StoredEntry> NO_LINKS = _ -> false;
+  private record NoLinks() implements Predicate<StoredEntry> {
+    @Override
+    public boolean test(StoredEntry entry) {
+      return false;
+    }
+  }
 
   private final PackedWindows packed;
   private final long firstSlot;
@@ -111,7 +116,7 @@ final class PackedWindow implements WindowSlots, Windows.Filled {
       local = packed.local(place);
       lacked = local.isEmpty() ? place : null;
     }
-    return packed.part(local, new NotFetched.Want(place, new Run(from, to), NO_LINKS));
+    return packed.part(local, new NotFetched.Want(place, new Run(from, to), new NoLinks()));
   }
 
   private static int blockEnd(int index) {

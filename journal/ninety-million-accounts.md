@@ -40,4 +40,4 @@ Both changes were measured together, by opening the same files alone in a proces
 That is a halving, where the copies alone promised a fifth. In a starting watch about 45% of what is left is the collector, moving buckets that are about to be replaced. It is still too slow for a
 whole lane to restart within a seal's deadline on few cores. Counting each bucket's rows in a first pass, or one flat table off the heap, would remove the copies. Neither was built.
 
-The figures under load are in [sizing](../docs/sizing.md#ninety-million-accounts). `scale proofs` did not end within the 90 s that it was given on those cores, so there are none for proofs.
+The figures under load are in [sizing](sizes-before-objects.md#ninety-million-accounts). `scale proofs` did not end within the 90 s that it was given on those cores, so there are none for proofs.

@@ -257,7 +257,7 @@ that were kept from before the rotation were then paid, proved, and issued again
 
 ### 300 gateways
 
-One race at 16b9b84 met its goals: [sizing.md](../docs/sizing.md#300-gateways) has it. The gateways' machines cut by a
+One race at 16b9b84 met its goals: [sizing.md](sizes-before-objects.md#300-gateways) has it. The gateways' machines cut by a
 timetable of the race's seed, in both directions.
 
 ### Three sites, again

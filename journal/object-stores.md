@@ -38,3 +38,15 @@ The first is refused outright. For the others each store gets a label that only 
 - Each node reads each new object back once from each store, and then 1 MiB a second for ever. At that rate one node takes about a year to read 30 TB, so a silent change in both stores' copies of one object within months would go unmended.
   A missing or shortened object is found within about a day, and any bad range that a caller reads is mended at once.
 - After a change of plan, or with an empty disk, a node asks each store about every object, one at a time. At 60 ms, 440,000 objects take 7 hours. It votes meanwhile, and sees to the newest objects first.
+
+## The promise check
+
+The plan `cold-history` ran twice, with seed 4401, at 400 decisions a second, on three cores of a machine whose load average was about 200.
+
+**The first run failed**, with 2,563 violations. A node took 25 to 70 s to start, so killing two replicas left the lane without a quorum for 27 s, and it missed four seals. The ledger, which has no stores, had 19 elections.
+Then 521 ids never got their receipts, and the other violations that were read are the judge not knowing those leaves. Nothing was paid twice, and every demand was answered.
+
+The load does not explain all of it. Those ids were sent again for minutes, by when their entries were only in the stores, and a log's heap rose from 160 to 742 MB. Cold reads for old receipts had no bound, and shared the demands' queue.
+That they filled the heap is a guess, since no dump was taken. They now have a bounded queue of their own, which `ColdReadBoundsTest` covers.
+
+The second run had that bound, and many unrelated changes. It passed, with 116,890 decisions, 1,189 statements and a largest heap of 188 MB. The plan has not run at the full rate.

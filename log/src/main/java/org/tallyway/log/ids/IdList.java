@@ -21,6 +21,11 @@ final class IdList {
     void visit(long high, long low, long batchStart, int batchSize, int position);
   }
 
+  /** Picks ids by their two halves. */
+  interface Choice {
+    boolean has(long high, long low);
+  }
+
   /** The id's two halves, and its batch's first slot. */
   private static final int WORDS = 3;
 
@@ -51,22 +56,41 @@ final class IdList {
 
   /** Goes through what {@link #encode} made. */
   static void decode(byte[] bytes, Visitor visitor) {
+    decode(bytes, (_, _) -> true, visitor);
+  }
+
+  /** The same for some of the ids. It reads the places only as far as the last of those. */
+  static void decode(byte[] bytes, Choice wanted, Visitor visitor) {
+    ByteBuffer ids = ByteBuffer.wrap(bytes);
+    int count = ids.getInt();
+    int placesAt = Integer.BYTES + count * IdKey.BYTES;
+    var places = new Decoder(bytes, placesAt, bytes.length - placesAt);
     long batchStart = 0;
-    for (var in = new Decoder(bytes); in.remaining() > 0; ) {
-      batchStart ^= in.number();
-      int batchSize = in.number(BatchHeader.MAX_COUNT);
-      int position = in.number(BatchHeader.MAX_COUNT);
-      for (var ids = ByteBuffer.wrap(in.raw(in.number(in.remaining()) * IdKey.BYTES));
-          ids.hasRemaining(); ) {
-        visitor.visit(ids.getLong(), ids.getLong(), batchStart, batchSize, position);
-        position += Integer.signum(batchSize);
+    int batchSize = 0;
+    int position = 0;
+    for (int number = 0, first = 0, end = 0; number < count; number++) {
+      long high = ids.getLong(Integer.BYTES + number * IdKey.BYTES);
+      long low = ids.getLong(Integer.BYTES + number * IdKey.BYTES + Long.BYTES);
+      if (wanted.has(high, low)) {
+        while (end <= number) {
+          batchStart ^= places.number();
+          batchSize = places.number(BatchHeader.MAX_COUNT);
+          position = places.number(BatchHeader.MAX_COUNT);
+          first = end;
+          end += places.number(count);
+        }
+        visitor.visit(
+            high, low, batchStart, batchSize, batchSize == 0 ? 0 : position + number - first);
       }
     }
   }
 
-  /** The ids with these numbers. Those that follow each other in one batch share a header. */
+  /** The ids with these numbers, and then one place for each run of them in one batch. */
   byte[] encode(int from, int to) {
-    var out = new Encoder((to - from) * (IdKey.BYTES + 1));
+    var out = new Encoder((to - from + 1) * (IdKey.BYTES + 1)).i32(to - from);
+    for (int number = from; number < to; number++) {
+      out.i64(words[number * WORDS]).i64(words[number * WORDS + 1]);
+    }
     long batchStart = 0;
     for (int first = from, end; first < to; first = end) {
       int step = Integer.signum(places[first]);
@@ -77,9 +101,6 @@ final class IdList {
       out.number(batchStart ^ startOf(first)).number(places[first] >>> Short.SIZE);
       out.number((short) places[first]).number(end - first);
       batchStart = startOf(first);
-      for (int number = first; number < end; number++) {
-        out.i64(words[number * WORDS]).i64(words[number * WORDS + 1]);
-      }
     }
     return out.toArray();
   }

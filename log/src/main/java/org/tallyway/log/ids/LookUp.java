@@ -122,10 +122,8 @@ final class LookUp {
     long endings = wanted.stream().mapToLong(id -> 1L << id.low()).reduce(0, (a, b) -> a | b);
     IdList.decode(
         text.get(),
-        (high, low, batchStart, batchSize, position) -> {
-          if ((endings & (1L << low)) != 0 && wanted.contains(new IdKey(high, low))) {
-            found.put(new IdKey(high, low), IdList.stateOf(batchStart, batchSize, position));
-          }
-        });
+        (high, low) -> (endings & (1L << low)) != 0 && wanted.contains(new IdKey(high, low)),
+        (high, low, batchStart, batchSize, position) ->
+            found.put(new IdKey(high, low), IdList.stateOf(batchStart, batchSize, position)));
   }
 }

@@ -23,6 +23,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [naming-a-seal](naming-a-seal.md) | How a demand reaches a counts root that is wrong only once, and why no honest log is slashed by it. |
 | [publishing-retirements](publishing-retirements.md) | How every node learns of a retired certificate. |
 | [ids-in-tables](ids-in-tables.md) | A table brings only ids that a spreadsheet leaves alone. |
+| [second-decision-version](second-decision-version.md) | One new form of a decision for releases, reissues and addresses, which readers get first. |
 
 ## Replication and transport
 
@@ -99,6 +100,30 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [statement-profiles](statement-profiles.md) | A table is read by a profile that a person confirmed, and guesses only propose it. |
 | [statement-memory](statement-memory.md) | Each bank's statements are remembered, so a payment is awaited before it is missing. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What ending the known losses cost, and which regression scripts its rules outdated. |
+
+## The paced path
+
+| Entry | Decision |
+| --- | --- |
+| [whole-batches](whole-batches.md) | The design of the payment path, its budget, and how near it came. |
+| [paced-rounds](paced-rounds.md) | A round leaves once a beat, when the loops have brought what they read. |
+| [plain-payouts](plain-payouts.md) | A short way through the log that can only say yes. |
+| [batches-at-the-gateway](batches-at-the-gateway.md) | One claim for a run, answering before recording, and what rides on the ledger's rounds. |
+| [one-owner-of-outcomes](one-owner-of-outcomes.md) | The ledger appends numbered facts, and the book follows them by one cursor. |
+| [http-on-netty](http-on-netty.md) | The server uses Netty's frame listener, and reads a busy connection once a beat. |
+| [pushing-back](pushing-back.md) | A caller's HTTP/2 window follows how long its payouts stay in the log. |
+| [bulk-by-waits](bulk-by-waits.md) | Bulk takes what cash-outs leave. |
+
+## An old log
+
+| Entry | Decision |
+| --- | --- |
+| [history-in-objects](history-in-objects.md) | Closed history as blocks that prove themselves, and why tags stay whole. |
+| [object-stores](object-stores.md) | When a local copy may go, and how a read gets past a failing store. |
+| [ids-at-any-age](ids-at-any-age.md) | Tiers of fingerprints against a hash file and RocksDB, at 2 billion ids. |
+| [counts-log-and-sweep](counts-log-and-sweep.md) | Changes to the counts go to a short log, and an even sweep stores them. |
+| [backing-up-a-running-node](backing-up-a-running-node.md) | A backup is what a power cut could have left. |
+| [sizes-before-objects](sizes-before-objects.md) | What a long history took while every node kept all of it. |
 
 ## Auditing
 

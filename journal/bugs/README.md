@@ -151,6 +151,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [id-with-plainer-letters-paid-twice](id-with-plainer-letters-paid-twice.md) | An id whose letters were saved in another code page was paid twice |
 | [in-doubt-not-listed](in-doubt-not-listed.md) | Payouts needed a person by their look-up, and the list was empty |
 | [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
+| [journal-is-not-refilled-from-a-watch](journal-is-not-refilled-from-a-watch.md) | A journal of ids that was cut short everywhere stayed so, and stopped every cancellation of a free id |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
 | [key-rotation-frees-false-receipt](key-rotation-frees-false-receipt.md) | A key rotation disowned a receipt in a window that was never reserved |
 | [keyless-node-refuses-paid-payout](keyless-node-refuses-paid-payout.md) | A log node that lacked a bank's key called a paid payout `invalid` |
@@ -203,6 +204,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [old-ledger-unwitnessed](old-ledger-unwitnessed.md) | A copy of a shard that no watch had heard paid its receipts again |
 | [old-trust-file-stops-seals](old-trust-file-stops-seals.md) | An older trust file stopped the seals of a working lane |
 | [old-watch-hides-part-return](old-watch-hides-part-return.md) | A watch of 0.2.0 signed a payment as plainly paid, though a part had come back |
+| [one-bad-piece-drops-the-journal-copy](one-bad-piece-drops-the-journal-copy.md) | One bad piece made a watch drop its whole copy of a journal |
 | [one-bank-exhausts-gateway-heap](one-bank-exhausts-gateway-heap.md) | One bank's endless answers halted every gateway |
 | [one-bank-returns-another-banks-payment](one-bank-returns-another-banks-payment.md) | One bank's word returned another bank's payment |
 | [one-doubt-stops-a-rate-limited-bank](one-doubt-stops-a-rate-limited-bank.md) | One doubt stopped a bank with a low rate limit |
@@ -221,7 +223,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [other-debit-settles-unpaid-payment](other-debit-settles-unpaid-payment.md) | Any debit that mentioned a forgotten payment settled it |
 | [other-directory-frees-sent-transfer](other-directory-frees-sent-transfer.md) | A gateway with another directory freed a transfer that had left |
 | [other-status-column-hides-debits](other-status-column-hides-debits.md) | A `Pending` in any status column hid a booked debit |
-| [overdue-payout-paid-after-a-freeze](overdue-payout-paid-after-a-freeze.md) | Payouts past their age limit were paid when a frozen gateway woke (open) |
+| [overdue-payout-paid-after-a-freeze](overdue-payout-paid-after-a-freeze.md) | Payouts past their age limit were paid when a frozen gateway woke |
 | [overdue-payout-paid-after-outage](overdue-payout-paid-after-outage.md) | A payout past its age limit was paid after an outage |
 | [overturned-rejection-reads-rejected](overturned-rejection-reads-rejected.md) | A payout that its bank had settled after all could still read `rejected` |
 | [pack-brings-back-old-account-form](pack-brings-back-old-account-form.md) | A routine pack took an account form back to an earlier one |
@@ -274,6 +276,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [repeat-outwaits-wait-ms](repeat-outwaits-wait-ms.md) | A repeated payout outwaited `wait_ms` |
 | [repeated-funds-report-pauses-bank](repeated-funds-report-pauses-bank.md) | An old refusal for funds paused the bank again |
 | [replace-interrupted](replace-interrupted.md) | An interrupted `up --replace` could not be finished |
+| [replaced-replicas-answer-from-the-past](replaced-replicas-answer-from-the-past.md) | Replaced replicas answered from the past while the board was down |
 | [replayed-bar-is-forgotten](replayed-bar-is-forgotten.md) | A replica that replayed its log could give a barred id a slot |
 | [replica-from-before-key-rotation-loses-bond](replica-from-before-key-rotation-loses-bond.md) | A replica without the new signing key led, and missed the seals |
 | [report-after-ruling-is-ignored](report-after-ruling-is-ignored.md) | A report that contradicted a ruling was ignored |
@@ -344,6 +347,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [sleeping-gateway-sends-after-ruling](sleeping-gateway-sends-after-ruling.md) | A gateway whose machine had slept could send after a ruling |
 | [slow-clock-resends-expired-key](slow-clock-resends-expired-key.md) | A slow clock sent an expired idempotency key again |
 | [slow-disk-blocks-every-election](slow-disk-blocks-every-election.md) | One slow disk blocked every election, and an honest operator lost the bond |
+| [slow-first-status-fails-a-receipt](slow-first-status-fails-a-receipt.md) | A sound receipt was "not verified" while the first status was slow |
+| [slow-ledger-outlasts-its-grants](slow-ledger-outlasts-its-grants.md) | A shard with slow disks made grants that were too old to use |
 | [slow-share-never-sends-gathered-file](slow-share-never-sends-gathered-file.md) | On a slow share, a full gathered file never left |
 | [slow-witness-stops-payments-unnamed](slow-witness-stops-payments-unnamed.md) | A slow witness stopped all payments, and nothing said so |
 | [snapshot-of-running-lane-signs-twice](snapshot-of-running-lane-signs-twice.md) | A snapshot of a running lane signed slots twice |

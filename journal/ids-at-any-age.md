@@ -48,11 +48,13 @@ From 0 to 60 million ids, with a durable point for each million. It counts all t
 
 | Processor time for an id | Leader | Follower |
 | --- | --- | --- |
-| Tiers, as first written | 1.14 to 1.23 µs | 0.58 to 0.86 µs |
+| RocksDB behind a filter on the heap, as before; one run, on a busier machine | 2.8 µs | 2.2 µs |
+| Tiers, as first written, under a profiler | 1.14 to 1.23 µs | 0.58 to 0.86 µs |
+| With a batch's memory fetched at once, smaller tables on the loop, and fewer checks in a merge | **0.82 to 0.95 µs** | **0.46 to 0.83 µs** |
 
 The guess was that merging would be the largest cost. It was a third. Another third was misses of the cache, in the filters and the tables of new ids, which a short loop over the whole batch overlaps.
 
-The heap holds two volumes of 18 MB, a few more while the merger is behind, and at most 143 MB of filters. Opening took 113 ms with 60 million ids, and 128 ms with 2 billion. The filters are then made again in the background.
+The heap holds two volumes of 18 MB, a few more while the merger is behind, and at most 143 MB of filters. Opening took 113 to 169 ms with 60 million ids, and 128 ms with 2 billion. The filters are then made again in the background.
 
 ## The exact ids
 
@@ -65,6 +67,21 @@ The price is a block of 256 KB. A look-up of one old id at random takes about 0.
 
 Volumes begin at one replicated command, which also carries their key, and are cut by count. So replicas make the same objects, upload them once, and mend each other's.
 Fingerprints are AES under that key. Without a key, a caller could search for ids that match, and make each wait for a store.
+
+## The old ids
+
+Release 0.2.1's records move into volumes of their own, half a million in each write, at 1.7 µs an id. They come in the order of their hashes, so an old file that is sent again reads a block for each id.
+That takes 0.5 to 0.7 ms, or a request to a store. Sorting them by slot first would need an external sort that survives crashes, and was not built.
+
+A cluster on three cores took 720,000 decisions on release 0.2.1, was upgraded, and took 2.8 million more. Its log was killed twice, and a third time with every replica's index deleted. Then 40,000 of the decisions were sent again, and got their first receipts.
+
+| After 3.54 million decisions in lists, none paid | On the replica's own disk | In objects |
+| --- | --- | --- |
+| Fingerprints | 20 MiB | |
+| Volumes | | 57 MiB |
+| Locked keys | | 109 MiB |
+| The book and the newest ids | 29 MiB | |
+| The journal and the export | 34 MiB | |
 
 ## Crashes and damage
 

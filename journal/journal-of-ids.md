@@ -68,7 +68,7 @@ All 30,000 answers were right, and no bond was lost.
 
 With [ids in volumes](ids-at-any-age.md), a replica still stored each id twice and each locked key twice: 63 bytes a decision in the journal, and 41 in the book. Both were on its own disk, which is 15 TB after ten years.
 
-| Option | Bytes a decision for ids, keys and journal | Verdict |
+| Option | Bytes a decision for ids, keys and journal, by arithmetic | Verdict |
 | --- | --- | --- |
 | Move closed pieces into objects | 126, of which 47 are local | It bounds the journal's disk, and saves nothing. Taken for the watches. |
 | Make closed pieces the exact index, and the home of the keys | about 60 | Reasoned, not built. Nothing would be a spare of anything, old ids have no pieces, and a hole that is [given up](bugs/journal-is-not-refilled-from-a-watch.md) would lose ids. |

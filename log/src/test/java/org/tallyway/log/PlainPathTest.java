@@ -6,19 +6,38 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.IdSizes;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Draft;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.flow.Urgency;
 
 class PlainPathTest {
-  private final Rig rig = new Rig(1, 1);
+  private final Rig rig = roomyRig();
   private final RigEngine engine = new RigEngine(rig, rig.node(0));
   private final List<PayoutResult> results = new ArrayList<>();
+
+  /** The rig's own sizes would have it merge files for every few ids. */
+  private static Rig roomyRig() {
+    var rig = new Rig(1, 1, 0);
+    rig.idSizes = IdSizes.USUAL;
+    rig.recentIds = 1 << 17;
+    rig.reinstall();
+    rig.run(2);
+    return rig;
+  }
 
   private void start(Decision... decisions) {
     RigNode leader = rig.node(0);
@@ -100,6 +119,35 @@ class PlainPathTest {
 
     assertThat(engine.pay(Rig.decision("a")).outcome())
         .isIn(PaymentOutcome.UNKNOWN, PaymentOutcome.IN_DOUBT);
+  }
+
+  @Test
+  void aPayoutWaitsForWritersThatAreFarBehind() {
+    RigNode leader = rig.node(0);
+    leader.writers.pause();
+    var body = new Body(Hash.ZERO, Bytes.wrap(new byte[Body.SALT_BYTES]), Bytes.wrap(new byte[0]));
+    while (!leader.core.lane().machine().orElseThrow().store().behind()) {
+      List<Draft> drafts =
+          Stream.generate(
+                  () -> new Draft(IdKey.of(Hash.random(rig.random)), Hash.ZERO, Hash.ZERO, body))
+              .limit(4096)
+              .toList();
+      var _ =
+          rig.clock.await(
+              leader
+                  .core
+                  .lane()
+                  .replica()
+                  .submit(new Command.Issue(0, Decoder.MAX_NUMBER, drafts).toBytes()));
+    }
+    start(Rig.decision("a"));
+    rig.run(0.2);
+    assertThat(results).isEmpty();
+
+    leader.writers.resume();
+    rig.run(0.2);
+
+    assertThat(results).singleElement().matches(PlainPathTest::isExecuted);
   }
 
   @Test

@@ -58,6 +58,7 @@ final class Rig {
   /** For the nodes that start from now on. */
   IdSizes idSizes = IdSizes.TINY.withJournalBytes(IdSizes.USUAL.journalBytes());
 
+  int recentIds = RigNode.RECENT_IDS;
   final List<RigNode> nodes = new ArrayList<>();
   UnaryOperator<byte[]> commands = UnaryOperator.identity();
   UnaryOperator<Batch> indexWrites = UnaryOperator.identity();

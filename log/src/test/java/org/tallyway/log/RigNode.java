@@ -39,7 +39,7 @@ final class RigNode {
   private static final Instant FOUNDED = Instant.parse("2027-01-01T00:00:00Z");
 
   /** So few that look-ups often have to go back to the stored index. */
-  private static final int RECENT_IDS = 4;
+  static final int RECENT_IDS = 4;
 
   final String name;
   final int lane;
@@ -250,7 +250,7 @@ final class RigNode {
                             .keepHistoryIn(objects, writers, objectTileBytes),
                     bookkeeper,
                     new LaneStore.Writers(writers, writers, writers, writers, writers)),
-            RECENT_IDS,
+            rig.recentIds,
             rig.board.client(name, loop, () -> reachesBoard),
             () -> diskLow,
             accountLimit,

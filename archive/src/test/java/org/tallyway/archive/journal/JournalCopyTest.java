@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.serve.HistoryApi;
@@ -26,6 +28,8 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryFolders;
@@ -177,6 +181,24 @@ class JournalCopyTest {
     assertThat(holds(JOURNAL.getFirst())).isTrue();
   }
 
+  @Test
+  void aBackupOfARunningCopyHasEveryPieceThoughTheCopyGoesOnPacking(@TempDir Path disk) {
+    copy.close();
+    home = new PackedPieces.Home(StoredObjects.localOnly(folder), 2 << 10);
+    copy = open(new DiskDirectory(disk.resolve("live")));
+    runForSomeMinutes();
+
+    assertThat(copy.export(disk.resolve("backup"))).isTrue();
+    offered = JOURNAL;
+    runForSomeMinutes();
+    copy.close();
+    offered = List.of();
+    copy = open(new DiskDirectory(disk.resolve("backup")));
+
+    assertThat(missing()).isEmpty();
+    copy.close();
+  }
+
   private void packSome(StoredObjects objects) {
     copy.close();
     home = new PackedPieces.Home(objects, 1 << 10);
@@ -216,10 +238,14 @@ class JournalCopyTest {
   }
 
   private JournalCopy open() {
+    return open(directory);
+  }
+
+  private JournalCopy open(Directory files) {
     var loop = clock.newLoop();
     return new JournalCopy(
         new JournalCopy.World(
-            0, loop, loop, directory, home, () -> List.of(new LogNode()), () -> 1000));
+            0, loop, loop, files, home, () -> List.of(new LogNode()), () -> 1000));
   }
 
   private final class LogNode implements HistoryApi {

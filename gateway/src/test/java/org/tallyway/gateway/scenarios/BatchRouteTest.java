@@ -1,0 +1,117 @@
+package org.tallyway.gateway.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.FrameAnswer;
+import org.tallyway.gateway.GatewayRoutes;
+import org.tallyway.gateway.doubt.LogKeys;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.receipt.BatchFrame;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.testkit.SimulatedHttp;
+
+/** The log's frames and their answers, over simulated HTTP. */
+class BatchRouteTest implements FrameAnswer.Listener {
+  private final PaymentSide side = new PaymentSide(9);
+  private final SimulatedHttp http = new SimulatedHttp(side.network);
+  private final List<String> heard = new ArrayList<>();
+  private final List<Receipt> batch =
+      side.stage.issue(
+          Stream.of("bank-1", "bank-0", "unserved")
+              .map(bank -> side.stage.decision(Kind.PAY, bank, "A1"))
+              .toList());
+
+  BatchRouteTest() {
+    new GatewayRoutes(
+            Map.of(side.loopOf(0), side.gateway(0)),
+            List.of(),
+            new LogKeys(http.client("gateway", side.outside), _ -> List.of(), () -> ""),
+            new Metrics())
+        .addTo(http.listen("gateway", side.loopOf(0)));
+  }
+
+  @Test
+  void eachResultComesOnceAndNoneWaitsForASlowerBank() {
+    side.line("bank-1").transferDelay = Duration.ofSeconds(1);
+    CompletableFuture<Integer> status = post(frame(true));
+    side.runFor(Duration.ofMillis(200));
+    assertThat(heard).containsExactlyInAnyOrder("taken", "1 executed", "2 wrong_bank");
+    assertThat(side.clock.await(status)).isEqualTo(200);
+    assertThat(heard).hasSize(4).endsWith("0 executed");
+  }
+
+  @Test
+  void aFrameThatIsCutChangedOrHasNothingToPayIsRefusedWhole() {
+    byte[] changed = frame(true);
+    changed[changed.length - 1] ^= 1;
+    for (byte[] bad : List.of(changed, Arrays.copyOf(changed, 300), new byte[0], frame(false))) {
+      assertThat(side.clock.await(post(bad))).isEqualTo(400);
+    }
+    assertThat(side.executed()).isEmpty();
+  }
+
+  private byte[] frame(boolean toPay) {
+    var frame = new BatchFrame.Writer(batch.getFirst().publicPart().batch());
+    for (Receipt receipt : batch) {
+      if (toPay) {
+        frame.pay(receipt.publicPart().leaf(), receipt.body());
+      } else {
+        frame.skip(receipt.publicPart().leaf().hash());
+      }
+    }
+    return frame.toBytes();
+  }
+
+  private CompletableFuture<Integer> post(byte[] frame) {
+    var status = new CompletableFuture<Integer>();
+    var reader = new FrameAnswer.Reader(this);
+    http.client("log", side.outside)
+        .send(
+            Request.post(
+                URI.create("http://gateway"), FrameAnswer.PATH, frame, Duration.ofSeconds(5)),
+            () -> true,
+            part -> reader.read(part.body()),
+            result -> {
+              Response last = ((HttpResult.Answered) result).response();
+              if (last.status() == 200) {
+                reader.read(last.body());
+              }
+              status.complete(last.status());
+            });
+    return status;
+  }
+
+  @Override
+  public void executed(int position) {
+    heard.add(position + " executed");
+  }
+
+  @Override
+  public void other(int position, JsonValue reply) {
+    heard.add(position + " " + reply.text("reason"));
+  }
+
+  @Override
+  public void taken() {
+    heard.add("taken");
+  }
+
+  @Override
+  public void crowded() {
+    heard.add("crowded");
+  }
+}

@@ -40,7 +40,7 @@ record Recipes(Positions positions, List<Recipe> objects) implements Wire {
       return new Recipe(
           ObjectId.decode(in),
           in.u8(),
-          Piece.values()[in.u8()],
+          in.choice(Piece.values()),
           in.number(),
           in.list(Integer.MAX_VALUE, Decoder::i32));
     }

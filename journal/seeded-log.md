@@ -31,13 +31,13 @@ Each column is one run of the steps in `scripts/old-log-figures`. One store is d
 | An empty replica serves again | 5.6 s | 14 s | 27 s |
 | Demands | 20,000, the slowest in 19.5 s | 2,000, the slowest in 11 s | 1,000, stopped after 30 s |
 
-The two that were stopped ran out of the time allowed for them. Whether the load alone made them slow is not known.
+**Do not rely on the last column, apart from its preload and sizes.** Other tests used the same ports and cores meanwhile. Two steps ran out of the time allowed for them, and the cause is not known.
 
 **The goal of 2 s for a statement is missed.** The guess was that the store's own work was to blame, but the second node is hardly quicker. The archive alone [takes 1.1 s](history-in-objects.md), or 16 requests in turn, and 3.2 s is three times that. The cause has not been found.
 
 **The goal of 1 TB on a node is missed**, by arithmetic: [1.8 TB](../docs/sizing.md). Half of it is the ids' fingerprints, which took 574 MiB for 100 million. An empty replica must copy all that, so an hour needs 500 MB a second.
 
-On the longer log, a watch took about 80 s to serve at its first start, when it compares every window's roots. Its second start took under 40 s.
+In that same disturbed run, a watch took about 80 s to serve at its first start, when it compares every window's roots. Its second start took under 40 s.
 
 ## Not measured
 

@@ -111,6 +111,21 @@ class MainTest {
   }
 
   @Test
+  void aBackupCarriesNoNoteThatObjectsWereFetched(@TempDir Path temporary) throws IOException {
+    String dir = "--dir=" + temporary.resolve("all");
+    Path backup = temporary.resolve("backup");
+    run(0, "init", "sandbox", "--hosts", "a.invalid", dir);
+    Path data = temporary.resolve("all/parties/operator/data/log-0-0");
+    for (String part : List.of("raft", "state", "objects")) {
+      Files.writeString(Files.createDirectory(data.resolve(part)).resolve("file"), "kept");
+    }
+    Files.writeString(data.resolve("objects/_progress"), "newer than the list of files");
+    run(0, "backup", "log-0-0", "--to=" + backup, dir);
+
+    assertThat(names(backup.resolve("data/objects"))).containsExactly("file");
+  }
+
+  @Test
   void aFounderWithADiskOfItsOwnGetsItsMarkerOnce(@TempDir Path temporary) throws IOException {
     String dir = "--dir=" + temporary.resolve("all");
     run(0, "init", "sandbox", "--hosts", "a.invalid", dir);

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -61,6 +62,9 @@ final class Keeper {
   private final Optional<Counter> mended;
   private final Map<String, Walks> walks = new ConcurrentSkipListMap<>();
 
+  private final AtomicInteger replacements = new AtomicInteger();
+  private volatile int replacementsWalked = -1;
+
   /** Guarded by this. */
   private final SequencedMap<ObjectId, Task> retries = new LinkedHashMap<>();
 
@@ -104,6 +108,7 @@ final class Keeper {
                 walk.apply("revisit"),
                 walk.apply("verify")));
     if (before != null) {
+      replacements.incrementAndGet();
       List.of(before.newest(), before.placing(), before.revisiting(), before.verifying())
           .forEach(Walk::end);
     }
@@ -123,13 +128,23 @@ final class Keeper {
     return failing() + walks.values().stream().mapToLong(each -> each.placing().remaining()).sum();
   }
 
+  /** Whether it has tried every object since it started, and since a catalog was last replaced. */
+  boolean hasCaughtUp() {
+    return replacementsWalked == replacements.get();
+  }
+
   synchronized int failing() {
     return retries.size();
   }
 
   private CompletableFuture<Duration> placeNext() {
-    return placeFirst(
-        walks.values().stream().flatMap(each -> nextToPlace(each).stream()).toList().iterator());
+    int replaced = replacements.get();
+    List<Walk.Stop> stops =
+        walks.values().stream().flatMap(each -> nextToPlace(each).stream()).toList();
+    if (stops.isEmpty()) {
+      replacementsWalked = replaced;
+    }
+    return placeFirst(stops.iterator());
   }
 
   /**

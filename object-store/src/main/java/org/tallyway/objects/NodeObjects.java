@@ -52,6 +52,7 @@ public final class NodeObjects {
     Executor lenders = node.newWorkers("objects-lend", LENDERS);
     node.addRoutes(routes -> ObjectRoute.addTo(routes, objects, lenders, LENDERS));
     node.reportConcerns(objects::concerns);
+    node.reportIncompleteWhile(objects::mayDependOnPeers);
     ownPlan(config).ifPresent(objects::follow);
     return objects;
   }

@@ -33,6 +33,9 @@ public final class StoredObjects {
   /** Each node reads 2.7 TB a month from each store at this rate, which a provider may bill. */
   public static final long USUAL_STORE_CHECK_BYTES_PER_SECOND = 1 << 20;
 
+  /** These words are in every concern about objects that only other nodes may have. */
+  public static final String KEEP_OTHER_DISKS = "Replace no other node's disk meanwhile.";
+
   /**
    * @param workers read, write and check copies. They must not be threads that wait for a read.
    * @param stores gives the client of a store, without blocking
@@ -268,6 +271,14 @@ public final class StoredObjects {
   /** The local folder and then each store; or nothing, before there is a plan. */
   public List<PlaceReport> report() {
     return upkeep.map(Upkeep::report).orElse(List.of());
+  }
+
+  /**
+   * Whether a log that never had a store has objects that this replica has not tried to fetch yet.
+   * One that it could not get is only a concern, since it may be lost for good.
+   */
+  boolean mayDependOnPeers() {
+    return places.plan.equals(StorePlan.NONE) && upkeep.map(Upkeep::isFillingAReplica).orElse(true);
   }
 
   /** What a person must put right. */

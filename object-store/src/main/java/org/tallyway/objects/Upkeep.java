@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.store.ObjectId;
 
@@ -133,9 +134,19 @@ final class Upkeep {
             .or(() -> independence.refusalBy(kept.store())));
   }
 
+  boolean isFillingAReplica() {
+    return places.world.role() == Role.LOG
+        && !places.plan.dropLocalCopies()
+        && !local.hasCaughtUp();
+  }
+
   /** Anyone can read these, so they name no address. */
   List<String> concerns() {
     List<String> concerns = new ArrayList<>();
+    if (isFillingAReplica()) {
+      concerns.add(
+          "The node is still fetching its lane's objects. " + StoredObjects.KEEP_OTHER_DISKS);
+    }
     for (PlaceReport place : report()) {
       if (place.failure().isPresent()) {
         concerns.add(
@@ -143,11 +154,12 @@ final class Upkeep {
                 .formatted(place.place()));
       } else if (place.failing() > 0) {
         concerns.add(
-            "Some objects are missing or damaged in %s, and the node has found no sound copy or no room for one. Replace no other node's disk meanwhile. See docs/object-stores.md."
+            "Some objects are missing or damaged in %s, and the node has found no sound copy or no room for one. %s See docs/object-stores.md."
                 .formatted(
                     place.place().equals(PlaceReport.LOCAL)
                         ? "the node's own folder"
-                        : "object store " + place.place()));
+                        : "object store " + place.place(),
+                    StoredObjects.KEEP_OTHER_DISKS));
       }
     }
     if (independence.isRefuted()) {

@@ -115,6 +115,37 @@ class UpkeepTest {
   }
 
   @Test
+  void twoFoldersOfOneBucketUnderTwoNamesAreNotTwoStores() {
+    add(2);
+    run(inTwoFolders(b, a));
+    assertThat(ids).allMatch(this::isLocal);
+    assertThat(objects.concerns()).singleElement().asString().contains("one bucket");
+  }
+
+  @Test
+  void foldersOfTwoBucketsWithOneNameAreTwoStores() {
+    add(2);
+    run(inTwoFolders(c, c));
+    assertThat(ids).noneMatch(this::isLocal);
+  }
+
+  @Test
+  void aReplicaThatTookAPeersStateWarnsUntilItHasFetchedEveryObject() {
+    run(StorePlan.NONE);
+    listAtPeer(50);
+    peer.delay(Duration.ofSeconds(1));
+    objects.keep("history", new Listed(ids, 1));
+    while (!ids.stream().allMatch(this::isLocal)) {
+      assertThat(objects.concerns()).singleElement().asString().contains("Replace no other");
+      assertThat(objects.mayDependOnPeers()).isTrue();
+      clock.runFor(Duration.ofMillis(300));
+    }
+    clock.runFor(Duration.ofSeconds(1));
+    assertThat(objects.concerns()).isEmpty();
+    assertThat(objects.mayDependOnPeers()).isFalse();
+  }
+
+  @Test
   void aWatchDropsNothingForAStoreOfTheLogs() {
     run(KEEP);
     role = Role.WATCH;
@@ -166,6 +197,11 @@ class UpkeepTest {
     run(StorePlan.NONE);
     assertThat(ids.subList(1, 4)).allMatch(this::isLocal);
     assertThat(objects.report()).extracting(PlaceReport::lacking).containsExactly(1L);
+    assertThat(objects.mayDependOnPeers()).isFalse();
+    assertThat(objects.concerns())
+        .singleElement()
+        .asString()
+        .contains(StoredObjects.KEEP_OTHER_DISKS);
   }
 
   @Test
@@ -286,6 +322,16 @@ class UpkeepTest {
                 new Metrics()));
     started.keep("history", new Listed(ids, Catalog.NEWEST_KEPT + 1));
     return started;
+  }
+
+  /** The arguments are what each server has in the other's folder. */
+  private StorePlan inTwoFolders(ObjectStore atA, ObjectStore atB) {
+    List<StoreUrl> given = List.of(StoreUrl.parse(A + "/one"), StoreUrl.parse(B + "/two"));
+    buckets.put(given.getFirst(), a);
+    buckets.put(given.getLast(), b);
+    buckets.put(StoreUrl.parse(A + "/two"), atA);
+    buckets.put(StoreUrl.parse(B + "/one"), atB);
+    return StorePlan.NONE.changedTo(given, true);
   }
 
   private void add(int count) {

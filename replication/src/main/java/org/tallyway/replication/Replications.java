@@ -2,6 +2,7 @@ package org.tallyway.replication;
 
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.tallyway.replication.engine.RaftReplication;
 import org.tallyway.replication.world.Disk;
 import org.tallyway.replication.world.Seat;
@@ -36,7 +37,13 @@ public final class Replications {
     RaftReplication replication = seat(context, loop, check, register);
     context.reportVoters(replication::voters);
     BackupSnapshot.serve(
-        context.config().dataDir(), loop, context.newWorker("backup"), replication::snapshot);
+        context.config().dataDir(),
+        loop,
+        context.newWorker("backup"),
+        target ->
+            context.isIncomplete()
+                ? CompletableFuture.completedFuture(false)
+                : replication.snapshot(target));
     context.addRoutes(
         routes ->
             new AdminRoutes(() -> replication.admin().map(Administration.class::cast))

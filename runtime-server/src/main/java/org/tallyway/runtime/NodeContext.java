@@ -75,6 +75,7 @@ public final class NodeContext implements AutoCloseable {
   private final List<Supplier<List<String>>> concerns = new CopyOnWriteArrayList<>();
   private final KnownReplicas replicas;
   private volatile Supplier<List<String>> voters = List::of;
+  private volatile BooleanSupplier incomplete = () -> false;
   private final Reloaded<View> listing;
   private final Executor reloader;
   private volatile Charter learnt;
@@ -503,7 +504,22 @@ public final class NodeContext implements AutoCloseable {
     voters = source;
   }
 
-  private Response report(Health health) {
+  /** Operators take a ready node for a whole copy, and go on to replace the next. */
+  public void reportIncompleteWhile(BooleanSupplier source) {
+    incomplete = source;
+  }
+
+  /** Whether the node has yet to fetch old data that only its peers hold. Any thread may ask. */
+  public boolean isIncomplete() {
+    return incomplete.getAsBoolean();
+  }
+
+  private Response report(Health own) {
+    Health health =
+        own.ready() && isIncomplete()
+            ? new Health(
+                false, own.leader(), "It is fetching old history from its peers.", own.concerns())
+            : own;
     List<String> voting = voters.get();
     List<String> all = new ArrayList<>(health.concerns());
     concerns.forEach(source -> all.addAll(source.get()));

@@ -48,9 +48,18 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
 
   private static final Set<Role> MAKE_SNAPSHOTS = Set.of(Role.LOG, Role.LEDGER, Role.WATCH);
 
-  /** What a node deletes as it starts, or soon after. */
+  /**
+   * What a node deletes as it starts, or soon after, and a note that may name objects which the
+   * copy lacks.
+   */
   private static final Set<String> SCRATCH =
-      Set.of(BackupSnapshot.REQUESTS, "transfer", "practice", "convictions", "objects/_unfinished");
+      Set.of(
+          BackupSnapshot.REQUESTS,
+          "transfer",
+          "practice",
+          "convictions",
+          "objects/_unfinished",
+          "objects/_progress");
 
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration PATIENCE = Duration.ofMinutes(5);

@@ -16,6 +16,7 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.sandbox.cluster.Readiness;
 
 /** Calls to the group routes of nodes, with their party's admin token. */
 final class GroupCalls implements AutoCloseable {
@@ -65,6 +66,11 @@ final class GroupCalls implements AutoCloseable {
   Optional<Members> members(Node node) {
     return send(node, Request.get(node.url(), AdminRoutes.MEMBERS, TIMEOUT))
         .map(AdminRoutes::readMembers);
+  }
+
+  /** What each node of a node's group says about itself. */
+  List<Readiness> healthBeside(Node node) {
+    return Readiness.ask(network.http(), target.trust().group(node.role(), node.group()));
   }
 
   @Override

@@ -4,15 +4,19 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.replication.AdminRoutes;
 import org.tallyway.replication.model.Progress;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.json.Codes;
+import org.tallyway.sandbox.cluster.Readiness;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -56,9 +60,13 @@ abstract class MemberChangeCommand extends Subcommand {
       int turn = 0;
       do {
         Node via = askable.get(turn++ % askable.size());
+        Optional<Progress> obstacle =
+            path.equals(AdminRoutes.REMOVE) && node.role() == Role.LOG
+                ? awaitedObjects(node, calls.healthBeside(node))
+                : Optional.empty();
         Progress progress =
-            calls
-                .post(via, path, out -> out.writeStringField("node", name))
+            obstacle
+                .or(() -> calls.post(via, path, out -> out.writeStringField("node", name)))
                 .orElse(Progress.waiting(via.name() + " does not answer."));
         boolean tooEarly =
             path.equals(AdminRoutes.ADD)
@@ -81,5 +89,24 @@ abstract class MemberChangeCommand extends Subcommand {
         Exit.UNKNOWN,
         "the change is not finished after " + timeoutSeconds + " s",
         "Run the same command again to go on.");
+  }
+
+  /** A replica votes before it has the old objects, so the one that leaves may have the last. */
+  private static Optional<Progress> awaitedObjects(Node leaving, List<Readiness> group) {
+    if (group.stream().noneMatch(each -> each.node().equals(leaving) && each.reachable())) {
+      return Optional.empty();
+    }
+    return group.stream()
+        .filter(each -> !each.node().equals(leaving))
+        .filter(
+            each ->
+                each.health().concerns().stream()
+                    .anyMatch(concern -> concern.contains(StoredObjects.KEEP_OTHER_DISKS)))
+        .findFirst()
+        .map(
+            each ->
+                Progress.waiting(
+                    "%s still lacks objects that %s may hold. See `tallyway status`."
+                        .formatted(each.node().name(), leaving.name())));
   }
 }

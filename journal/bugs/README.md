@@ -4,6 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 
 | Entry | What went wrong |
 | --- | --- |
+| [a-replica-is-ready-without-its-objects](a-replica-is-ready-without-its-objects.md) | A new replica passed for a whole copy before it had the old history |
 | [abandoned-streams-block-a-loop](abandoned-streams-block-a-loop.md) | Hanging up on 18,000 HTTP/2 streams blocked a loop for 13 s |
 | [accepted-after-rejected-is-silent](accepted-after-rejected-is-silent.md) | Nobody heard when a file bank accepted a transfer that had been called unpaid |
 | [accepted-after-unfunded-is-sent-again](accepted-after-unfunded-is-sent-again.md) | A transfer that its bank accepted after a shortage was sent again |
@@ -386,6 +387,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [true-receipt-called-forged](true-receipt-called-forged.md) | A true receipt was called forged after a change of keys |
 | [turned-away-copy-pays-twice](turned-away-copy-pays-twice.md) | A proxy's copy that the bank turned away made a receipt pay twice |
 | [two-banks-one-directory-wrong-payer](two-banks-one-directory-wrong-payer.md) | Transfers left from another bank's funding account |
+| [two-folders-pass-as-two-stores](two-folders-pass-as-two-stores.md) | Two folders of one bucket passed as two stores |
 | [two-histories-of-020](two-histories-of-020.md) | A replica could join its group with another history, if release 0.2.0 wrote both |
 | [two-rails-share-a-mark-pay-twice](two-rails-share-a-mark-pay-twice.md) | Two rails with one mark paid a receipt twice |
 | [two-shards-grant-one-slot](two-shards-grant-one-slot.md) | Two shards granted one slot |

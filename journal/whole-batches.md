@@ -4,7 +4,7 @@
 Nothing limits the rounds, and each costs about 2 ms of processor time however little it carries. And the unit of work is one payment: a signed batch is scattered, turned into text and back, and claimed
 in pieces. [The earlier rebuild](payment-path.md) changed the queues and kept both, so it gained little.
 
-This entry is the design, written before the code. Each part's own entry has its trials.
+This entry is the design, written before the code, and then its [results](#results). Each part's own entry has its trials.
 
 ## Four rules
 
@@ -77,3 +77,83 @@ These add up to the goals: 2.5 cores at 6,000 single payouts a second with five 
 - **MicroRaft.** Replacing it gains no speed, and would change elections in the same release as the path.
 - **The witness follows the quorum.** Overlapping them gained nothing measurable in the prototype, and needs a new rule for rollbacks.
 - **No loop waits for a sync that may be slow.** Syncing on the loop saved 7% in a trial, but then a slow disk stops heartbeats, which [has cost the bond](slow-is-not-dead.md).
+
+## Results
+
+**One goal of eleven is met.** Single payouts take under half the cores, and did not stall. Lists are no cheaper than before, and at banks with fences they were slower in the one pair of runs.
+
+[The manual](../docs/performance.md#one-machine) has the method. Release 0.2.1 is 1ba0dbf7. Cells with three runs are of bf693f1b, in turn with the release. Cells with one are of e727c264, since time ran short. Banks have keys unless a row says otherwise.
+
+| One machine, 32 cores | Goal | 1ba0dbf7 | Rebuilt | |
+| --- | --- | --- | --- | --- |
+| Servers' cores at 6,000 singly, five replicas, slow banks | 2.5 | 10.9, 10.5 | 4.6, 5.2, 4.7 | missed |
+| Added p99 then, ms | 20 | 11,846, 4,952 | 32, 38, 39 | missed |
+| Servers' µs a payment in lists, less the board | 60 | 332, 190; fences 169 | 209, 224, 191; fences 181 | missed |
+| Most in lists, thousands a second | 300 | 44, 66; fences 116 | 87, 82, 92; fences 85 | missed |
+| Most singly at an added p99 under 100 ms | 100,000 | not measured (about 20,000) | 40,000 at 91 ms; 70,000 took 154 ms | missed |
+| Idle cores | 0.4 | 2.8, 1.9 | 1.0, 1.3, 1.1 | missed |
+| Cash-outs' p99 beside lists, against alone | 2 times, with lists at half their best | not measured (14 times) | 3.0 times, with lists at 38% | missed |
+| `tallyway payout FILE`, a second | half of the best in lists | not measured (26,000) | 64,000, which is 66% of 97,100 | met, in one run |
+| Offered three times what it carries | 90% of its best under 250 ms, the same leader, and as usual 2 s later | not measured (waits of seconds, or collapse) | 80% cold, and 108% warm; no leader lost | missed when cold |
+| Cores with 4 lanes and shards against 1 | 1.2 times | not measured (1.5 times) | 2.3 times: 8.7 against 3.8 | missed |
+| Three sites 30 ms apart | two rounds; p99 under 90 ms | not measured (three rounds) | not measured | not known |
+
+Figures in brackets were taken before the work began, and not in turn with these.
+
+- **The host was not always quiet.** The 32 cores together waited 829, 49 and 13 s for it in the release's three runs, and 6, 49 and 11 s in the rebuilt path's, each of 206 to 240 s. In the single runs they waited 4 to 11 s.
+  So the release's first figures say little. Its second run passed a limit of 240 s, and left none.
+- **The release stalled in both runs,** for 13.6 s and 5.3 s. Before the work began, its p99 was 14 to 31 ms, which is lower than the rebuilt path's.
+- **The gain in lists with keys is probably the sandbox bank's.** The release's bank cost 49 µs a payment, with one thread 86% busy, and today's costs 22. With fences both cost 6 to 7.
+- **The rebuilt path's run with fences had a wait of 2.3 s,** whose cause is not known. It paid 112,000 a second in the 8 s in which costs were sampled, and 85,000 over the whole run.
+- **Overload.** The floods paid 50,600 and 68,100 `pay` decisions a second within 250 ms, against 63,000 at an offered 70,000. That was the highest steady rate tried, so the true best may be higher, and the shares lower.
+  The next run's p99 was 28 and 23 ms, but it needed a new generator, so recovery within 2 s was not measured.
+
+### Step by step
+
+Servers' cores on 32 cores, at 6,000 a second singly, with five replicas and slow banks with keys. Each row has the changes above it.
+
+| Build | Cores | Idle | |
+| --- | --- | --- | --- |
+| before the rebuild, 0d774029 | 12.7, 12.4, 11.8 | | two runs stalled, for 7.8 s and 4.1 s |
+| the log's [pacing](paced-rounds.md), and [the Netty server](http-on-netty.md) | 10.7, 9.6, 9.6 | | the unpaced ledger rose to 2,700 rounds a second |
+| frames, facts, the counts' log and objects | 8.3 | 2.0 | one run on a noisy host, under ZGC |
+| G1 for the log | 6.95 | 1.6 | one run on a noisy host |
+| the ledger paced, 5894df8b | 4.9 | 1.13 | |
+
+Two changes have no figure of their own: a board node puts off settling for stances with no news, and the sandbox bank takes a new key with no look-up.
+A longer gap between idle board blocks, 480 ms for 250, was considered and not tried. It takes slack from the stall limit of 1.2 s, and slows every start.
+
+### Where the remaining time goes
+
+Each figure is µs for a payment, summed over a role's nodes: the median of the three runs. Only the dearest threads are listed, and a blank was not among them.
+
+| Role | Thread | Singly, five replicas | In lists, three replicas |
+| --- | --- | --- | --- |
+| **log** | all | **326** | **109** |
+| | `main-loop` | 98 | 11 |
+| | `log-front` | 55 | 18 |
+| | `log-work` | | 15 |
+| | `log-seal` | 25 | 8 |
+| | `log-forward` | 23 | |
+| | `log-fetch` | 16 | 10 |
+| | packing | 13 | 7 |
+| | `log-archive` | 9 | 8 |
+| **ledger** | all | **134** | **19** |
+| | `main-loop` | 107 | 9 |
+| **gateways** | all | **94** | **40** |
+| **watches** | all | **90** | **41** |
+| | the witness and its syncs | 25 | |
+| | `audit` | | 10 |
+| | `seal` | 11 | 5 |
+| **board** | all | **135** | **13** |
+| | `main-loop` | 52 | 6 |
+| the sandbox bank | all | 134 | 22 |
+| the generator | all | 113 | 23 |
+| within all of those | the JIT compilers | 90 | 15 |
+
+- **Singly,** the pacing holds: the log and the ledger each commit about 205 rounds a second, against the release's 836 and 2,043. But each group's main loops still spend about 3 ms on a round, and the compilers take half a core after a minute's warm-up.
+  Against the budget, the log uses 2.0 cores for 1.05, the ledger 0.8 for 0.4, the board 0.8 for 0.25, the gateways 0.6 for 0.45, and the watches 0.55 for 0.25.
+- **In lists,** 24 of the 32 cores are busy, and no thread is over 48%, or 60% with fences. With fences, the log's front loops fell from 33 to 15 µs, but `log-work` and `log-fetch` take 25, and the log as a whole stayed at 92 to 93.
+  The watches rose from 24 to 43.
+- **Idle,** the board takes 0.43 cores, the log 0.37 and the ledger 0.19.
+- **With four lanes and shards,** the log goes from 221 to 628 µs a payment, and the ledger from 90 to 308.

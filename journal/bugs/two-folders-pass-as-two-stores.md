@@ -6,9 +6,14 @@
 
 **Cause.** Each store's label lies in its folder, and was looked for only in the other's folder.
 
-**Fix.** If two stores' buckets have one name, each server is also asked for the other's label in the other's folder. Nothing is dropped until both say that it is missing.
+**The first fix** asked each server for the other's label in the other's folder. That mended one case. Two buckets on one server with two names still passed, and so did a watch's folder in a bucket of the log's.
 
-**What remains.** Two buckets on one server with two names still pass. To find that out, a node would have to ask a provider for a bucket that it was not given, and which may be a stranger's.
-A watch's folder in a bucket of the log's passes too, since the watch does not know the log's folders.
+**Fix.** Two rules make every way of sharing a server lead to one place, where the labels show it. A store is a whole bucket, with no folder. And local copies go only if every store has the same bucket name.
 
-**Test.** `UpkeepTest.twoFoldersOfOneBucketUnderTwoNamesAreNotTwoStores`.
+**Not chosen.** Asking one server for the other's bucket needs either the other's credentials, which would go to a second provider, or reads a 403 as "different", which proves nothing.
+
+**What it costs.** Two regions of Amazon S3 cannot have one bucket name, so they cannot be the only two copies. They share an owner anyway.
+
+**What remains.** Two services can share hardware, and one server can give each account its own buckets. No request shows that, so it is a limit.
+
+**Tests.** `StorePlanTest.localCopiesCannotBeDroppedForBucketsThatMayShareAServerUnseen`, its refusal of a URL with a folder, and `UpkeepTest.oneBucketUnderTwoNamesIsNotTwoStores`. They replace the two tests of folders.

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
@@ -114,27 +113,16 @@ final class Independence {
     if (places.world.role() != Role.LOG) {
       labels.add(LOGS_LABEL);
     }
-    List<Supplier<CompletableFuture<ObjectRead<byte[]>>>> probes = new ArrayList<>();
-    labels.forEach(label -> probes.add(() -> store.probe(idOf(label))));
-    for (Places.Store other : places.stores) {
-      if (mayBeFoldersOfOneBucket(store.url(), other.url())) {
-        probes.add(() -> places.inFolder(store, other.url().folder()).probe(idOf(labelOf(other))));
-      }
-    }
     CompletableFuture<ObjectRead<byte[]>> first = completedFuture(new ObjectRead.Missing<>());
-    for (var probe : probes) {
+    for (String label : labels) {
       first =
           first.thenCompose(
-              read -> read instanceof ObjectRead.Missing ? probe.get() : completedFuture(read));
+              read ->
+                  read instanceof ObjectRead.Missing
+                      ? store.probe(idOf(label))
+                      : completedFuture(read));
     }
     return first;
-  }
-
-  /** The plan already counts stores with one server's name as one. */
-  private static boolean mayBeFoldersOfOneBucket(StoreUrl one, StoreUrl other) {
-    return !one.server().equals(other.server())
-        && one.bucket().equals(other.bucket())
-        && !one.folder().equals(other.folder());
   }
 
   private static String labelOf(Places.Store store) {

@@ -57,13 +57,6 @@ final class Places {
     return new Store(url, bucket, new Remote(bucket, world.loop(), STORE_PIECES_AHEAD));
   }
 
-  /** Another folder of a store's bucket. */
-  Store inFolder(Store store, String folder) {
-    StoreUrl url = store.url();
-    return open(
-        world, new StoreUrl(url.server(), url.bucket(), folder, url.region(), url.profile()));
-  }
-
   boolean hasOnlyTheFolder() {
     return stores.isEmpty() && former.isEmpty() && world.peers().isEmpty();
   }

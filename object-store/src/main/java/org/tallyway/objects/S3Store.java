@@ -116,7 +116,7 @@ public final class S3Store implements ObjectStore {
       throws IOException {
     String range = offset + "-" + (offset + length - 1);
     try (ResponseInputStream<GetObjectResponse> body =
-        s3.getObject(get -> get.bucket(url.bucket()).key(keyOf(id)).range("bytes=" + range))) {
+        s3.getObject(get -> get.bucket(url.bucket()).key(id.key()).range("bytes=" + range))) {
       String given = body.response().contentRange();
       if (given == null ? length != id.size() : !given.equals("bytes " + range + "/" + id.size())) {
         body.abort();
@@ -144,7 +144,7 @@ public final class S3Store implements ObjectStore {
   public CompletableFuture<Optional<String>> put(ObjectId id, Path file) {
     return call(
         s3 -> {
-          s3.putObject(put -> put.bucket(url.bucket()).key(keyOf(id)), RequestBody.fromFile(file));
+          s3.putObject(put -> put.bucket(url.bucket()).key(id.key()), RequestBody.fromFile(file));
           return Optional.empty();
         },
         Optional::of);
@@ -162,10 +162,6 @@ public final class S3Store implements ObjectStore {
           return Optional.empty();
         },
         Optional::of);
-  }
-
-  private String keyOf(ObjectId id) {
-    return url.folder() + id.key();
   }
 
   private <T> CompletableFuture<T> call(Call<T> call, Function<String, T> failed) {

@@ -30,6 +30,10 @@ public record StorePlan(
     require(
         !dropLocalCopies || stores.stream().map(StoreUrl::server).distinct().count() >= 2,
         "Local copies can be dropped only with two object stores on different servers.");
+    // Two names of one server then lead to one bucket, which Independence finds out.
+    require(
+        !dropLocalCopies || stores.stream().map(StoreUrl::bucket).distinct().count() == 1,
+        "To drop local copies, give the bucket the same name at every store. Only then can a node tell that the servers differ.");
   }
 
   public static StorePlan decode(Decoder in) {

@@ -18,24 +18,21 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 
 /**
- * Where a bucket is: {@code https://HOST[:PORT]/BUCKET[/FOLDER][?region=R&profile=P]}. It holds no
- * secret.
+ * Where a bucket is: {@code https://HOST[:PORT]/BUCKET[?region=R&profile=P]}. It holds no secret. A
+ * store is a whole bucket, so that {@link Independence} sees who else uses it.
  *
- * @param folder empty, or ending in a slash
  * @param profile names credentials in the SDK's own files, for a store that needs other ones
  */
-public record StoreUrl(
-    URI server, String bucket, String folder, Optional<String> region, Optional<String> profile)
+public record StoreUrl(URI server, String bucket, Optional<String> region, Optional<String> profile)
     implements Wire {
   private static final int MAX_LENGTH = 500;
   private static final int MAX_PORT = 65_535;
-  private static final Pattern PATH =
-      Pattern.compile("/([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])((?:/[\\w-]+)*)/?");
+  private static final Pattern PATH = Pattern.compile("/([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])/?");
   private static final Pattern OPTION = Pattern.compile("(region|profile)=([\\w.-]+)");
 
   /** It does not repeat the text, in which someone may have put a password. */
   private static final String FORM =
-      "Write an object store as https://HOST:PORT/BUCKET, with no credentials. A bucket's name has 3 to 63 lower-case letters, digits, dots and dashes. /FOLDER and ?region=NAME&profile=NAME may follow.";
+      "Write an object store as https://HOST:PORT/BUCKET, with no credentials and no folder. A bucket's name has 3 to 63 lower-case letters, digits, dots and dashes. ?region=NAME&profile=NAME may follow.";
 
   /** Throws an {@code InvalidException} that says how to write one. */
   public static StoreUrl parse(String text) {
@@ -66,7 +63,6 @@ public record StoreUrl(
     return new StoreUrl(
         new URI(uri.getScheme(), null, host, port, null, null, null),
         path.group(1),
-        path.group(2).isEmpty() ? "" : path.group(2).substring(1) + "/",
         Optional.ofNullable(options.get("region")),
         Optional.ofNullable(options.get("profile")));
   }
@@ -82,8 +78,7 @@ public record StoreUrl(
 
   /** The URL without its options. */
   public String place() {
-    String whole = server + "/" + bucket + "/" + folder;
-    return whole.substring(0, whole.length() - 1);
+    return server + "/" + bucket;
   }
 
   @Override

@@ -11,8 +11,7 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 
 class StorePlanTest {
-  private static final StoreUrl A =
-      StoreUrl.parse("https://a.example/log/live?region=eu-1&profile=a");
+  private static final StoreUrl A = StoreUrl.parse("https://a.example/log?region=eu-1&profile=a");
   private static final StoreUrl B = StoreUrl.parse("http://[::1]:9000/log");
 
   @ParameterizedTest
@@ -28,6 +27,7 @@ class StorePlanTest {
         "http://host/log?secret=hunter2",
         "http://host/log/../x",
         "http://host/log?region=a&region=b",
+        "http://host/log/folder",
         "http://host/log#x",
         "http://ho st/log"
       })
@@ -51,5 +51,13 @@ class StorePlanTest {
       assertThatThrownBy(() -> StorePlan.NONE.changedTo(stores, true))
           .hasMessageContaining("different servers");
     }
+  }
+
+  @Test
+  void localCopiesCannotBeDroppedForBucketsThatMayShareAServerUnseen() {
+    var stores = List.of(A, StoreUrl.parse("https://alias-of-a.example/other"));
+    assertThat(StorePlan.NONE.changedTo(stores, false).stores()).isEqualTo(stores);
+    assertThatThrownBy(() -> StorePlan.NONE.changedTo(stores, true))
+        .hasMessageContaining("same name");
   }
 }

@@ -115,21 +115,6 @@ class UpkeepTest {
   }
 
   @Test
-  void twoFoldersOfOneBucketUnderTwoNamesAreNotTwoStores() {
-    add(2);
-    run(inTwoFolders(b, a));
-    assertThat(ids).allMatch(this::isLocal);
-    assertThat(objects.concerns()).singleElement().asString().contains("one bucket");
-  }
-
-  @Test
-  void foldersOfTwoBucketsWithOneNameAreTwoStores() {
-    add(2);
-    run(inTwoFolders(c, c));
-    assertThat(ids).noneMatch(this::isLocal);
-  }
-
-  @Test
   void aReplicaThatTookAPeersStateWarnsUntilItHasFetchedEveryObject() {
     run(StorePlan.NONE);
     listAtPeer(50);
@@ -322,16 +307,6 @@ class UpkeepTest {
                 new Metrics()));
     started.keep("history", new Listed(ids, Catalog.NEWEST_KEPT + 1));
     return started;
-  }
-
-  /** The arguments are what each server has in the other's folder. */
-  private StorePlan inTwoFolders(ObjectStore atA, ObjectStore atB) {
-    List<StoreUrl> given = List.of(StoreUrl.parse(A + "/one"), StoreUrl.parse(B + "/two"));
-    buckets.put(given.getFirst(), a);
-    buckets.put(given.getLast(), b);
-    buckets.put(StoreUrl.parse(A + "/two"), atA);
-    buckets.put(StoreUrl.parse(B + "/one"), atB);
-    return StorePlan.NONE.changedTo(given, true);
   }
 
   private void add(int count) {

@@ -21,6 +21,8 @@ final class StoreOptions {
           "Keep the log's closed history in this S3 bucket, as http://HOST:PORT/BUCKET. Give it twice.")
   private List<String> urls = new ArrayList<>();
 
+  // It frees about 200 bytes a decision on each node. It is off because old history then depends
+  // on the stores. Turn it on before the disks fill. See journal/object-stores.md.
   @Option(
       names = "--drop-local-copies",
       order = 9,

@@ -101,6 +101,8 @@ public final class BenchCommand extends Subcommand {
       description = "Decline the receipts of payouts, as an engine may.")
   boolean noReceipts;
 
+  // It bounds the generator's own queue. It is off because it hides the waits of what it drops.
+  // Turn it on to offer more than a cluster carries. See journal/pushing-back.md.
   @Option(
       names = "--shed",
       order = 11,

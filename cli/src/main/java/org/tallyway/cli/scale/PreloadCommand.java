@@ -40,6 +40,8 @@ final class PreloadCommand extends Subcommand {
       description = "Accounts. Default: 1 for 750 leaves")
   private @Nullable Integer subjects;
 
+  // It gives the nodes objects to upload. It is off because a billion decisions would take 230 GB.
+  // Turn it on to test real stores. See journal/seeded-log.md.
   @Option(
       names = "--keep-objects",
       description =

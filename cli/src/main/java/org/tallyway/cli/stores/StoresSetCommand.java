@@ -30,6 +30,8 @@ final class StoresSetCommand extends Subcommand {
   @Parameters(paramLabel = "URL", description = "https://HOST:PORT/BUCKET")
   private List<String> urls = new ArrayList<>();
 
+  // It frees about 200 bytes a decision on each node. It is off because old history then depends
+  // on the stores. Turn it on before the disks fill. See journal/object-stores.md.
   @Option(
       names = "--drop-local-copies",
       description = "Have each node delete its own copy of what it has read back from every store.")

@@ -104,4 +104,3 @@ Two fault tests flipped a bit in the lane's first entry, and waited for the dama
 - The windows' rows and the board's records stay on each node: 344 bytes a window, or 108 GB after ten years.
 - An entry that nobody has stops the packing at its window, so later history stays in the recent files.
 - The table of blocks follows from the objects, but only a peer or a backup restores it. A watch with damage there still audits the lane afresh.
-- A borrowed count's link is checked against its entry. So a lane that has lost its counts, and dropped that entry, waits for a store before it applies that account's decision.

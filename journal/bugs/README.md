@@ -180,6 +180,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [long-lists-weigh-one-item](long-lists-weigh-one-item.md) | A lane's leader admitted a list of 10,000 ids as one item |
 | [look-up-behind-the-answer](look-up-behind-the-answer.md) | A look-up said `at_bank` just after a final outcome was told |
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
+| [lost-counts-wait-for-a-store](lost-counts-wait-for-a-store.md) | A lane that had lost its counts waited for an object store before it sealed |
 | [lost-entry-blanks-later-outcomes](lost-entry-blanks-later-outcomes.md) | After one lost entry, every later payment read `unknown` in statements |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
 | [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it |

@@ -22,7 +22,7 @@ Both were found by reading, and then seen in tests. The rule is now that the cou
 and is quicker than the recount. By then it could take the bond by demanding the lost entry. Readers check each link's tag, so they never serve another account's entry.
 Storing no link was also rejected: the entry would be shorter than the watches' copy, and every later position would differ.
 
-**What remains.** A gap is filled from its front, so the seal waits for all of the gap that lies before the entry. With a long gap that costs the bond. If nobody has either an account's count or its newest entry, nothing gives the sealed root, and the lane does not seal on a guess.
+**What remains.** [Sums of the links](lost-counts-wait-for-a-store.md) have since made the entry needless for the check. If nobody has either an account's count or its newest entry, nothing gives the sealed root, and the lane does not seal on a guess.
 
 **A wrong guess.** A lane takes an empty index of ids for a new one if it has no accounts, and lost counts might read as none. They do not, since a missing page counts as one row. `DamageTest.aLaneThatLosesItsCountsAndItsIdsBetweenWindowsGivesNoIdASecondSlot` now holds that.
 

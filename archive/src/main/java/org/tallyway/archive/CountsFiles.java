@@ -40,11 +40,16 @@ final class CountsFiles {
               root,
               sealed,
               undo,
-              windows::accepts);
+              paged.hasLinkSums() ? windows::leadsToLocalEntry : windows::accepts);
       case CountsMark.Journal journal -> {
         var counts =
             new CountsMap(
-                files, CountsMark.EMPTY, CountsTree.EMPTY_ROOT, sealed, undo, windows::accepts);
+                files,
+                CountsMark.EMPTY,
+                CountsTree.EMPTY_ROOT,
+                sealed,
+                undo,
+                windows::leadsToLocalEntry);
         try {
           OldJournal.copy(
               directory, journal, counts, Runtime.getRuntime().maxMemory() / HEAP_SHARES);
@@ -71,8 +76,7 @@ final class CountsFiles {
       }
       return mark;
     } catch (DamagedException damage) {
-      // Earlier releases did not say, but a log halts rather than append a misnumbered entry.
-      return CountsMark.lost(!(mark instanceof CountsMark.Paged paged) || paged.orderly());
+      return CountsMark.lost(mark);
     }
   }
 

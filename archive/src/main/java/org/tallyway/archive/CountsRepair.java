@@ -48,6 +48,7 @@ public final class CountsRepair {
   private volatile boolean owesIndex;
   private volatile @Nullable Recount recount;
   private volatile @Nullable Later later;
+  private volatile CompletableFuture<Boolean> fetching = CompletableFuture.completedFuture(true);
   private int lender;
   private long falseLinks;
 
@@ -148,6 +149,9 @@ public final class CountsRepair {
       close();
       return CompletableFuture.completedFuture(false);
     }
+    if (!fetching.isDone()) {
+      return CompletableFuture.completedFuture(false);
+    }
     // The index needs every entry, and the lane needs only the counts.
     boolean fillsIndex = owesIndex && !(lacksCounts() && windows.lost.areGivenUp());
     Recount earlier = recount;
@@ -176,7 +180,9 @@ public final class CountsRepair {
     } catch (DamagedException nowAmongTheFlaws) {
       return CompletableFuture.completedFuture(false);
     } catch (NotFetched missing) {
-      return missing.fetchObject();
+      // The next step must be free to borrow, however long a store takes.
+      fetching = missing.fetchObject();
+      return CompletableFuture.completedFuture(false);
     }
   }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.counts.Borrowing;
+import org.tallyway.archive.counts.Loan;
 import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.pack.NotFetched;
@@ -265,6 +266,7 @@ class PackingTest {
 
     for (int steps = 0; steps < 100 && lane.archive.repair().isNeeded(); steps++) {
       packed.clock.await(lane.archive.repair().step(List.of(), packed.loop));
+      packed.clock.runFor(Duration.ofMillis(100));
     }
 
     assertThat(lane.archive.repair().isNeeded()).isFalse();
@@ -272,8 +274,9 @@ class PackingTest {
         .isEqualTo(lane.entriesOf(BUSY).size());
   }
 
-  @Test
-  void aBorrowedLinkIntoAStoreIsUsedOnlyOnceThatHasShownItsEntry() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaneThatLostItsCountsSealsWhileItsStoreIsDownAndTakesNoFalseLink(boolean liarFirst) {
     fillAndPack();
     TestLane watch = new TestLane(TestLane.inMemory(), 1);
     for (int window = 0; window < 10; window++) {
@@ -292,22 +295,40 @@ class PackingTest {
         .forEach(packed.directory::delete);
     lane.archive = packed.open();
     Borrowing.Lender lender = request -> completedFuture(watch.archive.lend(request).orElseThrow());
-    while (lane.archive.repair().lacksCounts()) {
-      assertThat(packed.clock.await(lane.archive.repair().step(List.of(lender), packed.loop)))
-          .isEqualTo(CountsRepair.Progress.BORROWED);
+    var waiting = lane.archive.ordinals().fetch(List.of(BUSY), Runnable::run);
+    for (int step = 0; liarFirst && step < 10; step++) {
+      var _ = lane.archive.repair().step(List.of(withFalseLinks(lender)), Runnable::run);
+      packed.clock.runFor(Duration.ofMinutes(1));
+      assertThat(waiting).isNotDone();
+    }
+    for (int step = 0; step < 10 && !waiting.isDone(); step++) {
+      assertThat(lane.archive.repair().step(List.of(lender), Runnable::run)).isCompleted();
     }
 
-    var mayFail = lane.archive.ordinals().tryFetch(List.of(BUSY), packed.loop);
-    var waiting = lane.archive.ordinals().fetch(List.of(BUSY), packed.loop);
-    packed.clock.runFor(Duration.ofMinutes(1));
-    assertThat(mayFail).isCompletedExceptionally();
-    assertThat(waiting).isNotDone();
-
+    assertThat(waiting).isCompleted();
+    List.of(lane, watch).forEach(each -> each.append(List.of(BUSY)));
+    assertThat(lane.seal()).isEqualTo(watch.seal());
     packed.store.set(SimulatedStore.Condition.WELL);
     packed.clock.runFor(Duration.ofMinutes(1));
-    assertThat(waiting).isCompleted();
-    lane.append(List.of(BUSY));
-    assertThat(lane.seal().countsRoot()).isEqualTo(lane.countsRoot());
+    int count = lane.entriesOf(BUSY).size();
+    assertThat(packed.prove(prover -> prover.statement(BUSY, count - 5, 6)))
+        .isNotEmpty()
+        .isEqualTo(watch.archive.prove(prover -> prover.statement(BUSY, count - 5, 6)));
+  }
+
+  private static Borrowing.Lender withFalseLinks(Borrowing.Lender honest) {
+    return request -> honest.lend(request).thenApply(PackingTest::linkedToTheFirstEntry);
+  }
+
+  /** The sixth word of a row is its link. */
+  private static Loan linkedToTheFirstEntry(Loan loan) {
+    loan.contents()
+        .replaceAll(
+            (page, words) ->
+                IntStream.range(0, words.length)
+                    .mapToLong(at -> page.level() == 0 && at % 6 == 5 ? 1 : words[at])
+                    .toArray());
+    return loan;
   }
 
   @Test

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.store.DamagedException;
 
 /**
@@ -198,7 +199,7 @@ final class BucketStore implements Stored {
     }
   }
 
-  CountsMark.Paged save(boolean orderly) {
+  CountsMark.Paged save(boolean orderly, Bytes linkSums) {
     boolean logged = !log.isEmpty();
     long tilesSize =
         tree.save(
@@ -216,7 +217,8 @@ final class BucketStore implements Stored {
         log.file.size(),
         log.sweptTiles(),
         tree.rootPlace(),
-        orderly);
+        orderly,
+        linkSums);
   }
 
   /** Frees what a mark does not need, once no earlier mark can be opened again. Any thread. */

@@ -1,10 +1,13 @@
 package org.tallyway.archive.counts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -37,8 +40,9 @@ public final class CountsMap implements Stored {
    * The accounts that one window changed.
    *
    * @param rows in any order, except that a tag's last one counts
+   * @param replacedLinks for each row, the link that its tag had just before
    */
-  public record Changes(long window, long[] rows) {}
+  public record Changes(long window, long[] rows, long[] replacedLinks) {}
 
   /** The heap that a map of any size takes: its tiles, its unswept rows, and recent accounts. */
   public static final long MOST_HEAP_BYTES = 200L << 20;
@@ -64,6 +68,11 @@ public final class CountsMap implements Stored {
   private final BucketStore store;
   private final UndoLog undo;
   private final Links links;
+  private final Optional<LinkSums> linkSums;
+
+  /** The lowest tiles whose links have added up since a bucket of theirs was last borrowed. */
+  private final Set<Page> addedUp = ConcurrentHashMap.newKeySet();
+
   private final Wants wants = new Wants();
   private final AtomicLong falseLinks = new AtomicLong();
 
@@ -93,6 +102,7 @@ public final class CountsMap implements Stored {
     this.sealedWindows = sealedWindows;
     this.undo = undo;
     this.links = links;
+    linkSums = LinkSums.at(mark);
   }
 
   /** It throws {@link DamagedException} if the map could not be opened at the mark. */
@@ -125,6 +135,7 @@ public final class CountsMap implements Stored {
     version.writeLock().lock();
     try {
       sealing.apply(replaced, logged);
+      linkSums.ifPresent(sums -> sums.change(changes.rows(), changes.replacedLinks()));
       sealedWindows = changes.window() + 1;
       replaced.write();
     } catch (DamagedException refused) {
@@ -138,12 +149,14 @@ public final class CountsMap implements Stored {
     return root();
   }
 
-  /** Adds rows that earlier windows have sealed, before the map is in use. */
+  /** Adds new tags that earlier windows have sealed, before the map is in use. */
   synchronized void fill(long[] rows) {
     var sealing = new Sealing(store, rows);
     sealing.apply(undo.writer(-1), false);
     sealing.store();
     sealing.forgetGrowth();
+    long[] last = Rows.sorted(rows);
+    linkSums.ifPresent(sums -> sums.change(last, new long[last.length / Rows.LONGS]));
   }
 
   /** Set once the index has refused a seal's undo records. Seals need none. */
@@ -158,7 +171,7 @@ public final class CountsMap implements Stored {
 
   /** A mark that holds after the next {@link #sync}. Call it on the thread that seals. */
   public synchronized CountsMark.Paged save(boolean orderly) {
-    return store.save(orderly);
+    return store.save(orderly, linkSums.map(LinkSums::save).orElse(CountsMark.EMPTY.linkSums()));
   }
 
   /** Frees what a mark does not need, once no earlier mark can be opened again. */
@@ -193,11 +206,60 @@ public final class CountsMap implements Stored {
 
   Latest checked(Hash tag, Latest stored) {
     long link = Links.plain(stored.link());
-    if (Links.isUnchecked(stored.link()) && !links.leadsTo(link, tag, stored.count())) {
-      falseLinks.incrementAndGet();
-      throw wants.note(new MissingPages(List.of(Page.of(tag)), null));
+    if (!Links.isUnchecked(stored.link()) || links.leadsTo(link, tag, stored.count())) {
+      return new Latest(stored.count(), link);
     }
-    return new Latest(stored.count(), link);
+    LinkSums sums = linkSums.orElseThrow(() -> falseLinkIn(List.of(Page.of(tag))));
+    version.readLock().lock();
+    try {
+      if (!addedUp.contains(Page.of(tag).parent())) {
+        addUp(Page.of(tag).parent(), sums);
+      }
+      // The sum proves the bucket as it is now, and it may have been borrowed again meanwhile.
+      Latest proven = find(tag).stored();
+      return new Latest(proven.count(), Links.plain(proven.link()));
+    } finally {
+      version.readLock().unlock();
+    }
+  }
+
+  /** It throws {@link MissingPages} unless every link under a lowest tile is held and right. */
+  private void addUp(Page tile, LinkSums sums) {
+    var missing = new ArrayList<Page>();
+    var borrowed = new ArrayList<Page>();
+    int sum = 0;
+    for (int slot = 0; slot < Tile.WIDTH; slot++) {
+      try {
+        long[] rows = store.content(tile.child(slot));
+        sum += sums.sumOf(rows);
+        if (hasUncheckedLink(rows)) {
+          borrowed.add(tile.child(slot));
+        }
+      } catch (MissingPages lacked) {
+        missing.addAll(lacked.pages());
+      }
+    }
+    if (!missing.isEmpty()) {
+      throw wants.note(new MissingPages(missing, null));
+    }
+    if (!borrowed.isEmpty() && sum != sums.expectedOf(tile)) {
+      throw falseLinkIn(borrowed);
+    }
+    addedUp.add(tile);
+  }
+
+  private MissingPages falseLinkIn(List<Page> buckets) {
+    falseLinks.incrementAndGet();
+    return wants.note(new MissingPages(buckets, null));
+  }
+
+  private static boolean hasUncheckedLink(long[] rows) {
+    for (int at = Rows.LINK; at < rows.length; at += Rows.LONGS) {
+      if (Links.isUnchecked(rows[at])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The proof under a sealed window's counts root, unless its undo records are not held. */
@@ -299,7 +361,13 @@ public final class CountsMap implements Stored {
       if (store.tree.ifReadable(page.parent()).isEmpty() || !store.tree.hash(page).equals(hash)) {
         return false;
       }
-      store.install(page, page.isBucket() ? withUncheckedLinks(content) : content);
+      version.writeLock().lock();
+      try {
+        addedUp.remove(page.parent());
+        store.install(page, page.isBucket() ? withUncheckedLinks(content) : content);
+      } finally {
+        version.writeLock().unlock();
+      }
     }
     wants.met(page);
     return true;

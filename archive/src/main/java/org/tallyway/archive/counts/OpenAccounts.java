@@ -104,15 +104,16 @@ public final class OpenAccounts {
     return use(window, tag, AccountTable::written);
   }
 
-  void write(long window, Hash tag, long count, long link) {
-    var _ =
-        use(
-            window,
-            tag,
-            (table, at) -> {
-              table.write(at, count, link);
-              return true;
-            });
+  /** Returns the link that it replaces. */
+  long write(long window, Hash tag, long count, long link) {
+    return use(
+        window,
+        tag,
+        (table, at) -> {
+          long replaced = table.written(at).link();
+          table.write(at, count, link);
+          return replaced;
+        });
   }
 
   /** Takes the caller's word on where a tag stands, unless it is in memory. */

@@ -9,6 +9,7 @@ import org.tallyway.runtime.Halt;
 public final class Tally {
   private final OpenAccounts accounts;
   private long[] changed = Rows.NONE;
+  private long[] replacedLinks = {};
   private int changedEnd;
   private long window;
 
@@ -37,10 +38,11 @@ public final class Tally {
   }
 
   public void set(Hash tag, long count, long link) {
-    accounts.write(window, tag, count, link);
     if (changedEnd == changed.length) {
       changed = Arrays.copyOf(changed, 2 * changedEnd + Rows.LONGS);
+      replacedLinks = Arrays.copyOf(replacedLinks, changed.length / Rows.LONGS);
     }
+    replacedLinks[changedEnd / Rows.LONGS] = accounts.write(window, tag, count, link);
     Rows.put(changed, changedEnd, tag, new Latest(count, link));
     changedEnd += Rows.LONGS;
   }
@@ -51,7 +53,8 @@ public final class Tally {
     changed = changed.length > 4 * changedEnd ? Rows.NONE : changed;
     changedEnd = 0;
     accounts.age();
-    return new CountsMap.Changes(window++, rows);
+    return new CountsMap.Changes(
+        window++, rows, Arrays.copyOf(replacedLinks, rows.length / Rows.LONGS));
   }
 
   /** Counts the windows up to a later one as one. The open window must have no change yet. */

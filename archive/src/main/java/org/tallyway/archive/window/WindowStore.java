@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.PackedMark;
 import org.tallyway.archive.pack.PackedWindows;
 import org.tallyway.archive.pack.StoredEntry;
@@ -160,7 +161,16 @@ public final class WindowStore implements Stored {
     }
   }
 
-  /** Whether a borrowed link may be used: it {@link #leadsTo} its entry, or that is lost. */
+  /** The same, as far as this node's own disk shows. */
+  public boolean leadsToLocalEntry(long link, Hash tag, long ordinal) {
+    try {
+      return leadsTo(link, tag, ordinal);
+    } catch (NotFetched | DamagedException notHere) {
+      return false;
+    }
+  }
+
+  /** For a map with no sums of its links: whether a link leads to its entry, or that is lost. */
   public boolean accepts(long link, Hash tag, long ordinal) {
     try {
       return leadsTo(link, tag, ordinal) || lost.excuses(link, tag);

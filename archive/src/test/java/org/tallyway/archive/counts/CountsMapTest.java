@@ -125,7 +125,7 @@ class CountsMapTest {
         try {
           map = open(mark);
         } catch (DamagedException inTheLog) {
-          mark = saved == 0 ? CountsMark.EMPTY : CountsMark.lost(true);
+          mark = saved == 0 ? CountsMark.EMPTY : CountsMark.lost(mark);
           map = open(mark);
         }
       }
@@ -292,7 +292,10 @@ class CountsMapTest {
     counts.putAll(changes);
     var rows = new HashMap<Hash, Latest>();
     changes.forEach((tag, count) -> rows.put(tag, new Latest(count, count)));
-    roots.add(map.seal(new CountsMap.Changes(roots.size(), Rows.of(rows))));
+    Map<Hash, Long> before = countsAfter.isEmpty() ? Map.of() : countsAfter.getLast();
+    long[] replaced =
+        rows.keySet().stream().mapToLong(tag -> before.getOrDefault(tag, 0L)).toArray();
+    roots.add(map.seal(new CountsMap.Changes(roots.size(), Rows.of(rows), replaced)));
     countsAfter.add(counts);
     map.clean();
   }
@@ -319,6 +322,6 @@ class CountsMapTest {
         roots.isEmpty() ? CountsTree.EMPTY_ROOT : roots.getLast(),
         roots.size(),
         UndoLog.from(index, roots.size()),
-        (_, _, _) -> true);
+        (_, _, _) -> false);
   }
 }

@@ -238,14 +238,14 @@ public final class LogCore {
 
   /** The plain path would go round a wrapper. */
   private static boolean wrapsNothing(UnaryOperator<Decisions> wrapper) {
-    Decisions any = (_, _, _) -> {};
+    Decisions any = (_, _, _, _) -> {};
     return wrapper.apply(any).equals(any);
   }
 
   /** Takes decisions for any lane. */
   public Decisions decisions() {
-    return (list, front, done) ->
-        decisions(Priority.ofList(list.size()).urgency()).decide(list, front, done);
+    return (list, origin, front, done) ->
+        decisions(Priority.ofList(list.size()).urgency()).decide(list, origin, front, done);
   }
 
   public Decisions decisions(Urgency urgency) {

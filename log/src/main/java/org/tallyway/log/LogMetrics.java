@@ -58,10 +58,11 @@ final class LogMetrics {
 
   /** The same service, with its results counted and timed. */
   Decisions counting(Decisions service) {
-    return (decisions, front, done) -> {
+    return (decisions, origin, front, done) -> {
       long start = loop.nanoTime();
       service.decide(
           decisions,
+          origin,
           front,
           results -> {
             done.accept(results);

@@ -8,6 +8,7 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.payout.LookUps;
 import org.tallyway.log.state.Command;
@@ -26,7 +27,7 @@ record Caller(Rig rig) {
 
   List<DecisionResult> decide(RigNode node, List<Decision> decisions) {
     var answer = new CompletableFuture<List<DecisionResult>>();
-    node.core.decisions().decide(decisions, node.loop, answer::complete);
+    node.core.decisions().decide(decisions, Origin.OPERATOR, node.loop, answer::complete);
     return rig.clock.await(answer);
   }
 

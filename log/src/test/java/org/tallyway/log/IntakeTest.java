@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.issue.BulkAllowance;
 import org.tallyway.log.issue.Intake;
 import org.tallyway.protocol.decision.Decision;
@@ -84,13 +85,14 @@ class IntakeTest {
   private void offer(Priority priority, int count) {
     intake
         .before(
-            (piece, _, done) ->
+            (piece, _, _, done) ->
                 behind.add(
                     new Piece(
                         piece.size(),
                         () -> done.accept(Collections.nCopies(piece.size(), ISSUED)))),
             priority.urgency())
-        .decide(Collections.nCopies(count, DECISION), Runnable::run, results::addAll);
+        .decide(
+            Collections.nCopies(count, DECISION), Origin.OPERATOR, Runnable::run, results::addAll);
   }
 
   private int inHand() {

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.LogState;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Operator;
@@ -146,6 +147,7 @@ final class Rig {
         .decisions()
         .decide(
             decisions,
+            Origin.OPERATOR,
             node.loop,
             results -> {
               IntStream.range(0, decisions.size())

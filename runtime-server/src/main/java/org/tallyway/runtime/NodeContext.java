@@ -321,10 +321,11 @@ public final class NodeContext implements AutoCloseable {
             access ->
                 switch (access) {
                   case PUBLIC, PROBE -> _ -> true;
-                  case TOKEN -> accepting(token);
+
                   case GATEWAY -> acceptingOnceKnown(Token.GATEWAY);
                   case ADMIN -> accepting(Token.ADMIN);
                   case SANDBOX -> accepting(Token.SANDBOX);
+                  default -> accepting(token);
                 },
             new Passes(config.name(), this::trust, newWorker("passes"))::recognise);
     server

@@ -33,8 +33,6 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Requester;
 import org.tallyway.runtime.http.Response;
-import org.tallyway.runtime.http.Routes;
-import org.tallyway.runtime.http.Routes.Access;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -53,18 +51,7 @@ class BoardRoutesTest {
 
   private void serveFromAFollower() {
     new BoardRoutes(rig.nodes.get(3).core().service(), rig.cast.genesis)
-        .addTo(
-            new Routes() {
-              @Override
-              public void get(String path, Access access, Consumer<Exchange> handler) {
-                handlers.put("GET " + path, handler);
-              }
-
-              @Override
-              public void post(String path, Access access, Consumer<Exchange> handler) {
-                handlers.put("POST " + path, handler);
-              }
-            });
+        .addTo((method, path, _, handler) -> handlers.put(method + " " + path, handler));
   }
 
   @Test

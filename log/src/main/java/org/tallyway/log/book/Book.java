@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.tallyway.client.payout.Remarks;
-import org.tallyway.log.ids.Placement;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.runtime.store.Batch;
@@ -89,9 +88,7 @@ public final class Book {
 
   /** Takes the decisions of one signed batch. */
   public void add(long firstSlot, List<Handling> handlings, long utcMs) {
-    StoredHandlings.put(
-        unwritten,
-        new StoredHandlings.Span(new Placement(firstSlot, handlings.size(), 0), handlings));
+    StoredHandlings.put(unwritten, StoredHandlings.Span.ofBatch(firstSlot, handlings, utcMs));
     Page page = toChange(firstSlot);
     for (int i = 0; i < handlings.size(); i++) {
       long slot = firstSlot + i;
@@ -110,7 +107,7 @@ public final class Book {
       Page page = toChange(slot);
       if (page.get(slot).isEmpty()) {
         StoredHandlings.putLate(
-            unwritten, new StoredHandlings.Span(ask.placement(), List.of(ask.handling())));
+            unwritten, new StoredHandlings.Span(ask.placement(), List.of(ask.handling()), 0));
       }
       page.ask(slot, ask.handling(), utcMs);
       page.takeEarly(slot).ifPresent(change -> takeReturn(change));

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
@@ -18,11 +19,16 @@ import org.tallyway.protocol.wire.Wire;
  * @param plain whether it is known to be no hold or claw-back with a {@code ref}, so that its
  *     execution ends it with no further question. Older releases did not say.
  */
-public record Handling(String bank, Hash lockedKey, Wish wish, boolean plain) implements Wire {
+public record Handling(String bank, Hash lockedKey, Wish wish, boolean plain, Origin origin)
+    implements Wire {
   /** How many values {@link #flags} can have. */
   public static final int FLAGS = 8;
 
   private static final int PLAIN = 4;
+
+  /** Beside the flags: an origin follows, for this decision and the next ones. */
+  private static final int NEW_ORIGIN = FLAGS;
+
   private static final Wish[] WISHES = Wish.values();
 
   /** What the engine asked of the log. The order is part of the format. */
@@ -37,9 +43,13 @@ public record Handling(String bank, Hash lockedKey, Wish wish, boolean plain) im
     this(bank, lockedKey, wish, false);
   }
 
-  public static Handling of(String bank, Hash lockedKey, int flags) {
+  public Handling(String bank, Hash lockedKey, Wish wish, boolean plain) {
+    this(bank, lockedKey, wish, plain, Origin.NONE);
+  }
+
+  private static Handling of(String bank, Hash lockedKey, int flags, Origin origin) {
     InvalidException.require((flags & ~PLAIN) < WISHES.length, "a decision's handling is unknown");
-    return new Handling(bank, lockedKey, WISHES[flags & ~PLAIN], (flags & PLAIN) != 0);
+    return new Handling(bank, lockedKey, WISHES[flags & ~PLAIN], (flags & PLAIN) != 0, origin);
   }
 
   public static int flagsOf(Wish wish, boolean plain) {
@@ -56,37 +66,93 @@ public record Handling(String bank, Hash lockedKey, Wish wish, boolean plain) im
   }
 
   public static Handling decode(Decoder in) {
-    return of(in.text(Genesis.MAX_NAME_BYTES), Hash.decode(in), in.u8());
+    return new Reader().whole(in);
   }
 
-  /** Each bank is named once, so that a decision's bank and flags take a byte or two. */
+  /** Reads a count, and that many that were written by {@link #encodeAfter}. */
+  public static List<Handling> decodeList(Decoder in, int maxCount) {
+    return in.list(maxCount, new Reader()::whole);
+  }
+
+  /** The inverse of {@link #decodeList}. */
+  public static Wire list(List<Handling> handlings) {
+    return out -> {
+      out.number(handlings.size());
+      Origin previous = Origin.NONE;
+      for (Handling each : handlings) {
+        each.encodeAfter(previous, out);
+        previous = each.origin;
+      }
+    };
+  }
+
+  /** Each bank and origin is named once, so that a decision's own take two or three bytes. */
   public static Wire all(List<Handling> handlings) {
     Map<String, Integer> banks = new LinkedHashMap<>();
-    handlings.forEach(each -> banks.putIfAbsent(each.bank, banks.size()));
+    Map<Origin, Integer> origins = new LinkedHashMap<>();
+    for (Handling each : handlings) {
+      banks.putIfAbsent(each.bank, banks.size());
+      origins.putIfAbsent(each.origin, origins.size());
+    }
     return out ->
         out.list(List.copyOf(banks.keySet()), Encoder::text)
+            .list(List.copyOf(origins.keySet()))
             .list(
                 handlings,
-                (to, each) ->
-                    to.number(
-                            (long) Objects.requireNonNull(banks.get(each.bank)) * FLAGS
-                                + each.flags())
-                        .put(each.lockedKey));
+                (to, each) -> {
+                  long origin = Objects.requireNonNull(origins.get(each.origin));
+                  long bank = Objects.requireNonNull(banks.get(each.bank));
+                  to.number((origin * banks.size() + bank) * FLAGS + each.flags())
+                      .put(each.lockedKey);
+                });
   }
 
   /** The inverse of {@link #all}. */
   public static List<Handling> decodeAll(Decoder in) {
     List<String> banks = in.list(in.remaining(), from -> from.text(Genesis.MAX_NAME_BYTES));
+    List<Origin> origins = in.list(in.remaining(), Origin::decode);
     return in.list(
         in.remaining(),
         from -> {
-          int way = from.number(banks.size() * FLAGS - 1);
-          return of(banks.get(way / FLAGS), Hash.decode(from), way % FLAGS);
+          long way = from.number();
+          long pair = way / FLAGS;
+          InvalidException.require(
+              pair < (long) banks.size() * origins.size(),
+              "a decision's bank or origin is not listed");
+          return of(
+              banks.get((int) (pair % banks.size())),
+              Hash.decode(from),
+              (int) (way % FLAGS),
+              origins.get((int) (pair / banks.size())));
         });
   }
 
   @Override
   public void encode(Encoder out) {
-    out.text(bank).put(lockedKey).u8(flags());
+    encodeAfter(Origin.NONE, out);
+  }
+
+  /** {@code previous} is the origin of the one before it, or null if that is not known. */
+  public void encodeAfter(@Nullable Origin previous, Encoder out) {
+    out.text(bank).put(lockedKey);
+    if (origin.equals(previous)) {
+      out.u8(flags());
+    } else {
+      out.u8(flags() | NEW_ORIGIN).put(origin);
+    }
+  }
+
+  private static final class Reader {
+    private Origin origin = Origin.NONE;
+
+    Handling whole(Decoder in) {
+      String bank = in.text(Genesis.MAX_NAME_BYTES);
+      Hash lockedKey = Hash.decode(in);
+      int flags = in.u8();
+      if ((flags & NEW_ORIGIN) != 0) {
+        origin = Origin.decode(in);
+      }
+      return of(bank, lockedKey, flags & ~NEW_ORIGIN, origin);
+    }
   }
 }

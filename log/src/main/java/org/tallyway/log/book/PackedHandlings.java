@@ -37,12 +37,15 @@ public final class PackedHandlings {
         new Encoder()
             .put(Handling.all(spans.stream().flatMap(span -> span.handlings().stream()).toList()));
     long batchStart = 0;
+    long loggedAtMs = 0;
     for (StoredHandlings.Span span : spans) {
       Placement first = span.first();
       out.number(batchStart ^ first.batchStart())
           .number(first.batchSize())
           .number(first.position())
-          .number(span.handlings().size());
+          .number(span.handlings().size())
+          .number(loggedAtMs ^ span.loggedAtMs());
+      loggedAtMs = span.loggedAtMs();
       batchStart = first.batchStart();
     }
     return secret().encrypt(spans.getLast().lastSlot(), out.toArray());
@@ -98,12 +101,15 @@ public final class PackedHandlings {
     List<Handling> all = Handling.decodeAll(in);
     List<StoredHandlings.Span> spans = new ArrayList<>();
     long batchStart = 0;
+    long loggedAtMs = 0;
     for (int from = 0; from < all.size(); from += spans.getLast().handlings().size()) {
       batchStart ^= in.number();
       var first =
           new Placement(
               batchStart, in.number(BatchHeader.MAX_COUNT), in.number(BatchHeader.MAX_COUNT));
-      spans.add(new StoredHandlings.Span(first, all.subList(from, from + in.number(all.size()))));
+      List<Handling> its = all.subList(from, from + in.number(all.size()));
+      loggedAtMs ^= in.number();
+      spans.add(new StoredHandlings.Span(first, its, loggedAtMs));
     }
     return spans;
   }

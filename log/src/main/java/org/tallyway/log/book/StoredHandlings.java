@@ -20,15 +20,25 @@ public final class StoredHandlings {
    * The handlings of consecutive slots in one batch.
    *
    * @param first where the first of them sits
+   * @param loggedAtMs by the calendar of the lane's leader; 0 for the decisions of older releases
    */
-  public record Span(Placement first, List<Handling> handlings) implements Wire {
+  public record Span(Placement first, List<Handling> handlings, long loggedAtMs) implements Wire {
     static Span decode(Decoder in) {
-      return new Span(Placement.decode(in), in.list(BatchHeader.MAX_COUNT, Handling::decode));
+      return new Span(
+          Placement.decode(in),
+          Handling.decodeList(in, BatchHeader.MAX_COUNT),
+          in.remaining() == 0 ? 0 : in.number());
+    }
+
+    /** Replicas pack the same bytes, so a command of an older release gets no time here either. */
+    static Span ofBatch(long firstSlot, List<Handling> handlings, long utcMs) {
+      boolean old = handlings.isEmpty() || handlings.getFirst().origin().equals(Origin.NONE);
+      return new Span(new Placement(firstSlot, handlings.size(), 0), handlings, old ? 0 : utcMs);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.put(first).list(handlings);
+      out.put(first).put(Handling.list(handlings)).number(loggedAtMs);
     }
 
     public boolean holds(long slot) {

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.book.Origin;
 import org.tallyway.protocol.decision.Decision;
 
 /**
@@ -18,8 +19,11 @@ final class Copies implements Decisions {
   /** A place in a request that waits for a decision's result, and those that came before it. */
   private record Waiting(Answers answers, int index, @Nullable Waiting earlier) {}
 
+  /** From another origin it is a repeat, which must not be answered as if it had been logged so. */
+  private record Sent(Decision decision, Origin origin) {}
+
   private final Decisions next;
-  private final Map<Decision, Waiting> inHand = new ConcurrentHashMap<>();
+  private final Map<Sent, Waiting> inHand = new ConcurrentHashMap<>();
 
   Copies(Decisions next) {
     this.next = next;
@@ -27,25 +31,32 @@ final class Copies implements Decisions {
 
   @Override
   public void decide(
-      List<Decision> decisions, Executor front, Consumer<List<DecisionResult>> done) {
+      List<Decision> decisions,
+      Origin origin,
+      Executor front,
+      Consumer<List<DecisionResult>> done) {
     var answers = new Answers(decisions.size(), done);
     List<Decision> firsts = new ArrayList<>(decisions.size());
     for (int i = 0; i < decisions.size(); i++) {
       int index = i;
       Waiting waiting =
-          inHand.compute(decisions.get(i), (_, earlier) -> new Waiting(answers, index, earlier));
+          inHand.compute(
+              new Sent(decisions.get(i), origin),
+              (_, earlier) -> new Waiting(answers, index, earlier));
       if (waiting.earlier() == null) {
         firsts.add(decisions.get(i));
       }
     }
     if (!firsts.isEmpty()) {
-      next.decide(firsts, front, results -> share(firsts, results));
+      next.decide(firsts, origin, front, results -> share(firsts, origin, results));
     }
   }
 
-  private void share(List<Decision> firsts, List<DecisionResult> results) {
+  private void share(List<Decision> firsts, Origin origin, List<DecisionResult> results) {
     for (int i = 0; i < firsts.size(); i++) {
-      for (Waiting at = inHand.remove(firsts.get(i)); at != null; at = at.earlier()) {
+      for (Waiting at = inHand.remove(new Sent(firsts.get(i), origin));
+          at != null;
+          at = at.earlier()) {
         at.answers().set(at.index(), results.get(i));
       }
     }

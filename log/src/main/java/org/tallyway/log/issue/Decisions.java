@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.book.Origin;
 import org.tallyway.protocol.decision.Decision;
 
 /** Something that answers decisions. */
@@ -41,5 +42,6 @@ public interface Decisions {
    * @param front runs the caller's thread, which is not the replica's loop. Encrypting and signing
    *     are done there.
    */
-  void decide(List<Decision> decisions, Executor front, Consumer<List<DecisionResult>> done);
+  void decide(
+      List<Decision> decisions, Origin origin, Executor front, Consumer<List<DecisionResult>> done);
 }

@@ -2,6 +2,7 @@ package org.tallyway.log.issue;
 
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.state.Draft;
@@ -14,7 +15,12 @@ import org.tallyway.protocol.decision.Passbook;
 /** A decision as the lane replicates it, with its key locked, and its receipt's private part. */
 record Encrypted(Draft draft, Handling handling, KeyedBody body) {
   static Encrypted of(
-      Decision decision, IdKey id, BankKey bank, Purpose purpose, Priority priority) {
+      Decision decision,
+      IdKey id,
+      BankKey bank,
+      Purpose purpose,
+      Priority priority,
+      Origin origin) {
     Passbook passbook = bank.passbook(decision.account());
     KeyedBody body = passbook.encrypt(decision);
     Body published = body.published();
@@ -24,7 +30,8 @@ record Encrypted(Draft draft, Handling handling, KeyedBody body) {
             decision.bank(),
             bank.lock(body.key(), draft.commitment()),
             wish(purpose, priority),
-            !RefRule.takesMoney(decision));
+            !RefRule.takesMoney(decision),
+            origin);
     return new Encrypted(draft, handling, body);
   }
 

@@ -5,9 +5,11 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Results;
@@ -18,24 +20,40 @@ import org.tallyway.runtime.rpc.RpcResult;
 /** Has one lane's decisions answered by its leader, over the peer port. */
 record Forwarding(Leaders leaders, int lane, RpcMethod method) implements Decisions {
 
+  private record Forwarded(Origin origin, List<Decision> decisions) implements Wire {
+    static Forwarded decode(Decoder in) {
+      return new Forwarded(Origin.decode(in), in.list(ListRequest.MAX_ITEMS, Decision::decode));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.put(origin).list(decisions);
+    }
+  }
+
   /** Answers other nodes' forwarded decisions. */
   static void serve(Leaders leaders, RpcMethod method, Decisions issuer) {
     leaders.serve(
         method,
-        request ->
-            issuer.decide(
-                Decoder.parse(
-                    request.body(), in -> in.list(ListRequest.MAX_ITEMS, Decision::decode)),
-                leaders.loop(),
-                results ->
-                    request.reply(
-                        Json.list(ListRequest.RESULTS, results, DecisionResultJson::write))));
+        request -> {
+          Forwarded sent = Decoder.parse(request.body(), Forwarded::decode);
+          issuer.decide(
+              sent.decisions(),
+              sent.origin(),
+              leaders.loop(),
+              results ->
+                  request.reply(
+                      Json.list(ListRequest.RESULTS, results, DecisionResultJson::write)));
+        });
   }
 
   @Override
   public void decide(
-      List<Decision> decisions, Executor front, Consumer<List<DecisionResult>> done) {
-    Wire request = out -> out.list(decisions);
+      List<Decision> decisions,
+      Origin origin,
+      Executor front,
+      Consumer<List<DecisionResult>> done) {
+    Wire request = new Forwarded(origin, decisions);
     leaders.call(
         lane,
         method,

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.tallyway.log.book.Origin;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.runtime.flow.Stage;
@@ -93,20 +94,21 @@ public final class Intake {
   }
 
   public Decisions before(Decisions next, Urgency urgency) {
-    return (decisions, front, done) ->
+    return (decisions, origin, front, done) ->
         admit(
             decisions.size(),
             urgency,
             front,
-            new Deciding(next, decisions, new Answers(decisions.size(), done)));
+            new Deciding(next, decisions, origin, new Answers(decisions.size(), done)));
   }
 
-  private record Deciding(Decisions next, List<Decision> decisions, Answers answers)
+  private record Deciding(Decisions next, List<Decision> decisions, Origin origin, Answers answers)
       implements Pieces {
     @Override
     public void start(int from, int to, Executor thread, Runnable release) {
       next.decide(
           decisions.subList(from, to),
+          origin,
           thread,
           results -> {
             release.run();

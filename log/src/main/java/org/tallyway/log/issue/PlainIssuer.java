@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.Sifted;
 import org.tallyway.log.lanes.EarlierLanes;
@@ -70,9 +71,10 @@ public final class PlainIssuer {
       List<Decision> decisions,
       boolean oneList,
       Priority priority,
+      Origin origin,
       Executor front,
       Listener listener) {
-    var offer = new Offer(decisions, oneList, priority, front, listener);
+    var offer = new Offer(decisions, oneList, priority, origin, front, listener);
     lane.machine().ifPresentOrElse(offer::screen, () -> offer.decline(offer.places));
   }
 
@@ -80,6 +82,7 @@ public final class PlainIssuer {
     private final List<Decision> decisions;
     private final boolean oneList;
     private final Priority priority;
+    private final Origin origin;
     private final Executor front;
     private final Listener listener;
 
@@ -93,11 +96,13 @@ public final class PlainIssuer {
         List<Decision> decisions,
         boolean oneList,
         Priority priority,
+        Origin origin,
         Executor front,
         Listener listener) {
       this.decisions = decisions;
       this.oneList = oneList;
       this.priority = priority;
+      this.origin = origin;
       this.front = front;
       this.listener = listener;
       places.set(0, decisions.size());
@@ -154,7 +159,8 @@ public final class PlainIssuer {
                 ids.get(i),
                 Objects.requireNonNull(keys[i]),
                 Purpose.PAYOUT,
-                priority);
+                priority,
+                origin);
         rows.add(made.draft(), made.handling());
         bodies.add(made.body());
       }

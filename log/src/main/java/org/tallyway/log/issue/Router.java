@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
@@ -66,10 +67,13 @@ public final class Router {
   }
 
   private void route(
-      List<Decision> decisions, Executor front, Consumer<List<DecisionResult>> done) {
+      List<Decision> decisions,
+      Origin origin,
+      Executor front,
+      Consumer<List<DecisionResult>> done) {
     long deadline = leaders.loop().nanoTime() + PATIENCE_NANOS;
     if (working.count() == 1) {
-      send(0, decisions, deadline, front, done);
+      send(0, decisions, deadline, origin, front, done);
       return;
     }
     var answers = new Answers(decisions.size(), done);
@@ -82,6 +86,7 @@ public final class Router {
                     lane,
                     places.stream().map(decisions::get).toList(),
                     deadline,
+                    origin,
                     front,
                     results -> answers.setAll(places::get, results)));
   }
@@ -103,6 +108,7 @@ public final class Router {
       int lane,
       List<Decision> decisions,
       int hopsLeft,
+      Origin origin,
       Executor front,
       Consumer<List<DecisionResult>> done) {
     Decisions leader =
@@ -111,6 +117,7 @@ public final class Router {
             : new Forwarding(leaders, lane, forwarding);
     leader.decide(
         decisions,
+        origin,
         front,
         results -> {
           if (hopsLeft == 0
@@ -118,7 +125,7 @@ public final class Router {
                   .allMatch(result -> NoReceiptResults.laneNamedBy(result).isEmpty())) {
             done.accept(results);
           } else {
-            front.execute(() -> follow(decisions, results, hopsLeft - 1, front, done));
+            front.execute(() -> follow(decisions, results, hopsLeft - 1, origin, front, done));
           }
         });
   }
@@ -127,6 +134,7 @@ public final class Router {
       List<Decision> decisions,
       List<DecisionResult> results,
       int hopsLeft,
+      Origin origin,
       Executor front,
       Consumer<List<DecisionResult>> done) {
     var answers = new Answers(decisions.size(), done);
@@ -143,6 +151,7 @@ public final class Router {
                   lane,
                   places.stream().map(decisions::get).toList(),
                   hopsLeft,
+                  origin,
                   front,
                   later -> answers.setAll(places::get, later));
             });
@@ -152,12 +161,14 @@ public final class Router {
       int lane,
       List<Decision> decisions,
       long deadline,
+      Origin origin,
       Executor front,
       Consumer<List<DecisionResult>> done) {
     ask(
         lane,
         decisions,
         WorkingLanes.MAX_HOPS,
+        origin,
         front,
         results -> {
           if (results.stream().noneMatch(NoReceiptResults::passesSoon)
@@ -170,6 +181,7 @@ public final class Router {
                         lane,
                         decisions,
                         deadline,
+                        origin,
                         front,
                         later -> done.accept(merge(results, later)));
             Duration pause =

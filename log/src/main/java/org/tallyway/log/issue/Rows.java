@@ -2,7 +2,9 @@ package org.tallyway.log.issue;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
 import org.tallyway.protocol.crypto.Hash;
@@ -16,6 +18,9 @@ final class Rows {
   private final Encoder drafts;
   private final Encoder handlings;
   private final List<Hash> tags;
+
+  /** Of the last row. The first follows some other request in its command. */
+  private @Nullable Origin origin;
 
   Rows(int expected) {
     drafts = new Encoder(expected * USUAL_DRAFT_BYTES);
@@ -31,7 +36,8 @@ final class Rows {
 
   void add(Draft draft, Handling handling) {
     draft.encode(drafts);
-    handling.encode(handlings);
+    handling.encodeAfter(origin, handlings);
+    origin = handling.origin();
     tags.add(draft.tag());
   }
 

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.state.BankTerms;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Lane;
@@ -53,12 +54,12 @@ public final class Screening {
   }
 
   Decisions serving(Purpose purpose, Priority priority) {
-    return (decisions, front, done) -> {
+    return (decisions, origin, front, done) -> {
       List<String> otherForms = new ArrayList<>(0);
       for (Decision decision : decisions) {
         otherForms.addAll(IdForms.others(decision.id()));
       }
-      var request = new Request(decisions, purpose, priority, front, done);
+      var request = new Request(decisions, purpose, priority, origin, front, done);
       if (otherForms.isEmpty()) {
         request.screen(Optional.of(Set.of()));
       } else {
@@ -130,6 +131,7 @@ public final class Screening {
     private final List<Decision> decisions;
     private final Purpose purpose;
     private final Priority priority;
+    private final Origin origin;
     private final Executor front;
     private final Answers answers;
     private final List<Ticket> fit;
@@ -139,11 +141,13 @@ public final class Screening {
         List<Decision> decisions,
         Purpose purpose,
         Priority priority,
+        Origin origin,
         Executor front,
         Consumer<List<DecisionResult>> done) {
       this.decisions = decisions;
       this.purpose = purpose;
       this.priority = priority;
+      this.origin = origin;
       this.front = front;
       answers = new Answers(decisions.size(), done);
       fit = new ArrayList<>(decisions.size());
@@ -176,10 +180,11 @@ public final class Screening {
       BankKey bank = key.orElse(NO_KEY);
       Ticket ticket;
       if (capitals.account().equals(typed.account())) {
-        ticket = Ticket.prepare(spelt, bank, purpose, priority, answers, index);
+        ticket = Ticket.prepare(spelt, bank, purpose, priority, origin, answers, index);
       } else {
         Decision other = spelt.equals(typed) ? capitals : typed;
-        ticket = Ticket.prepare(spelt, bank, purpose, priority, orAs(other, bank, index), 0);
+        ticket =
+            Ticket.prepare(spelt, bank, purpose, priority, origin, orAs(other, bank, index), 0);
         if (terms.form().isEmpty()) {
           hindrance = Optional.of(NoReceiptResults.termsAwaited(id));
         }
@@ -197,7 +202,8 @@ public final class Screening {
               front.execute(
                   () ->
                       issuer.repeat(
-                          Ticket.prepare(other, bank, purpose, priority, answers, index), result));
+                          Ticket.prepare(other, bank, purpose, priority, origin, answers, index),
+                          result));
             } else {
               answers.set(index, result);
             }

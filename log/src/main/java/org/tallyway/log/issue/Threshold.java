@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.protocol.decision.Decision;
 
@@ -15,19 +16,23 @@ import org.tallyway.protocol.decision.Decision;
 record Threshold(EarlierLanes earlier, Decisions issuer) implements Decisions {
   @Override
   public void decide(
-      List<Decision> decisions, Executor front, Consumer<List<DecisionResult>> done) {
+      List<Decision> decisions,
+      Origin origin,
+      Executor front,
+      Consumer<List<DecisionResult>> done) {
     CompletableFuture<Optional<List<OptionalInt>>> claims =
         earlier.claimsOn(decisions.stream().map(each -> Decision.hashOfId(each.id())).toList());
     if (claims.isDone()) {
-      sort(decisions, claims.join(), front, done);
+      sort(decisions, claims.join(), origin, front, done);
     } else {
-      claims.thenAccept(found -> front.execute(() -> sort(decisions, found, front, done)));
+      claims.thenAccept(found -> front.execute(() -> sort(decisions, found, origin, front, done)));
     }
   }
 
   private void sort(
       List<Decision> decisions,
       Optional<List<OptionalInt>> claims,
+      Origin origin,
       Executor front,
       Consumer<List<DecisionResult>> done) {
     if (claims.isEmpty()) {
@@ -47,6 +52,7 @@ record Threshold(EarlierLanes earlier, Decisions issuer) implements Decisions {
     if (!own.isEmpty()) {
       issuer.decide(
           own.stream().map(decisions::get).toList(),
+          origin,
           front,
           results -> answers.setAll(own::get, results));
     }

@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.LeafBatch;
@@ -22,10 +23,12 @@ record Ticket(
       BankKey bank,
       Purpose purpose,
       Priority priority,
+      Origin origin,
       Answers answers,
       int index) {
     var made =
-        Encrypted.of(decision, IdKey.of(Decision.hashOfId(decision.id())), bank, purpose, priority);
+        Encrypted.of(
+            decision, IdKey.of(Decision.hashOfId(decision.id())), bank, purpose, priority, origin);
     return new Ticket(decision.id(), made.body(), made.draft(), made.handling(), answers, index);
   }
 

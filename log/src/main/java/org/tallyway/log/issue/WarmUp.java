@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.LeafBatch;
@@ -95,7 +96,13 @@ public final class WarmUp {
         decision ->
             tickets.add(
                 Ticket.prepare(
-                    decision, bank, Purpose.PAYOUT, Priority.INSTANT, answers, tickets.size())));
+                    decision,
+                    bank,
+                    Purpose.PAYOUT,
+                    Priority.INSTANT,
+                    Origin.OPERATOR,
+                    answers,
+                    tickets.size())));
     byte[] command = Command.IssueTracked.join(0, 0, 0, List.of(Rows.of(tickets).asPart()));
     commands.accept(command);
     List<Leaf> leaves = new ArrayList<>();

@@ -12,6 +12,7 @@ import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.Control;
 import org.tallyway.log.LogCore;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.payout.PayoutRoutes;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.Decision;
@@ -74,7 +75,8 @@ public final class LogRoutes {
             (decisions, done) -> {
               Urgency urgency = Priority.read(exchange, decisions.size()).urgencyOf(exchange);
               exchange.pushBack(urgency.instant());
-              core.decisions(urgency).decide(decisions, exchange.loop(), done);
+              core.decisions(urgency)
+                  .decide(decisions, Origin.of(exchange.caller()), exchange.loop(), done);
             })
         .accept(introducing(exchange, core));
   }

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.issue.Intake;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.Loop;
@@ -22,7 +23,7 @@ import org.tallyway.runtime.http.ResultSink;
  * same options share a call, since it is logged at the pace of its slowest lane.
  */
 final class OpenBatches {
-  private record Key(int lane, Duration patience, boolean wantsReceipts) {}
+  private record Key(int lane, Origin origin, Duration patience, boolean wantsReceipts) {}
 
   private record Single(Key key, Decision decision, PayoutCall call) {}
 
@@ -41,7 +42,7 @@ final class OpenBatches {
       payouts.pay(call, decisions);
     } else {
       payouts.requireGateways();
-      var key = new Key(payouts.laneOf(first), wait, call.wantsReceipts());
+      var key = new Key(payouts.laneOf(first), call.origin(), wait, call.wantsReceipts());
       byLoop.computeIfAbsent(call.loop(), this::open).add(new Single(key, first, call));
     }
   }
@@ -82,7 +83,15 @@ final class OpenBatches {
         };
     long deadline = singles.getFirst().call().deadline();
     payouts.start(
-        new PayoutCall(loop, false, key.wantsReceipts(), Urgency.INSTANT, deadline, sink, leftDoor),
+        new PayoutCall(
+            loop,
+            key.origin(),
+            false,
+            key.wantsReceipts(),
+            Urgency.INSTANT,
+            deadline,
+            sink,
+            leftDoor),
         decisions);
   }
 }

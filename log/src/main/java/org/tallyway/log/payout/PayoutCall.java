@@ -1,6 +1,7 @@
 package org.tallyway.log.payout;
 
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Origin;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.ResultSink;
@@ -15,6 +16,7 @@ import org.tallyway.runtime.http.ResultSink;
  */
 record PayoutCall(
     Loop loop,
+    Origin origin,
     boolean oneList,
     boolean wantsReceipts,
     Urgency urgency,
@@ -22,6 +24,6 @@ record PayoutCall(
     ResultSink<PayoutResult> sink,
     Runnable leftDoor) {
   PayoutCall to(ResultSink<PayoutResult> other, Runnable whenOut) {
-    return new PayoutCall(loop, oneList, wantsReceipts, urgency, deadline, other, whenOut);
+    return new PayoutCall(loop, origin, oneList, wantsReceipts, urgency, deadline, other, whenOut);
   }
 }

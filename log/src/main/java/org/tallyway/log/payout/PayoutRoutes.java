@@ -20,6 +20,7 @@ import org.tallyway.client.payout.PayoutJson;
 import org.tallyway.client.payout.PayoutQueries;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.issue.WarmUp;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -114,6 +115,7 @@ public final class PayoutRoutes {
       openBatches.pay(
           new PayoutCall(
               call.loop(),
+              Origin.of(call.caller()),
               true,
               !declined,
               priority.urgencyOf(call),

@@ -15,6 +15,7 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.Purpose;
 import org.tallyway.log.lanes.Barring;
@@ -121,7 +122,15 @@ public final class Payouts {
       Duration wait,
       ResultSink<PayoutResult> sink) {
     pay(
-        new PayoutCall(loop, true, true, urgency, loop.nanoTime() + wait.toNanos(), sink, () -> {}),
+        new PayoutCall(
+            loop,
+            Origin.OPERATOR,
+            true,
+            true,
+            urgency,
+            loop.nanoTime() + wait.toNanos(),
+            sink,
+            () -> {}),
         decisions);
   }
 
@@ -179,6 +188,7 @@ public final class Payouts {
         .apply(urgency)
         .decide(
             decisions,
+            call.origin(),
             loop,
             results ->
                 loop.dispatch(

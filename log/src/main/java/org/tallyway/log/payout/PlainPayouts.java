@@ -107,7 +107,8 @@ final class PlainPayouts {
       List<Decision> some = decisions.subList(from, to);
       var piece =
           new Piece(call, some, from, new Room(door, new AtomicInteger(to - from), release));
-      path.issuer().issue(some, call.oneList(), Priority.of(call.urgency()), thread, piece);
+      path.issuer()
+          .issue(some, call.oneList(), Priority.of(call.urgency()), call.origin(), thread, piece);
     }
 
     @Override

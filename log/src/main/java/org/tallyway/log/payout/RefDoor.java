@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.Purpose;
 import org.tallyway.log.ref.RefRule;
@@ -60,9 +61,12 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
 
   @Override
   public void decide(
-      List<Decision> decisions, Executor front, Consumer<List<DecisionResult>> done) {
+      List<Decision> decisions,
+      Origin origin,
+      Executor front,
+      Consumer<List<DecisionResult>> done) {
     if (!anyFollows(decisions)) {
-      lanes.decide(decisions, front, done);
+      lanes.decide(decisions, origin, front, done);
       return;
     }
     List<Decision> followers = decisions.stream().filter(each -> each.ref() != null).toList();
@@ -74,7 +78,7 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
                 ? refs.judgeAfterNews(followers, ownIds)
                 : refs.judge(followers, ownIds))
         .thenAcceptAsync(
-            verdicts -> pass(decisions, plans(decisions, verdicts), front, done), front);
+            verdicts -> pass(decisions, plans(decisions, verdicts), origin, front, done), front);
   }
 
   private List<Plan> plans(List<Decision> decisions, RefLookUp.Verdicts verdicts) {
@@ -134,6 +138,7 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
   private void pass(
       List<Decision> decisions,
       List<Plan> plans,
+      Origin origin,
       Executor front,
       Consumer<List<DecisionResult>> done) {
     List<Decision> asked = new ArrayList<>();
@@ -154,7 +159,7 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
     if (asked.isEmpty()) {
       answered.accept(List.of());
     } else {
-      lanes.decide(asked, front, answered);
+      lanes.decide(asked, origin, front, answered);
     }
   }
 

@@ -197,12 +197,12 @@ public sealed interface Command extends Wire {
       if (!(Command.decode(in) instanceof Issue issue)) {
         throw new InvalidException("only decisions can be tracked");
       }
-      return new IssueTracked(issue, in.number(), in.list(issue.drafts().size(), Handling::decode));
+      return new IssueTracked(issue, in.number(), Handling.decodeList(in, issue.drafts().size()));
     }
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).put(issue).number(utcMs).list(handlings);
+      out.u8(KIND).put(issue).number(utcMs).put(Handling.list(handlings));
     }
   }
 
@@ -221,12 +221,12 @@ public sealed interface Command extends Wire {
             in.number(),
             in.number(),
             in.list(BatchHeader.MAX_COUNT, Draft::decode),
-            in.list(BatchHeader.MAX_COUNT, Handling::decode));
+            Handling.decodeList(in, BatchHeader.MAX_COUNT));
       }
 
       @Override
       public void encode(Encoder out) {
-        out.number(firstSlot).number(utcMs).list(drafts).list(handlings);
+        out.number(firstSlot).number(utcMs).list(drafts).put(Handling.list(handlings));
       }
     }
 

@@ -28,7 +28,7 @@ class BlockStubTest {
               .ints(random.nextInt(1, 20), 0, banks)
               .mapToObj(bank -> new Handling("bank-" + bank, Hash.ZERO, Handling.Wish.PAYOUT))
               .toList();
-      spans.add(new StoredHandlings.Span(new Placement(slot, handlings.size(), 0), handlings));
+      spans.add(new StoredHandlings.Span(new Placement(slot, handlings.size(), 0), handlings, 0));
     }
     BlockStub stub = BlockStub.of(spans, 0, 1).apply(ObjectId.of("any", new byte[1]));
     var index = new MemoryKeyValue();

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.book.Origin;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 
@@ -20,7 +21,7 @@ class CopiesTest {
   private final List<Consumer<List<DecisionResult>>> waiting = new ArrayList<>();
   private final Copies copies =
       new Copies(
-          (decisions, _, done) -> {
+          (decisions, _, _, done) -> {
             passedOn.add(decisions);
             waiting.add(done);
           });
@@ -55,7 +56,7 @@ class CopiesTest {
 
   private CompletableFuture<List<DecisionResult>> send(Decision... decisions) {
     var results = new CompletableFuture<List<DecisionResult>>();
-    copies.decide(List.of(decisions), Runnable::run, results::complete);
+    copies.decide(List.of(decisions), Origin.OPERATOR, Runnable::run, results::complete);
     return results;
   }
 

@@ -5,10 +5,12 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.http.Routes.Access;
 
 /** Finds the route for a method and path. It is filled before the port opens, then only read. */
 public final class RouteTable implements Routes {
@@ -39,24 +41,48 @@ public final class RouteTable implements Routes {
     }
   }
 
+  private static final String BEARER = "Bearer ";
+
   private final Function<Access, Predicate<String>> tokens;
   private final Map<Access, Predicate<String>> tokensInUse = new EnumMap<>(Access.class);
   private final List<Route> all = new ArrayList<>();
   private final Map<String, Route> fixedGets = new HashMap<>();
-  private final Map<String, Route> fixedPosts = new HashMap<>();
+  private final Map<String, Route> fixedWrites = new HashMap<>();
+  private Function<String, Optional<Caller>> namedCallers = _ -> Optional.empty();
 
   public RouteTable(Function<Access, Predicate<String>> tokens) {
     this.tokens = tokens;
   }
 
   @Override
-  public void get(String path, Access access, Consumer<Exchange> handler) {
-    add(fixedGets, "GET", path, access, handler);
+  public void recognise(Function<String, Optional<Caller>> named) {
+    namedCallers = named;
   }
 
-  @Override
-  public void post(String path, Access access, Consumer<Exchange> handler) {
-    add(fixedPosts, "POST", path, access, handler);
+  /** Who calls a route that takes a token, by the request's header. Throws the 401 or 403. */
+  public Caller admit(Route route, @Nullable String authorization) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw unauthorized();
+    }
+    String token = authorization.substring(BEARER.length()).strip();
+    if (route.acceptsToken().test(token)) {
+      return Caller.OPERATOR;
+    }
+    Access access = route.access();
+    Caller caller = namedCallers.apply(token).orElseThrow(RouteTable::unauthorized);
+    if (!access.takesNamedCallers()) {
+      throw new Problem(
+          403, "forbidden", "No scope allows this. It takes a token from the node's own files.");
+    } else if (access.scope != null) {
+      caller.require(access.scope);
+    }
+    return caller;
+  }
+
+  private static Problem unauthorized() {
+    return new Problem(
+        401, "unauthorized", "Send this API's token as 'Authorization: Bearer TOKEN'.");
   }
 
   List<String> names() {
@@ -66,7 +92,7 @@ public final class RouteTable implements Routes {
   /** Returns the route, or throws the 404 or 405. */
   public Route find(String requestMethod, String path) {
     String method = requestMethod.equals("HEAD") ? "GET" : requestMethod;
-    Route fixed = (method.equals("GET") ? fixedGets : fixedPosts).get(path);
+    Route fixed = (method.equals("GET") ? fixedGets : fixedWrites).get(path);
     if (fixed != null && fixed.method().equals(method)) {
       return fixed;
     }
@@ -82,23 +108,19 @@ public final class RouteTable implements Routes {
             () -> new Problem(405, "wrong_method", "Use " + atPath.getFirst().method() + "."));
   }
 
-  private void add(
-      Map<String, Route> fixed,
-      String method,
-      String path,
-      Access access,
-      Consumer<Exchange> handler) {
+  @Override
+  public void add(String method, String path, Access access, Consumer<Exchange> handler) {
     var route =
         new Route(
             method + " " + path,
             method,
             split(path),
             access,
-            tokensInUse.computeIfAbsent(access, tokens),
+            tokensInUse.computeIfAbsent(access.takesNamedCallers() ? Access.TOKEN : access, tokens),
             handler);
     all.add(route);
     if (!path.contains("{")) {
-      fixed.put(path, route);
+      (method.equals("GET") ? fixedGets : fixedWrites).put(path, route);
     }
   }
 

@@ -1,6 +1,9 @@
 package org.tallyway.runtime.http;
 
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -24,14 +27,59 @@ public interface Routes {
     /** The party that runs the node, for repairs. */
     ADMIN,
     /** Holders of the sandbox token, for arming faults. */
-    SANDBOX
+    SANDBOX,
+    /** Holders of {@link #TOKEN}, and every named caller. */
+    CALLER,
+    /** Holders of {@link #TOKEN}, and the named callers with this scope. So with the rest. */
+    READ(Scope.READ),
+    PAY(Scope.PAY),
+    CANCEL(Scope.CANCEL),
+    FREEZE(Scope.FREEZE),
+    APPROVE(Scope.APPROVE),
+    MANAGE(Scope.ADMIN);
+
+    final @Nullable Scope scope;
+
+    Access() {
+      this(null);
+    }
+
+    Access(@Nullable Scope scope) {
+      this.scope = scope;
+    }
+
+    boolean takesNamedCallers() {
+      return this == CALLER || scope != null;
+    }
   }
 
-  /** Serves GET, and HEAD, on the loop that the connection lives on. */
-  void get(String path, Access access, Consumer<Exchange> handler);
+  /** Serves a method on the loop that the connection lives on. */
+  void add(String method, String path, Access access, Consumer<Exchange> handler);
 
-  /** Serves POST on the loop that the connection lives on. */
-  void post(String path, Access access, Consumer<Exchange> handler);
+  /**
+   * Says whose a token is that the node's files lack. It may throw a {@link Problem}, and any
+   * thread may call it.
+   */
+  default void recognise(Function<String, Optional<Caller>> namedCallers) {
+    throw new UnsupportedOperationException("only the server's own routes take this");
+  }
+
+  /** Serves HEAD too. */
+  default void get(String path, Access access, Consumer<Exchange> handler) {
+    add("GET", path, access, handler);
+  }
+
+  default void post(String path, Access access, Consumer<Exchange> handler) {
+    add("POST", path, access, handler);
+  }
+
+  default void put(String path, Access access, Consumer<Exchange> handler) {
+    add("PUT", path, access, handler);
+  }
+
+  default void delete(String path, Access access, Consumer<Exchange> handler) {
+    add("DELETE", path, access, handler);
+  }
 
   /** A view whose handlers run on the given loop, wherever the connection lives. */
   default Routes on(Loop loop) {

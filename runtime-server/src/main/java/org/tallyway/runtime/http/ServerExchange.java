@@ -25,7 +25,6 @@ final class ServerExchange implements Exchange {
   private static final int WAITING_BYTES = 64;
 
   private static final byte[] NOTHING = {};
-  private static final String BEARER = "Bearer ";
 
   private final Connection connection;
   private final Turn turn;
@@ -36,6 +35,7 @@ final class ServerExchange implements Exchange {
   private RouteTable.@Nullable Route route;
   private volatile Charge charge = Charge.NONE;
   private @Nullable Requester requester;
+  private Caller caller = Caller.ANYONE;
   private boolean responded;
   private boolean unsent;
   private boolean leaving;
@@ -75,7 +75,7 @@ final class ServerExchange implements Exchange {
       return;
     }
     try {
-      if (piece.isReadable() && found.method().equals("POST")) {
+      if (piece.isReadable() && !found.method().equals("GET")) {
         long bytes = (long) arriving.size() + piece.readableBytes();
         requireFits(bytes);
         requireRoom(bytes);
@@ -121,8 +121,8 @@ final class ServerExchange implements Exchange {
     return switch (found.access()) {
       case PROBE -> Charge.NONE;
       case PUBLIC -> admitPublic();
-      case TOKEN, GATEWAY, ADMIN, SANDBOX -> {
-        requireToken(found);
+      default -> {
+        caller = connection.server.routes.admit(found, firstHeader(HttpHeaderNames.AUTHORIZATION));
         serverLimits.tokenHolderCalled();
         connection.recognise();
         yield serverLimits.chargeTokenHolder();
@@ -150,16 +150,6 @@ final class ServerExchange implements Exchange {
       write(Problem.overloaded().response());
     } else if (unsent) {
       turn.breakOff();
-    }
-  }
-
-  private void requireToken(RouteTable.Route found) {
-    String given = firstHeader(HttpHeaderNames.AUTHORIZATION);
-    if (given == null
-        || !given.regionMatches(true, 0, BEARER, 0, BEARER.length())
-        || !found.acceptsToken().test(given.substring(BEARER.length()).strip())) {
-      throw new Problem(
-          401, "unauthorized", "Send this API's token as 'Authorization: Bearer TOKEN'.");
     }
   }
 
@@ -252,6 +242,11 @@ final class ServerExchange implements Exchange {
   @Override
   public String remoteAddress() {
     return connection.peer().getHostAddress();
+  }
+
+  @Override
+  public Caller caller() {
+    return caller;
   }
 
   @Override

@@ -18,6 +18,11 @@ record AmendedExchange(Exchange inner, UnaryOperator<Response> amendment) implem
   }
 
   @Override
+  public Caller caller() {
+    return inner.caller();
+  }
+
+  @Override
   public Requester requester() {
     return inner.requester();
   }

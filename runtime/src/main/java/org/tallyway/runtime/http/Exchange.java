@@ -16,6 +16,11 @@ public interface Exchange {
   /** The caller's IP address. */
   String remoteAddress();
 
+  /** Whose token it bore. */
+  default Caller caller() {
+    return Caller.ANYONE;
+  }
+
   /** Whose share pays for this request. */
   default Requester requester() {
     return new Requester(remoteAddress(), false);

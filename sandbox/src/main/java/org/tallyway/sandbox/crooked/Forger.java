@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.tallyway.client.board.Report;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
@@ -50,13 +51,13 @@ final class Forger {
 
   /** Stands before one of the log's ways of taking decisions, whichever route feeds it. */
   Decisions before(Decisions honest) {
-    return (decisions, front, done) -> {
+    return (decisions, origin, front, done) -> {
       if (decisions.stream().allMatch(decision -> plot.armedFor(decision.id()).isEmpty())) {
-        honest.decide(decisions, front, done);
+        honest.decide(decisions, origin, front, done);
         return;
       }
       List<CompletableFuture<DecisionResult>> results =
-          decisions.stream().map(decision -> decide(decision, honest, front)).toList();
+          decisions.stream().map(decision -> decide(decision, honest, origin, front)).toList();
       CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
           .thenRun(() -> done.accept(results.stream().map(CompletableFuture::join).toList()));
     };
@@ -80,13 +81,13 @@ final class Forger {
   }
 
   private CompletableFuture<DecisionResult> decide(
-      Decision decision, Decisions honest, Executor front) {
+      Decision decision, Decisions honest, Origin origin, Executor front) {
     Cheat cheat = plot.armedFor(decision.id()).orElse(null);
     int lane = operator.genesis().laneOf(Decision.hashOfId(decision.id()));
     Optional<LaneStatus> onBoard =
         board.get().latest().map(seen -> seen.lane(lane)).filter(seen -> !seen.open().isEmpty());
     if (cheat == null || onBoard.isEmpty() || operator.bankKey(decision.bank()).isEmpty()) {
-      return log(decision, honest, front);
+      return log(decision, honest, origin, front);
     }
     ReservedWindow newest = onBoard.get().open().getLast();
     return switch (cheat) {
@@ -94,27 +95,28 @@ final class Forger {
       case OUTSIDE_WINDOW ->
           signUnlogged(decision, lane, newest.window() + UNRESERVED_LEAD, newest.blockHash());
       case ALTER_LEAF ->
-          log(altered(decision, decision.id()), honest, front)
+          log(altered(decision, decision.id()), honest, origin, front)
               .thenApply(
                   result -> result instanceof Issued real ? signOver(real, decision) : result);
       case DOUBLE_RECEIPT ->
-          log(decision, honest, front).thenApply(result -> withSecondReceipt(result, decision));
+          log(decision, honest, origin, front)
+              .thenApply(result -> withSecondReceipt(result, decision));
       case DECOY_EVIDENCE ->
-          log(decision, honest, front)
+          log(decision, honest, origin, front)
               .thenCompose(
                   result ->
                       fileDecoy(result, decision)
                           .thenApply(_ -> withSecondReceipt(result, decision)));
       case SKIP_SEAL, IGNORE_DEMANDS, HIDE_ENTRY, UNDERCOUNT, REUSE_ORDINAL, WITHHOLD_DATA ->
           plot.mark(cheat, passbook(decision).encrypt(decision).published().commitment())
-              .thenComposeAsync(_ -> log(decision, honest, front), front);
+              .thenComposeAsync(_ -> log(decision, honest, origin, front), front);
     };
   }
 
   private static CompletableFuture<DecisionResult> log(
-      Decision decision, Decisions honest, Executor front) {
+      Decision decision, Decisions honest, Origin origin, Executor front) {
     var result = new CompletableFuture<DecisionResult>();
-    honest.decide(List.of(decision), front, results -> result.complete(results.getFirst()));
+    honest.decide(List.of(decision), origin, front, results -> result.complete(results.getFirst()));
     return result;
   }
 

@@ -12,6 +12,10 @@ A backup also took the note of how far the fetching had come, which on a running
 
 **Not taken.** Withholding the vote, which takes hours on an old log. Staying unready until every object is there: one that is lost for good would leave no replica ready. That stays a concern.
 
-**What remains.** With dropped local copies, only `stores show` says that a replica is still fetching. A backup of a stopped node does not check that it has its objects.
+**The same, in a backup.** That fix asked the node whether it was whole. A stopped node, a watch, a log with stores and a node that had lost a file still gave backups that lacked objects.
+Now the command asks the finished copy: it reads the copy's own lists of objects, and each must be in the copy with its hash, or in one of the node's stores at that moment. The node's notes of what it has uploaded count for nothing.
+So the command needs the stores' credentials, reads the objects a second time, and refuses for ever if an object is lost for good.
 
-**Test.** `UpkeepTest.aReplicaThatTookAPeersStateWarnsUntilItHasFetchedEveryObject` and `MainTest.aBackupCarriesNoNoteThatObjectsWereFetched`.
+**What remains.** With dropped local copies, only `stores show` says that a replica is still fetching.
+
+**Test.** `UpkeepTest.aReplicaThatTookAPeersStateWarnsUntilItHasFetchedEveryObject` and `MainTest.aBackupCarriesNoNoteThatObjectsWereFetched`. `e2e.MissingObjectsTest` covers readiness, `member remove` and each kind of backup, and `CopiedFolderTest` the stores.

@@ -2,6 +2,7 @@ package org.tallyway.archive;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
 
+import java.util.Optional;
 import org.tallyway.archive.counts.CountsMark;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.window.WindowStore;
@@ -37,11 +38,15 @@ record Manifest(
     return stored == null ? 0 : new Decoder(stored).i64();
   }
 
+  static Optional<Manifest> in(KeyValue index) {
+    return Optional.ofNullable(index.get(KEY)).map(bytes -> Decoder.parse(bytes, Manifest::decode));
+  }
+
   /** The stored manifest. A new archive gets one before it has any file. */
   static Manifest load(int lane, KeyValue index, Directory directory) {
-    byte[] stored = index.get(KEY);
-    if (stored != null) {
-      Manifest manifest = Decoder.parse(stored, Manifest::decode);
+    Optional<Manifest> stored = in(index);
+    if (stored.isPresent()) {
+      Manifest manifest = stored.get();
       require(manifest.lane == lane, "this archive belongs to lane " + manifest.lane);
       return manifest;
     }

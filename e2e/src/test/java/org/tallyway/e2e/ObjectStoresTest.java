@@ -77,7 +77,7 @@ class ObjectStoresTest {
         .allMatch(node -> historyOf(node).size() == Catalog.NEWEST_KEPT);
   }
 
-  private static List<Path> historyOf(LocalNode node) {
+  static List<Path> historyOf(LocalNode node) {
     Path data = node.files().root().resolve("data").resolve(node.node().name());
     try (Stream<Path> files = Files.list(data.resolve("objects/lane-0/history"))) {
       return files.sorted().toList();

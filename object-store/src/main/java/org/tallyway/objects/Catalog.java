@@ -1,6 +1,8 @@
 package org.tallyway.objects;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.tallyway.runtime.store.ObjectId;
 
 /**
@@ -20,4 +22,8 @@ public interface Catalog {
    * @throws RuntimeException if the list is closed or damaged; it is then asked again later
    */
   Optional<ObjectId> at(long number);
+
+  default List<ObjectId> all() {
+    return LongStream.range(0, end()).mapToObj(this::at).flatMap(Optional::stream).toList();
+  }
 }

@@ -89,8 +89,9 @@ final class Upkeep {
       chores.repeat(Duration.ZERO, independence::review);
     }
     chores.repeat(
-        SAVE_PERIOD,
+        Duration.ZERO,
         () -> {
+          PlanNote.keep(places.world.local(), places.plan);
           progress.save();
           stores.forEach(this::logChange);
           return completedFuture(SAVE_PERIOD);

@@ -1,13 +1,16 @@
 package org.tallyway.archive.journal;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.pack.PackedWindows;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.objects.Catalog;
+import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.crypto.Hash;
@@ -18,6 +21,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
 
@@ -57,7 +61,7 @@ public final class PackedPieces implements Catalog, AutoCloseable {
 
   private record Fetch(ObjectId object, CompletableFuture<ObjectRead<List<JournalPiece>>> pieces) {}
 
-  private static final String LIST = "objects";
+  private static final String LIST = PackedWindows.LIST;
 
   private final String folder;
   private final Home home;
@@ -76,6 +80,14 @@ public final class PackedPieces implements Catalog, AutoCloseable {
       list.truncate(end * Listing.SPAN);
     }
     home.objects().keep(folder, this);
+  }
+
+  /** The objects of a copy that is not open. It needs only the {@link PackedWindows#LIST}. */
+  public static List<ObjectId> listedIn(int lane, Path directory) {
+    var nowhere = new Home(StoredObjects.localOnly(LocalFolder.open(directory)));
+    try (var pieces = new PackedPieces(lane, DiskDirectory.mendingHeaders(directory), nowhere)) {
+      return pieces.all();
+    }
   }
 
   int objectBytes() {

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.Bisection;
 import org.tallyway.archive.store.SegmentedFile;
@@ -42,6 +43,9 @@ public final class PackedWindows implements Stored {
 
   private record Attached(Home home, BlockFetcher fetcher) {}
 
+  /** The files that list the objects have names that begin with this. */
+  public static final String LIST = "objects";
+
   private static final long MAX_UNSAVED_BYTES = 2L << 30;
   private static final long USUAL_OBJECT_BYTES = 256 << 20;
 
@@ -57,10 +61,24 @@ public final class PackedWindows implements Stored {
   public PackedWindows(Directory directory, PackedMark mark, LongFunction<Hash> windowRoots) {
     this.windowRoots = windowRoots;
     long segmentBytes = SegmentedFile.LARGE_SEGMENT_BYTES;
-    objects = Table.withGaps(directory, "objects", segmentBytes, ObjectRow.BYTES, mark.objects());
+    objects = list(directory, mark);
     blocks = Table.withGaps(directory, "blocks", segmentBytes, BlockRow.BYTES, mark.blocks());
     added = mark;
     saved = mark;
+  }
+
+  /** The objects of an archive that is not open. It needs only the {@link #LIST}. */
+  public static List<ObjectId> listedIn(int lane, Directory directory, PackedMark mark) {
+    try (Table rows = list(directory, mark)) {
+      return LongStream.range(0, mark.objects())
+          .mapToObj(number -> ObjectRow.parse(rows.get(number)).id(lane))
+          .toList();
+    }
+  }
+
+  private static Table list(Directory directory, PackedMark mark) {
+    return Table.withGaps(
+        directory, LIST, SegmentedFile.LARGE_SEGMENT_BYTES, ObjectRow.BYTES, mark.objects());
   }
 
   /** Call it before any object is added or read. */

@@ -75,6 +75,7 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
         files = copyStopped(config, to);
       }
     }
+    BackupObjects.requireAll(config, to.resolve(DATA));
     syncDirectories(to);
     var backup = new Backup(JsonFiles.VERSION, config.trust().fingerprint(), config.name(), files);
     PrivateFiles.write(to.resolve(LIST), JsonFiles.text(backup));

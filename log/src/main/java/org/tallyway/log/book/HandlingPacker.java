@@ -2,12 +2,9 @@ package org.tallyway.log.book;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.ids.StoredIds;
-import org.tallyway.objects.Catalog;
 import org.tallyway.objects.ObjectWriter;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.store.Batch;
@@ -18,7 +15,7 @@ import org.tallyway.runtime.store.ObjectId;
  * Moves the handlings that lie below the lane's durable point into {@link PackedHandlings}, on the
  * ids' merger. An object's stubs come and its records go in one write, so a crash loses only work.
  */
-public final class HandlingPacker implements Catalog {
+public final class HandlingPacker {
   /** A block of ids has this many times as many decisions. So a look-up reads about 35 KB. */
   private static final int BLOCKS_IN_ID_BLOCK = 16;
 
@@ -46,7 +43,7 @@ public final class HandlingPacker implements Catalog {
     this.world = world;
     this.guard = guard;
     folder = "lane-" + world.lane() + "/handlings";
-    world.objects().keep(folder, this);
+    world.objects().keep(folder, new HandlingObjects(index));
   }
 
   /** No crash may take the lane back before this slot, or before its ids had a key. Any thread. */
@@ -59,22 +56,6 @@ public final class HandlingPacker implements Catalog {
                 packBelow(slot);
               }
             });
-  }
-
-  @Override
-  public long end() {
-    var end = new AtomicLong();
-    index.scanBackward(
-        Keys.HANDLING_OBJECTS.of(0),
-        Keys.HANDLING_OBJECTS.of(Long.MAX_VALUE),
-        (key, _) -> end.addAndGet(Keys.numberIn(key) + 1) == 0);
-    return end.get();
-  }
-
-  @Override
-  public Optional<ObjectId> at(long number) {
-    return Optional.ofNullable(index.get(Keys.HANDLING_OBJECTS.of(number)))
-        .map(stored -> Decoder.parse(stored, ObjectId::decode));
   }
 
   /** Reads on, and returns whether that has finished an object. */
@@ -121,7 +102,7 @@ public final class HandlingPacker implements Catalog {
   }
 
   private void finish() {
-    long number = end();
+    long number = new HandlingObjects(index).end();
     try (ObjectWriter out = world.objects().local().create()) {
       blocks.forEach(out::write);
       ObjectId object = out.finish(folder + "/" + number);

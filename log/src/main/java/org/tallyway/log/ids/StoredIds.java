@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.log.ids.prints.Fingerprints;
 import org.tallyway.protocol.crypto.Hash;
@@ -26,6 +27,7 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.runtime.store.ObjectId;
 
 /**
  * Every id's placement or bar. The newest are in memory. The rest are in {@link Volumes}, which may
@@ -96,6 +98,17 @@ public final class StoredIds implements AutoCloseable {
         new IdWorld(world.lane(), world.sizes(), world.prints(), world.objects(), merger),
         Guard.NONE,
         0);
+  }
+
+  /** The volumes that an index needs if it is {@link #open}ed with this count. */
+  public static List<ObjectId> volumesIn(KeyValue index, IdSizes sizes, long count) {
+    return Progress.in(index).stream()
+        .flatMapToInt(
+            made ->
+                IntStream.range(
+                    -made.old(), (int) Math.min(made.closed(), count / sizes.volumeIds())))
+        .mapToObj(volume -> Volumes.listing(index, volume).object())
+        .toList();
   }
 
   /** The most with which an index can be {@link #open}ed. */

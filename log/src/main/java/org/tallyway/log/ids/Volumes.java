@@ -91,6 +91,10 @@ final class Volumes {
   }
 
   Listing listing(int volume) {
+    return listing(index, volume);
+  }
+
+  static Listing listing(KeyValue index, int volume) {
     byte[] stored = index.get(key(volume));
     if (stored == null) {
       throw new DamagedException("The id index lacks its volume " + volume + ".");

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
@@ -52,6 +53,12 @@ public final class RocksKeyValue implements KeyValue {
   /** Larger pieces of filter are found sooner in the cache, but cost more when it lacks them. */
   private static final int PARTITION_BYTES = 16 << 10;
 
+  private enum Access {
+    FULL,
+    NO_COMPACTION,
+    READ_ONLY
+  }
+
   private interface Operation<T extends @Nullable Object> {
     T run() throws RocksDBException;
   }
@@ -72,7 +79,7 @@ public final class RocksKeyValue implements KeyValue {
   private boolean closed;
   private volatile boolean refusesWrites;
 
-  private RocksKeyValue(Path directory, Memory memory, boolean compacts, boolean logged) {
+  private RocksKeyValue(Path directory, Memory memory, Access access, boolean logged) {
     this.logged = logged;
     writes.setDisableWAL(!logged);
     this.directory = directory;
@@ -81,10 +88,12 @@ public final class RocksKeyValue implements KeyValue {
       // RocksDB syncs its own directory, but not that directory's name.
       DiskAppendFile.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
       RocksManifests.check(directory);
+      Options options = options(memory).setDisableAutoCompactions(access != Access.FULL);
       db =
           own(
-              RocksDB.open(
-                  options(memory).setDisableAutoCompactions(!compacts), directory.toString()));
+              access == Access.READ_ONLY
+                  ? RocksDB.openReadOnly(options, directory.toString())
+                  : RocksDB.open(options, directory.toString()));
     } catch (RocksDBException failure) {
       owned.forEach(AbstractNativeReference::close);
       throw damageOrHalt(failure);
@@ -112,19 +121,30 @@ public final class RocksKeyValue implements KeyValue {
   private static KeyValue open(Path directory, Memory memory, boolean logged) {
     Path newer = directory.resolve(LayeredKeyValue.NEWER);
     if (!Files.isDirectory(newer)) {
-      return new RocksKeyValue(directory, memory, true, logged);
+      return new RocksKeyValue(directory, memory, Access.FULL, logged);
     }
-    var damaged = new RocksKeyValue(directory, memory, false, false);
-    try {
-      return new LayeredKeyValue(damaged, open(newer, memory));
-    } catch (DamagedException damage) {
-      damaged.close();
-      throw damage;
-    }
+    var damaged = new RocksKeyValue(directory, memory, Access.NO_COMPACTION, false);
+    return under(damaged, () -> open(newer, memory));
   }
 
   public static KeyValue open(Path directory) {
     return open(directory, Memory.SMALL);
+  }
+
+  /** Opens a store that exists and that nobody writes, and changes none of its files. */
+  public static KeyValue openToRead(Path directory) {
+    Path newer = directory.resolve(LayeredKeyValue.NEWER);
+    var store = new RocksKeyValue(directory, Memory.SMALL, Access.READ_ONLY, false);
+    return Files.isDirectory(newer) ? under(store, () -> openToRead(newer)) : store;
+  }
+
+  private static KeyValue under(RocksKeyValue damaged, Supplier<KeyValue> newer) {
+    try {
+      return new LayeredKeyValue(damaged, newer.get());
+    } catch (DamagedException damage) {
+      damaged.close();
+      throw damage;
+    }
   }
 
   private Options options(Memory memory) {

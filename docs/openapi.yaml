@@ -450,6 +450,7 @@ paths:
     get:
       tags: [gateway]
       summary: The slots of up to 256 payments in one lane that came back whole, from a slot on
+      description: After a rollback has lost returns, this list and that of changes answer 503 until a person has recorded those again.
       security: [gateway: []]
       parameters:
         - $ref: "#/components/parameters/FromLane"

@@ -12,8 +12,10 @@
 
 **Mended later again.** A watch had only the ledger's word, and signed `paid`. The board now [counts a shard's returns](../marks-on-the-board.md#returns). If a resumed shard has lost any, it tells watches `unknown` of its earlier payments until a person has recorded those again.
 
-**Mended last.** Only watches were told so, and a gateway that was asked directly still said `paid`. The exception was meant to spare the log, which "sees for itself which return is missing". That was a wrong guess too: the log lacks a return that it had not read before the rollback. Now the ledger gives every caller the same report. A bank's list has such a payment as `in_doubt`, with a field by which `reconcile` still knows that it was executed, since a statement is where the lost return is found. A slot that a person has freed since had no payment to come back, so it reads `paid` once it is.
+**Mended a third time.** Only watches were told so, and a gateway that was asked directly still said `paid`. The exception was meant to spare the log, which "sees for itself which return is missing". That was a wrong guess too: the log lacks a return that it had not read before the rollback. Now the ledger gives every caller the same report. A bank's list has such a payment as `in_doubt`, with a field by which `reconcile` still knows that it was executed, since a statement is where the lost return is found. A slot that a person has freed since had no payment to come back, so it reads `paid` once it is.
+
+**Mended last.** `/v1/returns` and `/v1/returns/changes` left the lost return out and answered 200, because each fix had put the doubt into the report of one payment, and a list of returns has no row for a payment that reads paid. A shard's page now says that it may lack some, and a gateway then answers 503. A field in the answer was the other choice, but programs that already read the lists would have passed over it. No command reads them, so `returned` and `reconcile --record` work meanwhile.
 
 **Cost.** After any undo, a look-up reads `unknown` for up to 2 s. After a rollback that lost returns, every earlier payment of the shard reads `unknown`, and its claw-backs wait, until a person gives `--returns-recorded`.
 
-**Test.** `FeedTest.aReturnThatTheLedgerHasLostReadsUnknownUntilItIsUndone`; `ReturnsTest.theUndoOfAReturnThatARollbackLostIsListedOnce`. `FeedTest.soItDoesInALaneThatHasReturnsOfTheLastRelease` holds the later fix, and `LostReturnsTest` the last two.
+**Test.** `FeedTest.aReturnThatTheLedgerHasLostReadsUnknownUntilItIsUndone`; `ReturnsTest.theUndoOfAReturnThatARollbackLostIsListedOnce`. `FeedTest.soItDoesInALaneThatHasReturnsOfTheLastRelease` holds the later fix, `LostReturnsTest` the next two, and `RollbackTest.aSiteOnOldSnapshotsPaysNothingAgainAndCallsNoReturnedPaymentPaid` the last.

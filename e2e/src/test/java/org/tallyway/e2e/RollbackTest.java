@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.ReturnChanges;
+import org.tallyway.client.gateway.ReturnPage;
+import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
@@ -110,13 +113,23 @@ class RollbackTest {
       cluster.run("doubts", "resume", "0").expect(0);
       assertThat(cluster.run("status").out()).contains("--returns-recorded");
       assertThat(outcomeOfWorker1(cluster)).isEqualTo("unknown");
+      assertThat(listsOfReturns(cluster)).extracting(Web.Reply::status).containsOnly(503);
 
       cluster.run("returned", reference).expect(0);
       cluster.run("doubts", "resume", "0", "--returns-recorded").expect(0);
       assertThat(outcomeOfWorker1(cluster)).isEqualTo("returned");
+      List<Web.Reply> lists = listsOfReturns(cluster);
+      assertThat(ReturnPage.read(lists.getFirst().json()).slots()).hasSize(1);
+      assertThat(ReturnChanges.read(lists.getLast().json()).changes()).hasSize(1);
       assertThat(cluster.run("status").out()).doesNotContain("--returns-recorded");
       assertThat(cluster.paidIds()).containsExactlyInAnyOrder("old", "once");
     }
+  }
+
+  private static List<Web.Reply> listsOfReturns(Cluster cluster) {
+    return Stream.of(ReturnState.PATH, ReturnChanges.PATH)
+        .map(path -> Web.get(cluster.url(Role.GATEWAY), path, cluster.token(Token.GATEWAY)))
+        .toList();
   }
 
   private static String outcomeOfWorker1(Cluster cluster) throws Exception {

@@ -328,7 +328,18 @@ public final class GatewayRoutes {
         () ->
             core(call)
                 .inquiries()
-                .returns(from, page -> answer(call, page.map(its -> its::writeFields))));
+                .returns(
+                    from,
+                    page -> answer(call, page.map(its -> its::writeFields)),
+                    () -> refuseIncompleteList(call)));
+  }
+
+  /** A flag in the list would not do, since programs that read it today would take it for whole. */
+  private static void refuseIncompleteList(Exchange call) {
+    call.respond(
+        Problem.unavailable(
+                "A rollback of the ledger has lost returns, so this list may lack some. It is given again once a person has recorded them: see `tallyway status`.")
+            .response());
   }
 
   private void returnChanges(Exchange call) {
@@ -344,7 +355,8 @@ public final class GatewayRoutes {
           core(call).world().ledger(),
           lane,
           after,
-          page -> answer(call, page.map(its -> its::writeFields)));
+          page -> answer(call, page.map(its -> its::writeFields)),
+          () -> refuseIncompleteList(call));
     } catch (InvalidException invented) {
       throw Problem.badRequest("'after' is not valid: " + invented.getMessage() + ".");
     }

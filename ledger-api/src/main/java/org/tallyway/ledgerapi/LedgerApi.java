@@ -71,11 +71,11 @@ public interface LedgerApi extends OutcomeReader {
   /**
    * Up to {@link #RETURNS_IN_PAGE} of a lane's payments that came back, in order, from a slot on.
    */
-  void returns(int shard, SlotId from, Consumer<Optional<List<SlotId>>> done);
+  void returns(int shard, SlotId from, Consumer<Optional<ReturnList<SlotId>>> done);
 
   /** Up to {@link #RETURNS_IN_PAGE} changes to the shard's returns, oldest first. */
   void returnChanges(
-      int shard, ChangeQuery query, Consumer<Optional<List<ReturnChanges.Change>>> done);
+      int shard, ChangeQuery query, Consumer<Optional<ReturnList<ReturnChanges.Change>>> done);
 
   /** The shard's next facts of one lane. */
   void facts(int shard, ShardFacts.Query query, Consumer<Optional<ShardFacts>> done);

@@ -159,13 +159,13 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
-  public void returns(int shard, SlotId from, Consumer<Optional<List<SlotId>>> done) {
-    call(shard, LedgerMethods.RETURNS, LedgerWire.SLOT.encode(from), LedgerWire.SLOTS, done);
+  public void returns(int shard, SlotId from, Consumer<Optional<ReturnList<SlotId>>> done) {
+    call(shard, LedgerMethods.RETURNS, LedgerWire.SLOT.encode(from), LedgerWire.RETURNS, done);
   }
 
   @Override
   public void returnChanges(
-      int shard, ChangeQuery query, Consumer<Optional<List<ReturnChanges.Change>>> done) {
+      int shard, ChangeQuery query, Consumer<Optional<ReturnList<ReturnChanges.Change>>> done) {
     call(
         shard,
         LedgerMethods.RETURN_CHANGES,

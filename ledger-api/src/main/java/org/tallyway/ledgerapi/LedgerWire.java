@@ -92,7 +92,9 @@ public final class LedgerWire {
       new Format<>(ChangeQuery::encode, ChangeQuery::decode);
   public static final Format<ReturnChanges.Change> CHANGE =
       new Format<>(ReturnChanges.Change::encode, ReturnChanges.Change::decode);
-  public static final Format<List<ReturnChanges.Change>> CHANGES = CHANGE.list();
+  public static final Format<ReturnList<ReturnChanges.Change>> CHANGES =
+      ReturnList.format(CHANGE.list());
+  public static final Format<ReturnList<SlotId>> RETURNS = ReturnList.format(SLOTS);
   public static final Format<HeldAttempt> ATTEMPT =
       new Format<>(HeldAttempt::encode, HeldAttempt::decode);
   public static final Format<List<HeldAttempt>> ATTEMPTS = ATTEMPT.list();

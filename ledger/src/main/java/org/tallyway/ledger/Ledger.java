@@ -30,6 +30,7 @@ import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Retelling;
+import org.tallyway.ledgerapi.ReturnList;
 import org.tallyway.ledgerapi.ShardFacts;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.ledgerapi.Witness;
@@ -708,8 +709,9 @@ public final class Ledger implements AutoCloseable {
     read(
         request,
         LedgerWire.SLOT,
-        LedgerWire.SLOTS,
-        (state, from) -> state.store().returns().from(from, LedgerApi.RETURNS_IN_PAGE));
+        LedgerWire.RETURNS,
+        (state, from) ->
+            listOf(state, state.store().returns().from(from, LedgerApi.RETURNS_IN_PAGE)));
   }
 
   private void returnChanges(RpcRequest request) {
@@ -717,7 +719,12 @@ public final class Ledger implements AutoCloseable {
         request,
         LedgerWire.CHANGE_QUERY,
         LedgerWire.CHANGES,
-        (state, query) -> state.store().returns().changes(query, LedgerApi.RETURNS_IN_PAGE));
+        (state, query) ->
+            listOf(state, state.store().returns().changes(query, LedgerApi.RETURNS_IN_PAGE)));
+  }
+
+  private static <T> ReturnList<T> listOf(LedgerMachine state, List<T> returns) {
+    return new ReturnList<>(returns, state.store().history().mayLackReturns());
   }
 
   private void facts(RpcRequest request) {

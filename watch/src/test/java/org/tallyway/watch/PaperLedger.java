@@ -24,6 +24,7 @@ import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.ReturnList;
 import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardFacts;
@@ -143,7 +144,7 @@ final class PaperLedger implements LedgerApi {
   }
 
   @Override
-  public void returns(int shard, SlotId from, Consumer<Optional<List<SlotId>>> done) {
+  public void returns(int shard, SlotId from, Consumer<Optional<ReturnList<SlotId>>> done) {
     throw new UnsupportedOperationException("only gateways list returns");
   }
 
@@ -154,7 +155,7 @@ final class PaperLedger implements LedgerApi {
 
   @Override
   public void returnChanges(
-      int shard, ChangeQuery query, Consumer<Optional<List<ReturnChanges.Change>>> done) {
+      int shard, ChangeQuery query, Consumer<Optional<ReturnList<ReturnChanges.Change>>> done) {
     throw new UnsupportedOperationException("only gateways list returns");
   }
 

@@ -27,6 +27,7 @@ import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
+import org.tallyway.ledgerapi.ReturnList;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
@@ -103,21 +104,31 @@ public final class Inquiries {
                             .toList())));
   }
 
-  /** The next payments in a lane that came back, over all shards. */
-  public void returns(SlotId from, Consumer<Optional<ReturnPage>> done) {
-    this.<List<SlotId>>askAllShards(
+  /**
+   * The next payments in a lane that came back, over all shards.
+   *
+   * @param incomplete runs in place of {@code done} if a rollback may have lost one
+   */
+  public void returns(SlotId from, Consumer<Optional<ReturnPage>> done, Runnable incomplete) {
+    this.<ReturnList<SlotId>>askAllShards(
         (shard, reply) -> world.ledger().returns(shard, from, reply),
-        all ->
-            done.accept(
-                all.map(
-                    pages ->
-                        new ReturnPage(
-                            pages.stream()
-                                .flatMap(List::stream)
-                                .map(SlotId::slot)
-                                .sorted()
-                                .limit(LedgerApi.RETURNS_IN_PAGE)
-                                .toList()))));
+        all -> {
+          if (all.orElse(List.of()).stream().anyMatch(ReturnList::mayLackSome)) {
+            incomplete.run();
+          } else {
+            done.accept(all.map(Inquiries::firstOf));
+          }
+        });
+  }
+
+  private static ReturnPage firstOf(List<ReturnList<SlotId>> pages) {
+    return new ReturnPage(
+        pages.stream()
+            .flatMap(page -> page.items().stream())
+            .map(SlotId::slot)
+            .sorted()
+            .limit(LedgerApi.RETURNS_IN_PAGE)
+            .toList());
   }
 
   /** What went to one bank, over all shards. */

@@ -1,7 +1,6 @@
 package org.tallyway.gateway.doubt;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -13,6 +12,7 @@ import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.client.gateway.ReturnChanges.Change;
 import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.LedgerApi;
+import org.tallyway.ledgerapi.ReturnList;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
@@ -32,17 +32,28 @@ public final class ReturnFeed {
   /**
    * Gives nothing if no shard answers. Use it on the ledger client's loop.
    *
+   * @param incomplete runs in place of {@code done} if a rollback may have lost a change
    * @throws InvalidException if no gateway could have given this cursor
    */
   public static void read(
-      LedgerApi ledger, int lane, String cursor, Consumer<Optional<ReturnChanges>> done) {
+      LedgerApi ledger,
+      int lane,
+      String cursor,
+      Consumer<Optional<ReturnChanges>> done,
+      Runnable incomplete) {
     int shards = ledger.shards();
     long[] last = parse(cursor, shards);
-    var pages = new TreeMap<Integer, List<Change>>();
+    var pages = new TreeMap<Integer, ReturnList<Change>>();
     Runnable answered =
         Countdown.of(
             shards,
-            () -> done.accept(pages.isEmpty() ? Optional.empty() : Optional.of(join(pages, last))));
+            () -> {
+              if (pages.values().stream().anyMatch(ReturnList::mayLackSome)) {
+                incomplete.run();
+              } else {
+                done.accept(pages.isEmpty() ? Optional.empty() : Optional.of(join(pages, last)));
+              }
+            });
     IntStream.range(0, shards)
         .forEach(
             shard ->
@@ -68,12 +79,11 @@ public final class ReturnFeed {
     return Arrays.copyOf(given, Math.max(given.length, shards));
   }
 
-  private static ReturnChanges join(Map<Integer, List<Change>> pages, long[] last) {
-    pages.forEach(
-        (shard, page) -> last[shard] = page.isEmpty() ? last[shard] : page.getLast().number());
+  private static ReturnChanges join(Map<Integer, ReturnList<Change>> pages, long[] last) {
+    pages.forEach((shard, page) -> page.items().forEach(change -> last[shard] = change.number()));
     return new ReturnChanges(
-        pages.values().stream().flatMap(List::stream).toList(),
+        pages.values().stream().flatMap(page -> page.items().stream()).toList(),
         Arrays.stream(last).mapToObj(Long::toString).collect(Collectors.joining("-")),
-        pages.values().stream().anyMatch(page -> page.size() == LedgerApi.RETURNS_IN_PAGE));
+        pages.values().stream().anyMatch(page -> page.items().size() == LedgerApi.RETURNS_IN_PAGE));
   }
 }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.gateway.bank.BankAnswer;
@@ -259,7 +260,7 @@ class OutcomesTest {
     assertThat(changesAfter(first.next()).changes())
         .map(change -> change.after().outcome())
         .containsExactly(PAID, RETURNED);
-    assertThatThrownBy(() -> ReturnFeed.read(ledger, 0, "x", _ -> {}))
+    assertThatThrownBy(() -> ReturnFeed.read(ledger, 0, "x", _ -> {}, () -> {}))
         .isInstanceOf(InvalidException.class);
   }
 
@@ -271,7 +272,8 @@ class OutcomesTest {
   }
 
   private ReturnChanges changesAfter(String cursor) {
-    return this.<Optional<ReturnChanges>>ask(done -> ReturnFeed.read(ledger, 0, cursor, done))
+    return this.<Optional<ReturnChanges>>ask(
+            done -> ReturnFeed.read(ledger, 0, cursor, done, Assertions::fail))
         .orElseThrow();
   }
 }

@@ -191,7 +191,7 @@ final class BankAdapters {
       case "sandbox_keys" ->
           overHttp(
               bank,
-              new Provider.Terms("sandbox keys", Kind.ISSUED, keyLife(bank)),
+              new Provider.Terms("sandbox keys", Kind.ALL, keyLife(bank)),
               true,
               SANDBOX_REQUESTS_ON_LOOP * loops,
               loop -> sandboxClient(loop, url(bank)));
@@ -230,7 +230,7 @@ final class BankAdapters {
                     options));
       }
       case "sandbox" -> {
-        HttpBank.Terms terms = httpTerms(bank, "sandbox", Kind.ISSUED, true, true);
+        HttpBank.Terms terms = httpTerms(bank, "sandbox", Kind.ALL, true, true);
         Capacity capacity = capacity(bank, SANDBOX_REQUESTS_ON_LOOP * loops);
         var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
         var refusals = new Refusals(bank.name());

@@ -32,6 +32,7 @@ final class StandInFacts {
           switch (report.outcome()) {
             case REJECTED -> Fact.Kind.REJECTED;
             case CANCELLED -> Fact.Kind.CANCELLED;
+            case RECORDED -> Fact.Kind.RECORDED;
             default -> Fact.Kind.EXECUTED;
           };
       add(slot, Fact.of(slot, kind).with(new Fact.Detail(0, report.bankCode(), "", "")));

@@ -57,7 +57,7 @@ public record Booking(
     UNSTATED;
 
     static Movement of(Kind kind) {
-      return valueOf(kind.name());
+      return kind.paysWorker() ? PAY : valueOf(kind.name());
     }
 
     boolean fits(Kind kind) {

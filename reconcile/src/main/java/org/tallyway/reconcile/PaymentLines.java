@@ -13,7 +13,6 @@ import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Entry;
@@ -81,7 +80,7 @@ final class PaymentLines {
 
   /** The tag of the account that it paid. */
   Optional<Hash> payee() {
-    return Optional.ofNullable(payee).filter(_ -> decision != null && decision.kind() == Kind.PAY);
+    return Optional.ofNullable(payee).filter(_ -> decision != null && decision.kind().paysWorker());
   }
 
   boolean wentToThisBank() {
@@ -115,7 +114,7 @@ final class PaymentLines {
     decision = opened;
     if (line.movement().fits(opened.kind())) {
       (isTransfer(line, opened) ? debits : otherDebits).add(line);
-    } else if (opened.kind() == Kind.PAY
+    } else if (opened.kind().paysWorker()
         && line.cameBack()
         && line.currency().equals(opened.currency())) {
       credits.add(line);
@@ -141,7 +140,7 @@ final class PaymentLines {
       otherDebits.removeIf(line -> passesAsFee(line, decided));
       otherDebits.forEach(
           line -> reportOddDebit(line, "but the decision is for " + amountOf(decided)));
-      extent = decided.kind() == Kind.PAY ? weighCredits(decided) : extent;
+      extent = decided.kind().paysWorker() ? weighCredits(decided) : extent;
     }
     if (history.isKept() && !lines.isEmpty()) {
       history.memory().keep(slot, Stream.concat(remembered.stream(), lines.stream()).toList());

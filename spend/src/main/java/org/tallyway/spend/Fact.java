@@ -32,7 +32,9 @@ public record Fact(long number, long utcMs, Run run, BitSet offsets, Kind kind, 
     /** All of the money came back. */
     RETURNED,
     /** Only {@link Detail#returnedMinor} came back, in all. Zero undoes a return. */
-    PART_RETURNED
+    PART_RETURNED,
+    /** They were spent, and no money moved. */
+    RECORDED
   }
 
   /**

@@ -54,6 +54,12 @@ public final class LedgerRule {
     CONFLICT
   }
 
+  /**
+   * Stands as the bank of a receipt that was {@linkplain #record recorded}. No bank can have this
+   * name.
+   */
+  public static final String NO_BANK = "-";
+
   private LedgerRule() {}
 
   /** Grants an attempt if the slot is free. Repeating a claim that still holds grants it again. */
@@ -75,6 +81,18 @@ public final class LedgerRule {
       return unlessForgotten(slot, verdict);
     }
     return spend(slot, CANCELLED, leaf, 0, "") ? Verdict.SETTLED : Verdict.UNKNOWABLE;
+  }
+
+  /**
+   * Executes a receipt at no bank, if the slot is free. No attempt is held, so none can fall into
+   * doubt.
+   */
+  public static Verdict record(Slot slot, Hash leaf, SealCheck seal) {
+    Verdict verdict = recorded(slot, leaf, seal);
+    if (verdict != Verdict.FREE) {
+      return unlessForgotten(slot, verdict);
+    }
+    return spend(slot, EXECUTED, leaf, 0, NO_BANK) ? Verdict.GRANTED : Verdict.UNKNOWABLE;
   }
 
   /** Says what became of a receipt, and changes nothing. */

@@ -21,6 +21,7 @@ public final class OutcomeRule {
     return switch (kind) {
       case EXECUTED -> before != PaymentOutcome.PAID && before != PaymentOutcome.RETURNED;
       case REJECTED, CANCELLED -> !hasEnded(before);
+      case RECORDED -> !before.isCarriedOut() && before != PaymentOutcome.RETURNED;
       case RETURNED, PART_RETURNED -> true;
     };
   }
@@ -32,6 +33,7 @@ public final class OutcomeRule {
       case EXECUTED -> PaymentReport.of(PaymentOutcome.PAID);
       case REJECTED -> PaymentReport.of(PaymentOutcome.REJECTED, 0, detail.bankCode());
       case CANCELLED -> PaymentReport.of(PaymentOutcome.CANCELLED);
+      case RECORDED -> PaymentReport.of(PaymentOutcome.RECORDED);
       case RETURNED -> PaymentReport.of(PaymentOutcome.RETURNED, 0, detail.bankCode());
       case PART_RETURNED ->
           PaymentReport.of(PaymentOutcome.PAID, detail.returnedMinor(), detail.bankCode());

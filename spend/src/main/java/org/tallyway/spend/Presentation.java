@@ -40,6 +40,13 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
   /** To spend the receipt without paying it. */
   public record Cancel() implements Intent {}
 
+  /**
+   * To spend a hold or claw-back whose bank carries only payments.
+   *
+   * @param forLog as for a {@link Claim}
+   */
+  public record RecordOnly(boolean forLog) implements Intent {}
+
   /** Only to learn what became of the receipt. */
   public record Ask() implements Intent {}
 
@@ -49,6 +56,7 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
   private static final int CANCEL = 1;
   private static final int ASK = 2;
   private static final int CLAIM = 3;
+  private static final int RECORD_ONLY = 4;
 
   @Override
   public void encode(Encoder out) {
@@ -58,6 +66,7 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
           out.u8(CLAIM).text(claim.bank).i64(claim.attempt).text(claim.sender).bool(claim.forLog);
       case Cancel _ -> out.u8(CANCEL);
       case Ask _ -> out.u8(ASK);
+      case RecordOnly(boolean forLog) -> out.u8(RECORD_ONLY).bool(forLog);
     }
   }
 
@@ -76,6 +85,7 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
                   in.bool());
           case CANCEL -> new Cancel();
           case ASK -> new Ask();
+          case RECORD_ONLY -> new RecordOnly(in.bool());
           default -> throw new InvalidException("unknown intent");
         });
   }

@@ -22,7 +22,9 @@ import org.tallyway.csv.CsvTable;
 import org.tallyway.csv.DecimalMark;
 import org.tallyway.csv.UnusableFileException;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Details;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PostalAddress;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.text.Terminal;
 
@@ -36,8 +38,20 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   private static final String ACCOUNT = "account";
   private static final List<String> REQUIRED =
       List.of("id", "worker", "kind", "currency", "bank", ACCOUNT);
+  private static final List<String> ADDRESS =
+      List.of(
+          "payee_street",
+          "payee_building",
+          "payee_post_code",
+          "payee_town",
+          "payee_region",
+          "payee_country");
+  private static final List<String> DETAILS =
+      Stream.concat(Stream.of("replaces", "payee_bank", "descriptor"), ADDRESS.stream()).toList();
   private static final List<String> OTHERS =
-      List.of(AMOUNT, AMOUNT_MINOR, "reason", "payee_name", "ref");
+      Stream.concat(
+              Stream.of(AMOUNT, AMOUNT_MINOR, "reason", "payee_name", "ref"), DETAILS.stream())
+          .toList();
   private static final Map<String, String> BY_KEY =
       Stream.concat(REQUIRED.stream(), OTHERS.stream())
           .collect(Collectors.toMap(Columns::key, name -> name));
@@ -81,6 +95,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   private final Path file;
   private final Amounts amounts;
   private final CsvTable table;
+  private final boolean hasDetails;
 
   /** Whether some account, or some id, has digits that only a column of text keeps. */
   private boolean accountsAreText;
@@ -105,6 +120,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
       }
     }
     table = CsvTable.open(file, COLUMNS);
+    hasDetails = DETAILS.stream().anyMatch(table::has);
   }
 
   @Override
@@ -218,7 +234,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   }
 
   private static boolean isKind(String cell) {
-    return Kind.ISSUED.stream().map(Kind::code).anyMatch(Columns.key(cell)::equals);
+    return Kind.ALL.stream().map(Kind::code).anyMatch(Columns.key(cell)::equals);
   }
 
   private static boolean hasDigit(String cell) {
@@ -235,17 +251,44 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
               + "; fill it in, or delete it if it is a total or a note");
     }
     String currency = Cells.word(table.cell("currency")).toUpperCase(Locale.ROOT);
-    return Decision.of(
-        name("id"),
-        name("worker"),
-        Kind.of(Columns.key(table.cell("kind"))),
-        amount(currency),
-        currency,
-        Cells.word(table.cell("bank")).toLowerCase(Locale.ROOT),
-        account(),
-        unlessEmpty(table.cell("reason")),
-        unlessEmpty(table.cell("payee_name")),
-        unlessEmpty(name("ref")));
+    Decision decision =
+        Decision.of(
+            name("id"),
+            name("worker"),
+            Kind.of(Columns.key(table.cell("kind"))),
+            amount(currency),
+            currency,
+            Cells.word(table.cell("bank")).toLowerCase(Locale.ROOT),
+            account(),
+            unlessEmpty(table.cell("reason")),
+            unlessEmpty(table.cell("payee_name")),
+            unlessEmpty(name("ref")));
+    return hasDetails ? decision.with(details()) : decision;
+  }
+
+  private Details details() {
+    return new Details(
+        unlessEmpty(name("replaces")),
+        address(),
+        unlessEmpty(Cells.account(table.cell("payee_bank"))),
+        unlessEmpty(table.cell("descriptor")));
+  }
+
+  private @Nullable PostalAddress address() {
+    List<String> parts = ADDRESS.stream().map(column -> table.cell(column).strip()).toList();
+    if (parts.stream().allMatch(String::isEmpty)) {
+      return null;
+    }
+    require(
+        !parts.get(3).isEmpty() && !parts.get(5).isEmpty(),
+        "an address needs payee_town and payee_country");
+    return new PostalAddress(
+        unlessEmpty(parts.get(0)),
+        unlessEmpty(parts.get(1)),
+        unlessEmpty(parts.get(2)),
+        parts.get(3),
+        unlessEmpty(parts.get(4)),
+        parts.get(5).toUpperCase(Locale.ROOT));
   }
 
   private String name(String column) {

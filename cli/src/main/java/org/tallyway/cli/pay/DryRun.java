@@ -37,9 +37,6 @@ final class DryRun {
     }
   }
 
-  /** Stands in for a form that is not known, where the account cannot be of the usual one. */
-  private static final AccountForm ANY_FORM = AccountForm.matching(".+");
-
   private final Optional<List<String>> banks;
   private final Map<String, Optional<AccountForm>> forms;
   private final boolean json;
@@ -86,7 +83,7 @@ final class DryRun {
     AccountForm form =
         forms
             .getOrDefault(typed.bank(), Optional.empty())
-            .orElse(typed.account().contains("_") ? ANY_FORM : AccountForm.ALPHANUMERIC);
+            .orElse(typed.account().contains("_") ? AccountForm.WORD : AccountForm.ALPHANUMERIC);
     Decision decision = form.spell(typed);
     if (banks.isPresent() && !banks.get().contains(decision.bank())) {
       refuse(

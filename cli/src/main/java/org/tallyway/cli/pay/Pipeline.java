@@ -151,7 +151,7 @@ final class Pipeline<T, R> {
     }
     awaitUnlessFilling(send.id());
     if (decision != null) {
-      awaitUnlessFilling(decision.ref());
+      decision.namedIds().forEach(this::awaitUnlessFilling);
       Optional<String> why = unsettled.holdBack(decision);
       if (why.isPresent()) {
         return new Row.Settled<>(ResultLine.heldBack(send, why.get()));

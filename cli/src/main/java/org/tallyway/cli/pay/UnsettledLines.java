@@ -13,11 +13,11 @@ final class UnsettledLines {
 
   /** Why a decision must not be sent in this run. If so, it is unsettled itself. */
   synchronized Optional<String> holdBack(Decision decision) {
-    String ref = decision.ref();
+
     if (ids.conflictsWith(decision)) {
       return Optional.of("An earlier line has this id with other content, and is not final yet.");
     }
-    if (ref != null && ids.has(ref)) {
+    if (decision.follows() && decision.namedIds().stream().anyMatch(ids::has)) {
       ids.add(decision);
       return Optional.of("The earlier line that its ref names is not final yet.");
     }

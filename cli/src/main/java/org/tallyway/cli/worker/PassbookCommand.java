@@ -84,8 +84,7 @@ public final class PassbookCommand extends Subcommand {
     Decision trial =
         Decision.of("id", "worker", Kind.PAY, 1, "EUR", bank, account, null, null, null);
     // With no form in this directory, the log may still have one that allows more than the usual.
-    AccountForm form =
-        key.accounts().equals(AccountForm.USUAL) ? AccountForm.matching(".+") : key.accounts();
+    AccountForm form = key.accounts().equals(AccountForm.USUAL) ? AccountForm.WORD : key.accounts();
     Optional<String> slip = Slips.in(key.accounts().spell(trial), form);
     if (slip.isPresent()) {
       throw new InvalidException(slip.get());

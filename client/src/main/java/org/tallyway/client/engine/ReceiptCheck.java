@@ -46,7 +46,7 @@ public final class ReceiptCheck {
    */
   public void check(Decision sent, PayoutResult.Logged logged) {
     DecisionResult.Issued issued = logged.issued();
-    if (sent.ref() != null && !logged.isExecuted() && logged.equals(logged.withoutPrivatePart())) {
+    if (sent.follows() && !logged.isExecuted() && logged.equals(logged.withoutPrivatePart())) {
       checkPlace(sent, issued, Receipt.publicPartOf(issued.receipt()));
     } else {
       check(sent, issued);

@@ -53,7 +53,7 @@ public final class FrameAnswer {
     }
 
     public void result(int position, PaymentReply reply) {
-      if (reply.result() instanceof PaymentResult.Executed) {
+      if (reply.result() instanceof PaymentResult.Executed done && !done.recorded()) {
         executed(position);
       } else {
         byte[] json = Json.object(reply::writeFields);

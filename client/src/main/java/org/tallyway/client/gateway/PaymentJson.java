@@ -10,6 +10,7 @@ import org.tallyway.client.gateway.PaymentResult.InDoubt;
 import org.tallyway.client.gateway.PaymentResult.Refusal;
 import org.tallyway.client.gateway.PaymentResult.Refused;
 import org.tallyway.client.gateway.PaymentResult.Retry;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.http.Results;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.JsonException;
@@ -34,7 +35,12 @@ public final class PaymentJson {
   /** Adds the result's fields to an object that the caller has opened. */
   public static void writeFields(JsonGenerator out, PaymentResult result) throws IOException {
     switch (result) {
-      case Executed(String reference) -> writeState(out, EXECUTED, reference);
+      case Executed(String reference, boolean recorded) -> {
+        writeState(out, EXECUTED, reference);
+        if (recorded) {
+          out.writeStringField("outcome", PaymentOutcome.RECORDED.code());
+        }
+      }
       case AlreadySpent(String reference) -> writeState(out, ALREADY_SPENT, reference);
       case InDoubt(String reference) -> writeState(out, IN_DOUBT, reference);
       case Cancelled(String reference) -> {
@@ -59,7 +65,10 @@ public final class PaymentJson {
   /** Reads a result, or throws a {@link JsonException}. */
   public static PaymentResult read(JsonValue json) {
     return switch (json.text("status")) {
-      case EXECUTED -> new Executed(json.text("reference"));
+      case EXECUTED ->
+          new Executed(
+              json.text("reference"),
+              PaymentOutcome.RECORDED.code().equals(json.textOrNull("outcome")));
       case ALREADY_SPENT -> new AlreadySpent(json.text("reference"));
       case IN_DOUBT -> new InDoubt(json.text("reference"));
       case CANCELLED -> new Cancelled(json.text("reference"));

@@ -2,8 +2,16 @@ package org.tallyway.client.gateway;
 
 /** What a gateway says about one receipt that it was asked to pay or to cancel. */
 public sealed interface PaymentResult {
-  /** The bank accepted the payment because of this request. */
-  record Executed(String reference) implements PaymentResult {}
+  /**
+   * The bank accepted the payment because of this request.
+   *
+   * @param recorded whether it was only recorded, since its bank carries nothing but payments
+   */
+  record Executed(String reference, boolean recorded) implements PaymentResult {
+    public Executed(String reference) {
+      this(reference, false);
+    }
+  }
 
   /** The bank accepted the payment because of an earlier request. */
   record AlreadySpent(String reference) implements PaymentResult {}

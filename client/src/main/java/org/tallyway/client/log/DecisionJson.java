@@ -23,7 +23,13 @@ public final class DecisionJson {
           "account",
           "reason",
           "payee_name",
-          "ref");
+          "ref",
+          "replaces",
+          "payee_address",
+          "payee_bank",
+          "descriptor");
+  private static final Set<String> ADDRESS_FIELDS =
+      Set.of("street", "building", "post_code", "town", "region", "country");
 
   private DecisionJson() {}
 
@@ -33,17 +39,37 @@ public final class DecisionJson {
    */
   public static Decision read(JsonValue json) {
     json.sound().only(FIELDS);
-    return Decision.of(
-        json.text("id"),
-        json.text("worker"),
-        Kind.of(json.text("kind")),
-        json.number("amount_minor"),
-        json.text("currency"),
-        json.text("bank"),
-        json.text("account"),
-        json.textOrNull("reason"),
-        json.textOrNull("payee_name"),
-        json.textOrNull("ref"));
+    Decision decision =
+        Decision.of(
+            json.text("id"),
+            json.text("worker"),
+            Kind.of(json.text("kind")),
+            json.number("amount_minor"),
+            json.text("currency"),
+            json.text("bank"),
+            json.text("account"),
+            json.textOrNull("reason"),
+            json.textOrNull("payee_name"),
+            json.textOrNull("ref"));
+    JsonValue address = json.get("payee_address");
+    var details =
+        new Details(
+            json.textOrNull("replaces"),
+            address.isPresent() ? readAddress(address) : null,
+            json.textOrNull("payee_bank"),
+            json.textOrNull("descriptor"));
+    return details.equals(Details.NONE) ? decision : decision.with(details);
+  }
+
+  private static PostalAddress readAddress(JsonValue json) {
+    json.sound().only(ADDRESS_FIELDS);
+    return new PostalAddress(
+        json.textOrNull("street"),
+        json.textOrNull("building"),
+        json.textOrNull("post_code"),
+        json.text("town"),
+        json.textOrNull("region"),
+        json.text("country"));
   }
 
   public static void write(JsonGenerator out, Decision decision) throws IOException {
@@ -66,6 +92,11 @@ public final class DecisionJson {
     writeIfGiven(out, "ref", decision.ref());
     Details details = decision.details();
     writeIfGiven(out, "replaces", details.replaces());
+    writeForBank(out, details);
+  }
+
+  /** Adds the details that a bank is told. */
+  public static void writeForBank(JsonGenerator out, Details details) throws IOException {
     if (details.payeeAddress() != null) {
       writeAddress(out, details.payeeAddress());
     }

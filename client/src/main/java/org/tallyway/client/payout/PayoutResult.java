@@ -25,9 +25,9 @@ public sealed interface PayoutResult {
       Remarks remarks,
       Optional<PaymentResult.Refused> refusal)
       implements PayoutResult {
-    /** Whether the bank accepted it, now or earlier, and it has not come back. */
+    /** Whether the bank accepted it and it has not come back, or it was recorded. */
     public boolean isExecuted() {
-      return outcome == PaymentOutcome.PAID;
+      return outcome.isCarriedOut();
     }
 
     /** Whether the bank accepted it, and the whole of it came back. */

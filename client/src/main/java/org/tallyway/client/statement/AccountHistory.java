@@ -322,7 +322,7 @@ public final class AccountHistory {
       if (leaf.standsForMalformed()) {
         leaf.checkBody(body);
       }
-      return Optional.of(new StatementEntry.Opened(key, body.with(key).decryptAnyVersion()));
+      return Optional.of(new StatementEntry.Opened(key, body.with(key).decrypt()));
     } catch (InvalidException sealedUnreadable) {
       return Optional.empty();
     }

@@ -42,7 +42,10 @@ public interface Bank {
    */
   default void heedAgreement(boolean agreed) {}
 
-  /** Whether the rail can carry this kind of decision. Asked before anything is claimed. */
+  /**
+   * Whether the rail can carry this kind of decision. {@link Carriage} says what becomes of the
+   * others.
+   */
   boolean carries(Kind kind);
 
   /** Why the rail cannot carry a decision of a kind that it does. Also asked before any claim. */

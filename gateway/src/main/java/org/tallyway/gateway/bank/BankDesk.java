@@ -139,8 +139,17 @@ public final class BankDesk {
     return bank.carries(kind);
   }
 
+  public Carriage carriageOf(Decision decision) {
+    return Carriage.of(decision.kind(), bank);
+  }
+
+  /** The decision as its transfer is to have it. */
+  public Decision asCarried(Decision decision) {
+    return carriageOf(decision).shown(decision);
+  }
+
   public Optional<String> obstacleTo(Decision decision) {
-    return bank.obstacleTo(decision);
+    return bank.obstacleTo(asCarried(decision));
   }
 
   public boolean canFence() {
@@ -168,7 +177,7 @@ public final class BankDesk {
 
   /** Whether nothing should be claimed for this decision for now. */
   public boolean holdsBack(Decision decision) {
-    return lacking.isPresent() || bankHealth.isDown() || bank.holdsBack(decision);
+    return lacking.isPresent() || bankHealth.isDown() || bank.holdsBack(asCarried(decision));
   }
 
   /** See {@link Bank#payerFaults}. */

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -205,7 +206,8 @@ public final class HttpBank implements Bank {
 
   @Override
   public void handOverEach(List<Transfer> transfers, ObjIntConsumer<BankAnswer> each) {
-    byte[] body = Json.list("transfers", transfers, HttpBank::writeTransfer);
+    byte[] body =
+        Json.list("transfers", transfers, (out, it) -> writeTransfer(out, it, terms.kinds()));
     Request request = Request.post(terms.url(), path + "/transfers", body, PATIENCE);
     if (terms.keyedRequests()) {
       // No attempt is ever sent twice, so the first one names the whole request.
@@ -445,7 +447,9 @@ public final class HttpBank implements Bank {
     };
   }
 
-  public static void writeTransfer(JsonGenerator out, Transfer transfer) throws IOException {
+  /** Only a bank that carries releases is told the {@code ref}, which older ones may refuse. */
+  public static void writeTransfer(JsonGenerator out, Transfer transfer, Set<Kind> kinds)
+      throws IOException {
     Decision decision = transfer.decision();
     out.writeStartObject();
     writeAttempt(out, transfer.attempt());
@@ -457,6 +461,10 @@ public final class HttpBank implements Bank {
     if (decision.payeeName() != null) {
       out.writeStringField("payee_name", decision.payeeName());
     }
+    if (decision.ref() != null && kinds.contains(Kind.RELEASE)) {
+      out.writeStringField("ref", decision.ref());
+    }
+    DecisionJson.writeForBank(out, decision.details());
     out.writeEndObject();
   }
 

@@ -82,6 +82,9 @@ final class Answers {
           "This gateway's rail to the bank cannot carry this kind of decision.",
           true);
 
+  static final Refused HOLD_OF_MONEY_SENT =
+      uncarried(
+          "a bank that carries only payments can hold only money that was never sent, so a hold there has no ref");
   static final Refused PARKED =
       new Refused(
           Refusal.PARKED,

@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.gateway.bank.Carriage;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.gateway.board.BoardView.Audit;
 import org.tallyway.ledgerapi.LedgerApi;
@@ -26,6 +27,9 @@ final class ClaimConditions {
 
   /** Claim it, or cancel it. */
   record Spend() implements Verdict {}
+
+  /** Spend it in the ledger, and tell no bank. */
+  record RecordOnly() implements Verdict {}
 
   record ReadStatusAgain() implements Verdict {}
 
@@ -80,8 +84,14 @@ final class ClaimConditions {
   }
 
   private static @Nullable Verdict uncarried(ServedBank bank, Decision decision) {
-    if (!bank.desk().carries(decision.kind())) {
+    Carriage carriage = bank.desk().carriageOf(decision);
+    if (carriage == Carriage.REFUSED) {
       return new AnswerIfUnspent(Answers.UNCARRIED_KIND);
+    } else if (carriage == Carriage.RECORDED) {
+      // Paying 100, holding 60 of it and releasing those would pay 160.
+      return decision.kind() == Kind.HOLD && decision.ref() != null
+          ? new AnswerIfUnspent(Answers.HOLD_OF_MONEY_SENT)
+          : null;
     }
     Optional<String> obstacle = bank.desk().obstacleTo(decision);
     return obstacle.isPresent() ? new AnswerIfUnspent(Answers.uncarried(obstacle.get())) : null;
@@ -184,7 +194,7 @@ final class ClaimConditions {
   }
 
   private Verdict inSoundWindow(Decision decision, ServedBank bank, int shard, Audit audit) {
-    if (decision.kind() != Kind.PAY) {
+    if (!decision.kind().paysWorker()) {
       return new Answer(Answers.AWAITING_SEAL_AND_VOUCH);
     }
     if (enrolments.waitsForSeal(bank, shard)) {
@@ -198,7 +208,7 @@ final class ClaimConditions {
       return outside(payment);
     }
     // Spares the watches a proof for a hold that has to wait anyway.
-    boolean early = payment.decision().kind() != Kind.PAY && audit(payment) == Audit.EXPECTED;
+    boolean early = !payment.decision().kind().paysWorker() && audit(payment) == Audit.EXPECTED;
     return early
         ? new Answer(Answers.awaitingVouch(lane.sealedWindows() - payment.part.window()))
         : new CompareWithSeal();
@@ -214,7 +224,7 @@ final class ClaimConditions {
     Audit audit = audit(payment);
     boolean payable =
         audit == Audit.VOUCHED
-            || (audit == Audit.EXPECTED && payment.decision().kind() == Kind.PAY);
+            || (audit == Audit.EXPECTED && payment.decision().kind().paysWorker());
     return payable
         ? spendAt(bank, payment.decision(), ledger.shardOf(payment.slot))
         : awaitAudit(audit);
@@ -243,6 +253,9 @@ final class ClaimConditions {
   }
 
   private Verdict spendAt(ServedBank bank, Decision decision, int shard) {
+    if (bank.desk().carriageOf(decision) == Carriage.RECORDED) {
+      return new RecordOnly();
+    }
     if (!bank.desk().knowsRail() || bank.desk().holdsBack(decision)) {
       return new AnswerIfUnspent(Answers.BANK_DOWN);
     }

@@ -69,6 +69,7 @@ final class Payer {
     switch (verdict) {
       case ClaimConditions.Answer(PaymentResult result) -> payment.finish(result);
       case ClaimConditions.AnswerIfUnspent ifUnspent -> ask(payment, ifUnspent);
+      case ClaimConditions.RecordOnly _ -> recordOnly(payment);
       case ClaimConditions.Enrol _ -> enrol(payment);
       case ClaimConditions.ReadStatusAgain _ -> readStatusAgain(payment);
       case ClaimConditions.CompareWithSeal _ -> compareWithSeal(payment, Answers.NO_PROOF);
@@ -206,7 +207,7 @@ final class Payer {
     wait.add(0, bank);
     payment.onGrant.run();
     bank.handOver(
-        new Transfer(attempt, payment.decision(), payment.priority),
+        new Transfer(attempt, bank.asCarried(payment.decision()), payment.priority),
         presentedAt,
         answer -> {
           wait.end(0);
@@ -223,6 +224,28 @@ final class Payer {
     } else {
       conclude(payment, attempt.number(), answer);
     }
+  }
+
+  private void recordOnly(Payment payment) {
+    if (payment.unwanted.getAsBoolean()) {
+      payment.finish(Answers.OVERLOADED);
+      return;
+    }
+    presenter.present(
+        payment,
+        new Presentation.RecordOnly(payment.forLog),
+        (reply, mayStand) -> {
+          switch (reply.orElse(null)) {
+            case null ->
+                payment.finish(
+                    mayStand
+                        ? new PaymentResult.InDoubt(payment.reference)
+                        : Answers.LEDGER_UNREACHABLE);
+            case SlotState.Granted _ ->
+                payment.finish(new PaymentResult.Executed(payment.reference, true));
+            case SlotState state -> notGranted(payment, state);
+          }
+        });
   }
 
   /** A cancellation that got no answer may have been recorded, so it is in doubt. */
@@ -397,7 +420,7 @@ final class Payer {
               if (shared) {
                 bank.resend(
                     resends,
-                    new Transfer(attempt, payment.decision(), payment.priority),
+                    new Transfer(attempt, bank.asCarried(payment.decision()), payment.priority),
                     answer -> conclude(payment, attempt.number(), answer));
               } else {
                 bank.unbook(payment.priority);

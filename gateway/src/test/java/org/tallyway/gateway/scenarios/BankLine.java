@@ -44,7 +44,7 @@ final class BankLine {
   boolean frozen;
 
   boolean fences = true;
-  Set<Kind> kinds = Kind.ISSUED;
+  Set<Kind> kinds = Kind.ALL;
   double requestLoss;
   double replyLoss;
 

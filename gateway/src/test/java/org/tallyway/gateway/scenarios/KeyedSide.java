@@ -96,7 +96,7 @@ final class KeyedSide {
     this.keyLife = keyLife;
     side.line(BANK).substitute =
         loop -> {
-          var terms = new Provider.Terms("keys", Kind.ISSUED, this.keyLife);
+          var terms = new Provider.Terms("keys", Kind.ALL, this.keyLife);
           var bank =
               new KeyedBank(
                   loop,

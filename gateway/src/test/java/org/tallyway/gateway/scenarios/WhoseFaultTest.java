@@ -648,7 +648,7 @@ class WhoseFaultTest {
 
   private Bank open(Adapter adapter, Loop loop) {
     var http = new ScriptedHttp(loop, request -> Optional.of(answer(request)));
-    var kinds = Kind.ISSUED;
+    var kinds = Kind.ALL;
     if (adapter == Adapter.HTTP) {
       return new HttpBank(
           http,

@@ -76,7 +76,7 @@ public record FactListing(ClaimStore store, Spending spending, LongPredicate wit
    * Whoever reads that a payment failed or came back pays anew, so none that is in doubt is told.
    */
   private Fact lessDoubted(Fact fact) {
-    if (fact.kind() == Fact.Kind.EXECUTED) {
+    if (fact.kind() == Fact.Kind.EXECUTED || fact.kind() == Fact.Kind.RECORDED) {
       return fact;
     }
     var sure = new BitSet();

@@ -16,6 +16,7 @@ import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.LedgerRule;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.SlotState;
 
@@ -119,7 +120,11 @@ public final class Reporting {
   }
 
   private boolean isExecuted(SlotId slot) {
-    return spending.look(slot).equals(new SlotState.Settled(Fate.EXECUTED));
+    return spending.look(slot).equals(new SlotState.Settled(Fate.EXECUTED)) && !isAtNoBank(slot);
+  }
+
+  private boolean isAtNoBank(SlotId slot) {
+    return store.bankOf(slot).equals(LedgerRule.NO_BANK);
   }
 
   private PaymentReport report(OutcomeQuery query, Function<SlotId, PaymentReport> executed) {
@@ -154,7 +159,7 @@ public final class Reporting {
       case SlotState.Unwitnessed _ -> PaymentOutcome.UNKNOWN;
       case SlotState.Settled(Fate fate) ->
           switch (fate) {
-            case EXECUTED -> PaymentOutcome.PAID;
+            case EXECUTED -> isAtNoBank(slot) ? PaymentOutcome.RECORDED : PaymentOutcome.PAID;
             case REJECTED -> PaymentOutcome.REJECTED;
             case CANCELLED -> PaymentOutcome.CANCELLED;
           };

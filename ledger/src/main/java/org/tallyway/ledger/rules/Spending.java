@@ -91,8 +91,13 @@ public final class Spending {
   }
 
   private boolean isParked(StoredSlot slot, Presentation presented) {
-    return presented.intent() instanceof Presentation.Claim claim
-        && claim.forLog()
+    boolean forLog =
+        switch (presented.intent()) {
+          case Presentation.Claim claim -> claim.forLog();
+          case Presentation.RecordOnly only -> only.forLog();
+          case Presentation.Ask _, Presentation.Cancel _ -> false;
+        };
+    return forLog
         && store.parked().has(slot.id())
         && LedgerRule.ask(slot, presented.leaf(), presented.seal()) == Verdict.FREE;
   }
@@ -110,6 +115,7 @@ public final class Spending {
         yield verdict;
       }
       case Presentation.Ask _ -> LedgerRule.ask(slot, presented.leaf(), presented.seal());
+      case Presentation.RecordOnly _ -> LedgerRule.record(slot, presented.leaf(), presented.seal());
       case Presentation.Cancel _ -> {
         ClaimState before = slot.state();
         Verdict verdict = LedgerRule.cancel(slot, presented.leaf(), presented.seal());

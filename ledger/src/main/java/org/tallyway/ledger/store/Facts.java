@@ -21,6 +21,7 @@ import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.spend.Fact;
+import org.tallyway.spend.LedgerRule;
 
 /**
  * The shard's numbered facts. Endings gather in open facts, one for each run and kind, until a
@@ -105,10 +106,11 @@ public final class Facts {
   }
 
   /** Notes that a slot has got this fate. */
-  public void ended(Run run, int offset, Fate fate) {
+  public void ended(Run run, int offset, Fate fate, String bank) {
     Fact.Kind kind =
         switch (fate) {
-          case EXECUTED -> Fact.Kind.EXECUTED;
+          case EXECUTED ->
+              bank.equals(LedgerRule.NO_BANK) ? Fact.Kind.RECORDED : Fact.Kind.EXECUTED;
           case REJECTED -> Fact.Kind.REJECTED;
           case CANCELLED -> Fact.Kind.CANCELLED;
         };

@@ -422,7 +422,9 @@ final class Page implements Wire {
   }
 
   private PaymentOutcome outcome(int at) {
-    return OUTCOMES[states[at] & OUTCOME];
+    // A finished slot is never urgent, so that bit alone is the ninth outcome.
+    int low = states[at] & OUTCOME;
+    return OUTCOMES[low == 0 ? states[at] & URGENT : low];
   }
 
   private Remarks remarks(int at) {

@@ -34,6 +34,8 @@ record Delivered(
       return ending instanceof Outcome.NotSent ? NOT_SENT : new Delivered(PaymentOutcome.UNKNOWN);
     }
     return switch (reply.result()) {
+      case PaymentResult.Executed done when done.recorded() ->
+          new Delivered(PaymentOutcome.RECORDED);
       case PaymentResult.Executed _, PaymentResult.AlreadySpent _ ->
           new Delivered(PaymentOutcome.PAID);
       case PaymentResult.InDoubt _ ->

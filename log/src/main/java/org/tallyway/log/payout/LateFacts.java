@@ -80,7 +80,9 @@ record LateFacts(
               for (int i = 0; i < overdue.size(); i++) {
                 long slot = overdue.get(i);
                 PaymentOutcome outcome = reports.get(i).outcome();
-                if (outcome == PaymentOutcome.PAID
+                if (outcome == PaymentOutcome.RECORDED) {
+                  paid.add(new Note(slot, outcome, Note.Next.NO_CHANGE));
+                } else if (outcome == PaymentOutcome.PAID
                     || (outcome != PaymentOutcome.UNKNOWN && givenUp.contains(slot))) {
                   paid.add(new Note(slot, PaymentOutcome.PAID, Note.Next.NO_CHANGE));
                 } else if (outcome == PaymentOutcome.IN_DOUBT) {

@@ -22,8 +22,8 @@ class RefRuleTest {
           case CANCELLED, REJECTED, RETURNED -> RefVerdict.Never.class;
           case NOT_SENT, AT_BANK, IN_DOUBT, UNKNOWN -> RefVerdict.Wait.class;
         };
-    for (Kind following : Kind.ISSUED) {
-      for (Kind named : Kind.ISSUED) {
+    for (Kind following : Kind.ALL) {
+      for (Kind named : Kind.ALL) {
         assertThat(RefRule.judge(follower(following), new Named.Logged(first(named), outcome, 0)))
             .as("a %s after a %s", following, named)
             .isInstanceOf(
@@ -61,7 +61,7 @@ class RefRuleTest {
 
   @Test
   void whatIsNotKnownWaitsAndWhatCanNeverBeDoesNot() {
-    for (Kind kind : Kind.ISSUED) {
+    for (Kind kind : Kind.ALL) {
       assertThat(RefRule.judge(follower(kind), new Named.Absent()))
           .isInstanceOf(RefVerdict.Wait.class);
       assertThat(RefRule.judge(follower(kind), new Named.Unheard()))

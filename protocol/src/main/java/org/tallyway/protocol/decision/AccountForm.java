@@ -20,7 +20,10 @@ public final class AccountForm implements Wire {
   public static final AccountForm USUAL = new AccountForm(Optional.empty());
 
   /** Any letters and digits, in capitals however they were typed. The sandbox bank takes these. */
-  public static final AccountForm ALPHANUMERIC = matching("[A-Z0-9]+");
+  public static final AccountForm ALPHANUMERIC = matching("[A-Z0-9]{1,34}");
+
+  /** For a check that lacks the bank's form. It allows an id such as Stripe's too. */
+  public static final AccountForm WORD = matching("\\w{1,34}");
 
   private final Optional<Pattern> pattern;
 

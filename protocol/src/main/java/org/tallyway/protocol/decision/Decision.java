@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.Currency;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.Hash;
@@ -40,7 +42,11 @@ public record Decision(
   private static final int MAX_TOKEN_CHARS = 128;
   private static final int CURRENCY_CHARS = 3;
   private static final String ACCOUNT_RULE =
-      "account must be 1 to 34 ASCII letters and digits, with _ only where the bank has it";
+      "account must be 1 to 34 ASCII letters and digits or, where the bank has those, a token of up to 128 ASCII characters with no space";
+
+  /** What a body holds beside the cipher's tag. Any decision of version 1 fits. */
+  private static final int MAX_BYTES = Body.MAX_CIPHERTEXT_BYTES - 16;
+
   private static final String CURRENCY_RULE = "currency must be an ISO 4217 code, such as EUR";
 
   public Decision {
@@ -98,7 +104,43 @@ public record Decision(
       @Nullable String ref) {
     decimalsOf(currency);
     return new Decision(
-        id, worker, kind, amountMinor, currency, bank, asTyped(account), reason, payeeName, ref);
+        id,
+        worker,
+        kind,
+        amountMinor,
+        currency,
+        bank,
+        asTyped(account),
+        reason,
+        payeeName,
+        ref,
+        Details.NONE);
+  }
+
+  /** The same decision with these details. Refuses one that is then too long for the log. */
+  public Decision with(Details given) {
+    var whole =
+        new Decision(
+            id, worker, kind, amountMinor, currency, bank, account, reason, payeeName, ref, given);
+    int bytes = whole.toBytes().length;
+    if (bytes > MAX_BYTES) {
+      throw new InvalidException(
+          "the decision's fields are %s bytes too long together; shorten reason"
+              .formatted(bytes - MAX_BYTES));
+    }
+    return whole;
+  }
+
+  /** Whether it names another decision, by {@code ref} or {@code replaces}. */
+  public boolean follows() {
+    return ref != null || details.replaces() != null;
+  }
+
+  /** The ids that it names. */
+  public List<String> namedIds() {
+    return follows()
+        ? Stream.concat(Stream.ofNullable(ref), Stream.ofNullable(details.replaces())).toList()
+        : List.of();
   }
 
   /** The digits after the point in a currency's major unit. Refuses a code that is not money. */
@@ -142,7 +184,7 @@ public record Decision(
 
   /** The account without spaces and in capitals, so that it has one subject however it is typed. */
   public static String canonicalAccount(String account) {
-    if (isAccount(account)) {
+    if (isToken(account)) {
       return account.toUpperCase(Locale.ROOT);
     }
     // ASCII is checked first: upper-casing turns some other letters into ASCII ones.
@@ -173,11 +215,6 @@ public record Decision(
   /** Reads what {@link #toBytes} wrote, in either version. */
   public static Decision parse(byte[] bytes) {
     return Decoder.parseUpTo(SECOND_VERSION, bytes, in -> decodeVersion(in, bytes[0]));
-  }
-
-  /** Reads the fields of version 1. */
-  public static Decision decode(Decoder in) {
-    return decodeVersion(in, VERSION);
   }
 
   private static Decision decodeVersion(Decoder in, int version) {

@@ -23,14 +23,8 @@ public record KeyedBody(Hash key, Bytes salt, Bytes ciphertext) implements Wire 
     return new Body(Sha256.of(key.raw()), salt, ciphertext);
   }
 
-  /** For a reader, who must know a version before any log issues it. */
-  public Decision decryptAnyVersion() {
-    return Decision.parse(BodyCipher.decrypt(key, ciphertext.array()));
-  }
-
-  /** Refuses a version that this release does not issue or pay. */
   public Decision decrypt() {
-    return Decoder.parse(BodyCipher.decrypt(key, ciphertext.array()), Decision::decode);
+    return Decision.parse(BodyCipher.decrypt(key, ciphertext.array()));
   }
 
   @Override

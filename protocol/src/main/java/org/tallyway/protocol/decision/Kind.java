@@ -14,8 +14,7 @@ public enum Kind {
   /** Ends that much of the hold that it names, and the money becomes the worker's. */
   RELEASE;
 
-  /** Those that this release issues and pays. Its readers know them all. */
-  public static final Set<Kind> ISSUED = Collections.unmodifiableSet(EnumSet.range(PAY, CLAWBACK));
+  public static final Set<Kind> ALL = Collections.unmodifiableSet(EnumSet.allOf(Kind.class));
 
   private final String code = name().toLowerCase(Locale.ROOT);
 
@@ -30,11 +29,11 @@ public enum Kind {
   }
 
   public static Kind of(String code) {
-    for (Kind kind : ISSUED) {
+    for (Kind kind : ALL) {
       if (kind.code.equals(code)) {
         return kind;
       }
     }
-    throw new InvalidException("kind must be pay, hold or clawback");
+    throw new InvalidException("kind must be pay, hold, release or clawback");
   }
 }

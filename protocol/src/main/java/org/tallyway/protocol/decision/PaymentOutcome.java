@@ -44,7 +44,7 @@ public enum PaymentOutcome {
       }
     }
     throw new InvalidException(
-        "outcome must be paid, at_bank, not_sent, in_doubt, cancelled, rejected, returned or"
+        "outcome must be paid, recorded, at_bank, not_sent, in_doubt, cancelled, rejected, returned or"
             + " unknown");
   }
 }

@@ -27,7 +27,18 @@ public final class Slips {
         .or(() -> decomposedIn(decision.id()))
         .or(() -> wrapperIn(decision.id()))
         .or(() -> Ibans.faultOf(decision.account()))
-        .or(() -> form.faultOf(decision.account()));
+        .or(() -> form.faultOf(decision.account()))
+        .or(() -> BankCodes.faultOf(decision))
+        .or(() -> linkFaultIn(decision));
+  }
+
+  private static Optional<String> linkFaultIn(Decision decision) {
+    if (decision.kind() == Kind.RELEASE && decision.ref() == null) {
+      return Optional.of("a release needs ref, with the id of its hold");
+    }
+    return decision.kind() == Kind.RELEASE || decision.details().replaces() != null
+        ? Optional.of("release and replaces are not taken yet")
+        : Optional.empty();
   }
 
   /** Two ids that look alike are two payments. */

@@ -14,19 +14,39 @@ class DecisionVersionsTest {
   private final Passbook passbook = new Passbook(new Hash(1, 2, 3, 4));
 
   @Test
-  void aReaderOpensBothVersionsAndAPayerOnlyTheFirst() {
+  void onlyADecisionThatUsesSomethingNewTakesTheSecondVersion() {
     for (int i = 0; i < 2000; i++) {
       Decision decision = anyDecision();
       KeyedBody body = passbook.encrypt(decision);
-      assertThat(body.decryptAnyVersion()).isEqualTo(decision);
-      if (decision.kind() == Kind.RELEASE
-          || decision.account().contains("@")
-          || !decision.details().equals(Details.NONE)) {
-        assertThatThrownBy(body::decrypt).hasMessageContaining("format version 2 is unknown");
-      } else {
-        assertThat(body.decrypt()).isEqualTo(decision);
-      }
+      assertThat(body.decrypt()).isEqualTo(decision);
+      boolean usesNew =
+          decision.kind() == Kind.RELEASE
+              || decision.account().contains("@")
+              || !decision.details().equals(Details.NONE);
+      assertThat((int) decision.toBytes()[0]).isEqualTo(usesNew ? 2 : 1);
     }
+  }
+
+  @Test
+  void aDecisionIsRefusedExactlyWhenItsBodyWouldBeTooLong() {
+    Decision longest =
+        Decision.of(
+            "i".repeat(128),
+            "w".repeat(128),
+            Kind.PAY,
+            1,
+            "EUR",
+            "b",
+            "A",
+            "r".repeat(512),
+            "n".repeat(140),
+            "f".repeat(128));
+    int fits = 1184 - longest.with(new Details(null, null, null, "d")).toBytes().length + 1;
+    KeyedBody body =
+        passbook.encrypt(longest.with(new Details(null, null, null, "d".repeat(fits))));
+    assertThat(body.ciphertext().length()).isEqualTo(Body.MAX_CIPHERTEXT_BYTES);
+    assertThatThrownBy(() -> longest.with(new Details(null, null, null, "d".repeat(fits + 1))))
+        .hasMessageContaining("too long together");
   }
 
   @Test

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallyway.protocol.wire.Decoder;
 
 class SlipsTest {
   private static final String IBAN = "DE62370400440532013001";
@@ -87,7 +86,7 @@ class SlipsTest {
   @Test
   void aDecisionWithSlipsIsStillWellFormed() {
     Decision issued = decision("a\u00A0", "DE62370400440532013007");
-    assertThat(Decoder.parse(issued.toBytes(), Decision::decode)).isEqualTo(issued);
+    assertThat(Decision.parse(issued.toBytes())).isEqualTo(issued);
   }
 
   private static Optional<String> slip(String id, String account) {

@@ -7,12 +7,27 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.json.JsonValue;
 
-/** What a gateway told a bank to do, exactly as it came. */
+/**
+ * What a gateway told a bank to do, exactly as it came.
+ *
+ * @param ref the id of the decision that it follows, such as the hold that it ends; or empty
+ */
 public record Instruction(
-    String id, String kind, long amountMinor, String currency, String bank, String account)
+    String id,
+    String kind,
+    long amountMinor,
+    String currency,
+    String bank,
+    String account,
+    String ref)
     implements Wire {
   /** The bank rejects any account that starts with this, so that rejections can be tried. */
   public static final String CLOSED_ACCOUNT = "CLOSED";
+
+  public Instruction(
+      String id, String kind, long amountMinor, String currency, String bank, String account) {
+    this(id, kind, amountMinor, currency, bank, account, "");
+  }
 
   static Instruction read(JsonValue json, String bank) {
     return new Instruction(
@@ -21,16 +36,21 @@ public record Instruction(
         json.number("amount_minor"),
         json.text("currency"),
         bank,
-        json.text("account"));
+        json.text("account"),
+        json.has("ref") ? json.text("ref") : "");
   }
 
-  static Instruction decode(Decoder in) {
-    return new Instruction(text(in), text(in), in.i64(), text(in), text(in), text(in));
+  static Instruction decode(Decoder in, boolean withRef) {
+    return new Instruction(
+        text(in), text(in), in.i64(), text(in), text(in), text(in), withRef ? text(in) : "");
   }
 
   @Override
   public void encode(Encoder out) {
     out.text(id).text(kind).i64(amountMinor).text(currency).text(bank).text(account);
+    if (!ref.isEmpty()) {
+      out.text(ref);
+    }
   }
 
   void writeFields(JsonGenerator out) throws IOException {
@@ -40,6 +60,9 @@ public record Instruction(
     out.writeStringField("currency", currency);
     out.writeStringField("bank", bank);
     out.writeStringField("account", account);
+    if (!ref.isEmpty()) {
+      out.writeStringField("ref", ref);
+    }
   }
 
   private static String text(Decoder in) {

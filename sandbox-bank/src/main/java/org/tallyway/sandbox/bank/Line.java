@@ -15,6 +15,13 @@ public record Line(AttemptId attempt, Verdict verdict, Optional<Instruction> ins
     implements Wire {
   private static final int USUAL_BYTES = 128;
 
+  /** What follows a verdict. The order is part of the stored format. */
+  private enum Rest {
+    NOTHING,
+    INSTRUCTION,
+    INSTRUCTION_WITH_REF
+  }
+
   static byte[] record(List<Line> lines) {
     return new Encoder(lines.size() * USUAL_BYTES).u8(VERSION).list(lines).toArray();
   }
@@ -29,11 +36,24 @@ public record Line(AttemptId attempt, Verdict verdict, Optional<Instruction> ins
                     new Line(
                         AttemptId.decode(from),
                         from.choice(Verdict.values()),
-                        from.optional(Instruction::decode))));
+                        instructionIn(from))));
+  }
+
+  private static Optional<Instruction> instructionIn(Decoder in) {
+    Rest rest = in.choice(Rest.values());
+    return rest == Rest.NOTHING
+        ? Optional.empty()
+        : Optional.of(Instruction.decode(in, rest == Rest.INSTRUCTION_WITH_REF));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.put(attempt).choice(verdict).optional(instruction);
+    out.put(attempt)
+        .choice(verdict)
+        .choice(
+            instruction
+                .map(it -> it.ref().isEmpty() ? Rest.INSTRUCTION : Rest.INSTRUCTION_WITH_REF)
+                .orElse(Rest.NOTHING));
+    instruction.ifPresent(out::put);
   }
 }

@@ -110,7 +110,7 @@ final class Trip implements Progress<DecisionResult> {
 
     private static void note(Payment payment, PaymentResult result) {
       switch (result) {
-        case PaymentResult.Executed(String reference) -> payment.reference = reference;
+        case PaymentResult.Executed(String reference, _) -> payment.reference = reference;
         case PaymentResult.AlreadySpent(String reference) -> {
           payment.reference = reference;
           if (!payment.doubted) {

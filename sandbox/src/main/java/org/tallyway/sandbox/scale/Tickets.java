@@ -178,7 +178,7 @@ final class Tickets {
   private void judge(Ticket ticket, PaymentResult result, boolean paidBefore) {
     replies.add(nameOf(result));
     switch (result) {
-      case PaymentResult.Executed(String reference) -> {
+      case PaymentResult.Executed(String reference, _) -> {
         faults.unless(
             !ticket.executed.getAndSet(true) && !paidBefore,
             "a paid receipt was reported as executed again");

@@ -285,7 +285,7 @@ final class Shells {
               "sandbox",
               deployment.bankUrl(),
               () -> "",
-              Kind.ISSUED,
+              Kind.ALL,
               !bank.equals(Deployment.UNFENCED_BANK));
       banks.put(
           bank,
@@ -394,7 +394,7 @@ final class Shells {
 
   private static Bank keyedBank(Life life, HttpClient http, BoardFollower board) {
     String name = Deployment.USUAL_BANK;
-    var terms = new Provider.Terms("sandbox keys", Kind.ISSUED, Duration.ofDays(1));
+    var terms = new Provider.Terms("sandbox keys", Kind.ALL, Duration.ofDays(1));
     return new KeyedBank(
         life.loop,
         new HttpProvider(http, life.deployment.bankUrl(), name, () -> "", terms, true),

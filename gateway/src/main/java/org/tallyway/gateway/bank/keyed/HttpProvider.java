@@ -82,7 +82,7 @@ public final class HttpProvider implements Provider {
             url,
             ordersPath,
             headers,
-            Json.write(transfer, HttpBank::writeTransfer),
+            Json.write(transfer, (out, it) -> HttpBank.writeTransfer(out, it, terms.kinds())),
             TIMEOUT);
     call(request, mayLeave, HttpProvider::wordIn, done, done);
   }

@@ -1,0 +1,130 @@
+package org.tallyway.gateway.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.gateway.doubt.FactFeed;
+import org.tallyway.gateway.doubt.LedgerOutcomes;
+import org.tallyway.ledgerapi.FactPage;
+import org.tallyway.ledgerapi.LedgerApi;
+import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.spend.Fact;
+
+/** Holds, releases and claw-backs at a bank that carries only payments. */
+class RecordedTest {
+  private static final String BANK = "bank-0";
+  private final PaymentSide side = new PaymentSide(1);
+  private final LedgerApi ledger = side.ledgerAs("reader", Role.GATEWAY);
+
+  RecordedTest() {
+    side.line(BANK).kinds = Set.of(Kind.PAY);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HOLD", "CLAWBACK"})
+  void itIsSpentOnceAfterItsAuditAndTheBankHearsNothingEvenWhileDown(Kind kind) {
+    side.line(BANK).down = true;
+    Receipt receipt = issue(kind, null);
+    assertThat(side.pay(0, receipt)).isEqualTo("retry awaiting_audit");
+    side.sealAndAudit();
+
+    var replies =
+        IntStream.range(0, PaymentSide.GATEWAYS)
+            .mapToObj(gateway -> side.send(gateway, List.of(receipt)))
+            .toList();
+
+    assertThat(replies.stream().map(reply -> side.clock.await(reply).getFirst()))
+        .filteredOn(result -> !(result instanceof PaymentResult.AlreadySpent))
+        .singleElement()
+        .matches(result -> result instanceof PaymentResult.Executed done && done.recorded());
+    assertThat(side.cancel(1, receipt)).isEqualTo("already_spent");
+    assertThat(outcomeOf(receipt)).isEqualTo(PaymentOutcome.RECORDED);
+    assertThat(side.executed()).isEmpty();
+    assertThat(side.doubts()).isEmpty();
+  }
+
+  @Test
+  void itHasOneFactAndNoMoneyCanComeBack() {
+    Receipt receipt = issue(Kind.HOLD, null);
+    side.sealAndAudit();
+    side.pay(0, receipt);
+
+    this.<Optional<PaymentReport>>ask(
+        done -> ledger.returned(new Return(SlotId.of(receipt.publicPart()), true), done));
+    side.runFor(Duration.ofSeconds(1));
+
+    assertThat(outcomeOf(receipt)).isEqualTo(PaymentOutcome.RECORDED);
+    Optional<FactPage> page =
+        ask(done -> FactFeed.read(side.clock.newLoop(), ledger, 0, "", true, done));
+    assertThat(page.orElseThrow().facts()).map(Fact::kind).containsExactly(Fact.Kind.RECORDED);
+  }
+
+  @Test
+  void aCancelledHoldIsNotRecorded() {
+    Receipt receipt = issue(Kind.HOLD, null);
+    assertThat(side.cancel(0, receipt)).isEqualTo("cancelled");
+    side.sealAndAudit();
+
+    assertThat(side.pay(1, receipt)).isEqualTo("refused cancelled, never spendable");
+  }
+
+  @Test
+  void aHoldOfMoneyThatWasSentIsRefused() {
+    Receipt receipt = issue(Kind.HOLD, "wage");
+    side.sealAndAudit();
+
+    assertThat(side.pay(0, receipt)).isEqualTo("refused wrong_bank");
+  }
+
+  @Test
+  void aReleaseIsATransferThatWaitsForNoAudit() {
+    Receipt receipt = issue(Kind.RELEASE, "hold");
+
+    assertThat(side.pay(0, receipt)).isEqualTo("executed");
+    assertThat(side.executed()).hasSize(1);
+  }
+
+  /** As a payment, it would come on top of money that the bank has frozen. */
+  @Test
+  void aBankThatTakesHoldsAndNoReleasesIsSentNone() {
+    side.line(BANK).kinds = Set.of(Kind.PAY, Kind.HOLD);
+
+    assertThat(side.pay(0, issue(Kind.RELEASE, "hold"))).isEqualTo("refused wrong_bank");
+  }
+
+  private Receipt issue(Kind kind, @Nullable String ref) {
+    return side.stage
+        .issue(List.of(new Decision("id", "w", kind, 60, "EUR", BANK, "A1", null, null, ref)))
+        .getFirst();
+  }
+
+  private PaymentOutcome outcomeOf(Receipt receipt) {
+    List<PaymentReport> reports =
+        ask(done -> LedgerOutcomes.read(ledger, List.of(SlotId.of(receipt.publicPart())), done));
+    return reports.getFirst().outcome();
+  }
+
+  private <T> T ask(Consumer<Consumer<T>> call) {
+    var answer = new CompletableFuture<T>();
+    side.outside.execute(() -> call.accept(answer::complete));
+    return side.clock.await(answer);
+  }
+}

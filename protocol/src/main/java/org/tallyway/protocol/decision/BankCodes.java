@@ -1,0 +1,52 @@
+package org.tallyway.protocol.decision;
+
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** The codes that name a payee's bank: a BIC, or an American routing number. */
+public final class BankCodes {
+  private static final Pattern BIC =
+      Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?");
+  private static final Pattern ROUTING = Pattern.compile("[0-9]{9}");
+  private static final int ROUTING_DIGITS = 9;
+  private static final int[] WEIGHTS = {3, 7, 1};
+
+  private BankCodes() {}
+
+  public static boolean isBic(String code) {
+    return BIC.matcher(code).matches();
+  }
+
+  /** Nine digits, of which the last checks the others. */
+  public static boolean isRoutingNumber(String code) {
+    return ROUTING.matcher(code).matches()
+        && IntStream.range(0, ROUTING_DIGITS)
+                    .map(i -> WEIGHTS[i % WEIGHTS.length] * (code.charAt(i) - '0'))
+                    .sum()
+                % 10
+            == 0;
+  }
+
+  /** The nine digits of an account that is written as {@code ROUTING/NUMBER}. */
+  public static Optional<String> routingNumberIn(String account) {
+    return account.indexOf('/') == ROUTING_DIGITS
+        ? Optional.of(account.substring(0, ROUTING_DIGITS)).filter(ROUTING.asMatchPredicate())
+        : Optional.empty();
+  }
+
+  static Optional<String> faultOf(Decision decision) {
+    String named = decision.details().payeeBank();
+    Optional<String> inAccount = routingNumberIn(decision.account());
+    if (named != null && !isBic(named) && !isRoutingNumber(named)) {
+      return Optional.of(
+          "payee_bank must be a BIC of 8 or 11 capitals and digits, or a routing number of 9 digits with the right check digit");
+    } else if (inAccount.isPresent() && !isRoutingNumber(inAccount.get())) {
+      return Optional.of(
+          "account begins with a routing number whose check digit is wrong; copy it again");
+    } else if (inAccount.isPresent() && named != null && !named.equals(inAccount.get())) {
+      return Optional.of("payee_bank is not the routing number with which account begins");
+    }
+    return Optional.empty();
+  }
+}

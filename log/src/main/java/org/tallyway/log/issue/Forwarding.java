@@ -22,7 +22,10 @@ record Forwarding(Leaders leaders, int lane, RpcMethod method) implements Decisi
 
   private record Forwarded(Origin origin, List<Decision> decisions) implements Wire {
     static Forwarded decode(Decoder in) {
-      return new Forwarded(Origin.decode(in), in.list(ListRequest.MAX_ITEMS, from -> Decision.parse(from.bytes(from.remaining()).array())));
+      return new Forwarded(
+          Origin.decode(in),
+          in.list(
+              ListRequest.MAX_ITEMS, from -> Decision.parse(from.bytes(from.remaining()).array())));
     }
 
     @Override

@@ -30,7 +30,7 @@ record Forwarding(Leaders leaders, int lane, RpcMethod method) implements Decisi
 
     @Override
     public void encode(Encoder out) {
-      out.put(origin).list(decisions);
+      out.put(origin).list(decisions, (to, each) -> to.bytes(each.toBytes()));
     }
   }
 

@@ -1327,6 +1327,13 @@ components:
       type: object
       required: [id, lane, slot, reference, outcome, receipt, asked, needs_person]
       properties:
+        decision: {anyOf: [{$ref: "#/components/schemas/Decision"}, {type: "null"}]}
+        batch: {type: [string, "null"]}
+        caller: {type: [string, "null"]}
+        logged_at_ms: {type: [integer, "null"]}
+        outcome_at_ms: {type: [integer, "null"]}
+        age_s: {type: integer, description: "If it needs a person: the seconds since it was logged."}
+        awaited: {type: string, description: "If it needs a person: what has to happen, in words."}
         lane: {$ref: "#/components/schemas/Count"}
         slot: {$ref: "#/components/schemas/Count"}
         id: {type: string}
@@ -1342,6 +1349,11 @@ components:
       type: object
       required: [id, lane, slot, reference, outcome, needs_person]
       properties:
+        decision: {anyOf: [{$ref: "#/components/schemas/Decision"}, {type: "null"}]}
+        batch: {type: [string, "null"]}
+        caller: {type: [string, "null"]}
+        logged_at_ms: {type: [integer, "null"]}
+        outcome_at_ms: {type: [integer, "null"]}
         needs_person: {type: boolean}
         reason: {$ref: "#/components/schemas/WaitReason"}
         bank_code: {$ref: "#/components/schemas/PayoutBankCode"}

@@ -25,7 +25,7 @@ class FollowingFactsTest {
     rig.commands =
         bytes -> {
           if (Decoder.parse(bytes, Command::decode) instanceof Command.ForBook command) {
-            forBook.add(command);
+            forBook.add(command instanceof Command.Dated dated ? dated.news() : command);
           }
           return bytes;
         };

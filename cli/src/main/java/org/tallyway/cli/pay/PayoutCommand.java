@@ -155,7 +155,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
                         Exit.REFUSED,
                         "no decision has that id",
                         "It may still be on its way. Add --cancel to bar the id before you pay another way."));
-    print(payout::writeFields);
+    print(payout);
     return payout.outcome() == PaymentOutcome.UNKNOWN ? Exit.UNKNOWN : Exit.DONE;
   }
 
@@ -194,10 +194,14 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
     Optional<String> next = Optional.empty();
     do {
       PayoutPage page = log.list(filter, next);
-      page.payouts().forEach(payout -> print(payout::writeFields));
+      page.payouts().forEach(this::print);
       next = page.next();
     } while (next.isPresent());
     return Exit.DONE;
+  }
+
+  private void print(Payout payout) {
+    print(out -> payout.writeFields(out, System.currentTimeMillis()));
   }
 
   private void print(Json.Fields fields) {

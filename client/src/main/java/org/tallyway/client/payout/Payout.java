@@ -27,7 +27,21 @@ public record Payout(
     String receipt,
     PaymentOutcome outcome,
     boolean asked,
-    Remarks remarks) {
+    Remarks remarks,
+    Particulars particulars) {
+
+  public Payout(
+      String id,
+      int lane,
+      long slot,
+      String reference,
+      String receipt,
+      PaymentOutcome outcome,
+      boolean asked,
+      Remarks remarks) {
+    this(id, lane, slot, reference, receipt, outcome, asked, remarks, Particulars.NONE);
+  }
+
   public static Payout read(JsonValue json) {
     return new Payout(
         json.text("id"),
@@ -37,7 +51,8 @@ public record Payout(
         json.text("receipt"),
         Codes.read(json, "outcome", PaymentOutcome.values()),
         json.bool("asked"),
-        Remarks.read(json));
+        Remarks.read(json),
+        Particulars.read(json));
   }
 
   public static void write(JsonGenerator out, Payout payout) throws IOException {
@@ -54,7 +69,21 @@ public record Payout(
     out.writeStringField("reference", reference);
     out.writeNumberField("lane", lane);
     out.writeNumberField("slot", slot);
+    if (!particulars.equals(Particulars.NONE)) {
+      particulars.writeFields(out);
+    }
     out.writeStringField("receipt", receipt);
+  }
+
+  /** The same, and if it waits for a person, its age and what is awaited. */
+  public void writeFields(JsonGenerator out, long nowMs) throws IOException {
+    writeFields(out);
+    if (needsPerson()) {
+      out.writeStringField("awaited", remarks.reason().orElseThrow().awaited());
+      if (particulars.loggedAtMs() > 0) {
+        out.writeNumberField("age_s", Math.max(0, nowMs - particulars.loggedAtMs()) / 1000);
+      }
+    }
   }
 
   /** Whether it waits for a person, which its remarks give the reason for. */
@@ -62,9 +91,9 @@ public record Payout(
     return remarks.reason().isPresent();
   }
 
-  /** The decision as it was sent, if the receipt is whole. */
+  /** The decision as it was sent, unless release 0.1.0 logged it and it was never a payout. */
   public Optional<Decision> decision() {
-    return hasWholeReceipt() ? Optional.of(Receipt.parse(receipt).open()) : Optional.empty();
+    return hasWholeReceipt() ? Optional.of(Receipt.parse(receipt).open()) : particulars.decision();
   }
 
   /** Whether a gateway would take its receipt. */
@@ -75,7 +104,15 @@ public record Payout(
   /** The same, with a receipt that no gateway would pay. */
   public Payout withoutPrivatePart() {
     return new Payout(
-        id, lane, slot, reference, Receipt.withoutPrivatePart(receipt), outcome, asked, remarks);
+        id,
+        lane,
+        slot,
+        reference,
+        Receipt.withoutPrivatePart(receipt),
+        outcome,
+        asked,
+        remarks,
+        particulars);
   }
 
   /** As the answer to a request to pay it. */

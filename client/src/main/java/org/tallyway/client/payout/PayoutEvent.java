@@ -8,7 +8,13 @@ import org.tallyway.runtime.json.JsonValue;
 
 /** A decision has a new outcome, or new remarks. */
 public record PayoutEvent(
-    String id, int lane, long slot, String reference, PaymentOutcome outcome, Remarks remarks) {
+    String id,
+    int lane,
+    long slot,
+    String reference,
+    PaymentOutcome outcome,
+    Remarks remarks,
+    Particulars particulars) {
   public static PayoutEvent read(JsonValue json) {
     return new PayoutEvent(
         json.text("id"),
@@ -16,7 +22,8 @@ public record PayoutEvent(
         json.number("slot"),
         json.text("reference"),
         Codes.read(json, "outcome", PaymentOutcome.values()),
-        Remarks.read(json));
+        Remarks.read(json),
+        Particulars.read(json));
   }
 
   public static void write(JsonGenerator out, PayoutEvent event) throws IOException {
@@ -27,6 +34,7 @@ public record PayoutEvent(
     out.writeStringField("reference", event.reference());
     out.writeNumberField("lane", event.lane());
     out.writeNumberField("slot", event.slot());
+    event.particulars().writeFields(out);
     out.writeEndObject();
   }
 }

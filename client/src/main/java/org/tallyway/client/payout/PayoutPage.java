@@ -18,8 +18,16 @@ public record PayoutPage(List<Payout> payouts, Optional<String> next) {
         json.list("payouts", Payout::read), Optional.ofNullable(json.textOrNull("next")));
   }
 
-  public void writeFields(JsonGenerator out) throws IOException {
-    Json.writeList(out, "payouts", payouts, Payout::write);
+  public void writeFields(JsonGenerator out, long nowMs) throws IOException {
+    Json.writeList(
+        out,
+        "payouts",
+        payouts,
+        (to, payout) -> {
+          to.writeStartObject();
+          payout.writeFields(to, nowMs);
+          to.writeEndObject();
+        });
     out.writeStringField("next", next.orElse(null));
   }
 }

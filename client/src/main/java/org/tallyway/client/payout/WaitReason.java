@@ -50,6 +50,21 @@ public enum WaitReason {
     };
   }
 
+  /** What has to happen next, in words for a person. */
+  public String awaited() {
+    return switch (this) {
+      case TOO_OLD -> "a person's word that it was not paid another way: resume it, or cancel it";
+      case AWAITING_REF ->
+          "the execution of the decision that its ref names: then resume it, or cancel it";
+      case REFUSED, INVALID_RECEIPT, OUTSIDE_WINDOW, NOT_IN_LOG, SLOT_CONFLICT, WRONG_BANK ->
+          "a remedy for a gateway's refusal: then resume it, or cancel it";
+      case IN_DOUBT, LONG_AT_BANK -> "the bank's word on whether it was paid: then settle it";
+      case UNKNOWN -> "the ledger's word on whether it was sent";
+      case REF_RETURNED -> "a refund to the worker: then resume it";
+      case RETURN_DISPUTED -> "the bank's word on whether it came back";
+    };
+  }
+
   /** Whether the payout was never sent, so that it can be resumed. */
   public boolean isResumable() {
     return outcome() == PaymentOutcome.NOT_SENT && this != UNKNOWN;

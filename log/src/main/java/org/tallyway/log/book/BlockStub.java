@@ -61,12 +61,15 @@ record BlockStub(
   }
 
   static Optional<BlockStub> around(KeyValue store, long slot) {
+    return from(store, slot).filter(stub -> stub.runs.stream().anyMatch(run -> run.holds(slot)));
+  }
+
+  /** The first that ends at this slot or after it. */
+  static Optional<BlockStub> from(KeyValue store, long slot) {
     var found = new ArrayList<BlockStub>(1);
     Keys.PACKED_HANDLINGS.scan(
         store, slot, (_, value) -> !found.add(Decoder.parse(value, BlockStub::decode)));
-    return found.stream()
-        .filter(stub -> stub.runs.stream().anyMatch(run -> run.holds(slot)))
-        .findFirst();
+    return found.stream().findFirst();
   }
 
   long lastSlot() {

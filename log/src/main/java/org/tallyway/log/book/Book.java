@@ -5,7 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -51,6 +53,8 @@ public final class Book {
 
   private Batch unwritten = new Batch();
   private Events announced = new Events();
+  private final Set<Long> announcedPages = new TreeSet<>();
+  private long timeUtcMs;
   private long appliedIndex;
   private long writtenIndex;
   private long events;
@@ -65,6 +69,7 @@ public final class Book {
     appliedIndex = position.appliedIndex();
     writtenIndex = appliedIndex;
     events = position.events();
+    timeUtcMs = position.utcMs();
     cursor = position.cursor();
     uncheckedFrom = position.uncheckedFrom();
     if (!position.grouped()) {
@@ -86,9 +91,18 @@ public final class Book {
     write();
   }
 
+  /**
+   * Moves the book's time on. It never goes back, and nothing is later entered under an earlier
+   * time, so a period that it has passed is closed.
+   */
+  public void advanceTo(long utcMs) {
+    timeUtcMs = Math.max(timeUtcMs, utcMs);
+  }
+
   /** Takes the decisions of one signed batch. */
   public void add(long firstSlot, List<Handling> handlings, long utcMs) {
-    StoredHandlings.put(unwritten, StoredHandlings.Span.ofBatch(firstSlot, handlings, utcMs));
+    StoredHandlings.put(
+        unwritten, StoredHandlings.Span.ofBatch(firstSlot, handlings, loggedAt(firstSlot, utcMs)));
     Page page = toChange(firstSlot);
     for (int i = 0; i < handlings.size(); i++) {
       long slot = firstSlot + i;
@@ -287,6 +301,15 @@ public final class Book {
         limit);
   }
 
+  /** A batch that is applied again after a crash keeps its time, though the book's has moved on. */
+  private long loggedAt(long firstSlot, long utcMs) {
+    return toChange(firstSlot)
+        .get(firstSlot)
+        .flatMap(_ -> StoredHandlings.unpacked(store, firstSlot))
+        .map(StoredHandlings.Span::loggedAtMs)
+        .orElse(Math.max(utcMs, timeUtcMs));
+  }
+
   private boolean isNew(long index) {
     boolean isNew = index > appliedIndex;
     appliedIndex = Math.max(appliedIndex, index);
@@ -307,6 +330,7 @@ public final class Book {
 
   private void announce(long page, BitSet offsets, PaymentOutcome outcome, Remarks remarks) {
     announced.add(page, offsets, outcome, remarks);
+    announcedPages.add(page);
     if (announced.size() >= CHANGES_IN_RECORD) {
       endRecord();
     }
@@ -322,7 +346,9 @@ public final class Book {
 
   private void endRecord() {
     events += announced.size();
-    unwritten.put(Keys.CHANGES.of(events), announced.toBytes());
+    unwritten.put(Keys.CHANGES.of(events), announced.toBytes(timeUtcMs));
+    announcedPages.forEach(page -> unwritten.put(Keys.CHANGES_OF_PAGE.of(page, events), NOTHING));
+    announcedPages.clear();
     announced = new Events();
   }
 
@@ -345,7 +371,7 @@ public final class Book {
   }
 
   private void write() {
-    var position = new Position(appliedIndex, events, cursor, uncheckedFrom, true);
+    var position = new Position(appliedIndex, events, cursor, uncheckedFrom, true, timeUtcMs);
     store.write(unwritten.put(Keys.POSITION.of(0), position.toBytes()));
     unwritten = new Batch();
     writtenIndex = appliedIndex;

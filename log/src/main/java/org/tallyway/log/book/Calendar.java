@@ -8,4 +8,12 @@ public interface Calendar extends InstantSource {
   default boolean isSettled() {
     return true;
   }
+
+  /**
+   * A time that a majority of the lane's replicas have reached, or 0 if none is known. One wrong
+   * clock cannot put it into the future.
+   */
+  default long reachedMillis() {
+    return millis();
+  }
 }

@@ -15,7 +15,7 @@ import org.tallyway.spend.Offsets;
 /**
  * One record of the feed. Events that are alike, of rising slots in one page, share their bytes.
  */
-final class Events implements Wire {
+final class Events {
   private static final PaymentOutcome[] OUTCOMES = PaymentOutcome.values();
 
   /** Older releases began a record with its number of events, which was never zero. */
@@ -45,17 +45,23 @@ final class Events implements Wire {
   private final List<Alike> groups = new ArrayList<>();
   private int size;
 
-  static List<Change> parse(byte[] record) {
-    return record[1] != GROUPED
-        ? Decoder.parse(record, Change::decodeAll)
-        : Decoder.parse(
-            record,
-            in -> {
-              var _ = in.u8();
-              return in.list(in.remaining(), Alike::decode).stream()
-                  .flatMap(Alike::changes)
-                  .toList();
-            });
+  static List<DatedChange> parse(byte[] record) {
+    return Decoder.parse(
+        record,
+        in -> {
+          if (record[1] != GROUPED) {
+            return dated(Change.decodeAll(in).stream(), Page.UNDATED);
+          }
+          var _ = in.u8();
+          List<Alike> groups = in.list(in.remaining(), Alike::decode);
+          return dated(
+              groups.stream().flatMap(Alike::changes),
+              in.remaining() == 0 ? Page.UNDATED : in.number());
+        });
+  }
+
+  private static List<DatedChange> dated(Stream<Change> changes, long utcMs) {
+    return changes.map(change -> new DatedChange(change, utcMs)).toList();
   }
 
   int size() {
@@ -77,8 +83,8 @@ final class Events implements Wire {
     }
   }
 
-  @Override
-  public void encode(Encoder out) {
-    out.u8(GROUPED).list(groups);
+  byte[] toBytes(long utcMs) {
+    Wire record = out -> out.u8(GROUPED).list(groups).number(utcMs);
+    return record.toBytes();
   }
 }

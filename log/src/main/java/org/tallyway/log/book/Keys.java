@@ -24,6 +24,8 @@ enum Keys {
   GROUPS('q'),
   /** By the number of the event after the last in the record. */
   CHANGES('e'),
+  /** By page number, and the number in the key of a record of changes to that page. Empty. */
+  CHANGES_OF_PAGE('t'),
   /** By slot. Empty, and present if news of its return came after format version 2. */
   FOLLOWED_RETURN('r'),
   /** One record, the {@link Position}. */
@@ -41,6 +43,10 @@ enum Keys {
 
   byte[] of(long number) {
     return begin(new Encoder(1 + Long.BYTES)).i64(number).toArray();
+  }
+
+  byte[] of(long number, long second) {
+    return begin(new Encoder(1 + 2 * Long.BYTES)).i64(number).i64(second).toArray();
   }
 
   Encoder begin(Encoder key) {

@@ -53,12 +53,16 @@ public final class PackedHandlings {
 
   /** See {@link StoredHandlings#around}. */
   StoredHandlings.Span around(BlockStub stub, long slot) {
+    return spans(stub).stream().filter(span -> span.holds(slot)).findFirst().orElseThrow();
+  }
+
+  List<StoredHandlings.Span> spans(BlockStub stub) {
     Opened block = latest;
     if (block.lastSlot() != stub.lastSlot()) {
       block = new Opened(stub.lastSlot(), spansIn(textOf(stub)));
       latest = block;
     }
-    return block.spans().stream().filter(span -> span.holds(slot)).findFirst().orElseThrow();
+    return block.spans();
   }
 
   private byte[] textOf(BlockStub stub) {

@@ -11,10 +11,12 @@ import org.tallyway.protocol.wire.Wire;
  * @param cursor the place after the last of the ledger's facts that it has
  * @param uncheckedFrom see {@link Book#uncheckedFrom}
  * @param grouped false if format version 2 wrote it, which kept no {@link Groups}
+ * @param utcMs see {@link Book#advanceTo}
  */
-record Position(long appliedIndex, long events, String cursor, long uncheckedFrom, boolean grouped)
+record Position(
+    long appliedIndex, long events, String cursor, long uncheckedFrom, boolean grouped, long utcMs)
     implements Wire {
-  static final Position START = new Position(0, 0, "", Book.ALL_CHECKED, true);
+  static final Position START = new Position(0, 0, "", Book.ALL_CHECKED, true, 0);
 
   static Position decode(Decoder in) {
     long appliedIndex = in.number();
@@ -25,11 +27,12 @@ record Position(long appliedIndex, long events, String cursor, long uncheckedFro
         events,
         grouped ? in.text(Integer.MAX_VALUE) : "",
         grouped ? in.i64() : 0,
-        grouped);
+        grouped,
+        in.remaining() > 0 ? in.number() : 0);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.number(appliedIndex).number(events).text(cursor).i64(uncheckedFrom);
+    out.number(appliedIndex).number(events).text(cursor).i64(uncheckedFrom).number(utcMs);
   }
 }

@@ -1,12 +1,17 @@
 package org.tallyway.log.book;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -80,21 +85,55 @@ public final class StoredBook {
   }
 
   /** Up to {@code limit} events, after the first {@code seen}. Empty if there are not so many. */
-  public Optional<List<Change>> changes(long seen, int limit) {
+  public Optional<List<DatedChange>> changes(long seen, int limit) {
     if (seen > position().events()) {
       return Optional.empty();
     }
-    List<Change> found = new ArrayList<>();
+    List<DatedChange> found = new ArrayList<>();
     Keys.CHANGES.scan(
         store,
         seen + 1,
         (key, value) -> {
-          List<Change> stored = Events.parse(value);
+          List<DatedChange> stored = Events.parse(value);
           long skipped = Math.max(0, seen - (Keys.numberIn(key) - stored.size()));
           stored.stream().skip(skipped).limit(limit - found.size()).forEach(found::add);
           return found.size() < limit;
         });
     return Optional.of(found);
+  }
+
+  /** See {@link Book#advanceTo}. */
+  public long timeUtcMs() {
+    return position().utcMs();
+  }
+
+  /** The last event of each of these slots, unless it has none or an earlier release entered it. */
+  public Map<Long, DatedChange> lastChanges(List<Long> slots) {
+    Set<Long> records = new TreeSet<>();
+    slots.stream()
+        .map(Page::numberOf)
+        .distinct()
+        .forEach(
+            page ->
+                Keys.CHANGES_OF_PAGE.scan(
+                    store,
+                    page,
+                    page + 1,
+                    (key, _) -> {
+                      records.add(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES));
+                      return true;
+                    }));
+    Set<Long> wanted = new HashSet<>(slots);
+    Map<Long, DatedChange> last = new HashMap<>();
+    for (long record : records) {
+      for (DatedChange each :
+          Events.parse(Objects.requireNonNull(store.get(Keys.CHANGES.of(record))))) {
+        if (each.utcMs() != Page.UNDATED && wanted.contains(each.change().slot())) {
+          last.put(each.change().slot(), each);
+        }
+      }
+    }
+    return last;
   }
 
   /** A page beyond {@link #PAGES_IN_SEARCH} only shows where to go on. */

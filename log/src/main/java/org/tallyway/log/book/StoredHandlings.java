@@ -3,6 +3,7 @@ package org.tallyway.log.book;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.wire.Decoder;
@@ -78,7 +79,29 @@ public final class StoredHandlings {
         .or(() -> BlockStub.around(store, slot).map(stub -> packed.around(stub, slot)));
   }
 
-  /** The same for the bank alone, which needs no object. */
+  /**
+   * The next batches that end at a slot or after it, with about {@code decisions} in them, or none
+   * at the end. It leaves out all that release 0.1.0 logged.
+   *
+   * @throws BeingFetched as for {@link #around}
+   */
+  public List<Span> from(long slot, int decisions) {
+    List<Span> found = new ArrayList<>();
+    var left = new AtomicInteger(decisions);
+    Keys.HANDLINGS.scan(
+        store,
+        slot,
+        (_, value) -> {
+          found.add(Decoder.parse(value, Span::decode));
+          return left.addAndGet(-found.getLast().handlings().size()) > 0;
+        });
+    // Whatever is packed comes before them, and may have been packed just now.
+    return BlockStub.from(store, slot)
+        .map(stub -> packed.spans(stub).stream().filter(span -> span.lastSlot() >= slot).toList())
+        .orElse(found);
+  }
+
+  /** As {@link #around} for the bank alone, which needs no object. */
   static Optional<String> bankOf(KeyValue store, long slot) {
     return unpacked(store, slot)
         .map(span -> span.handling(slot).bank())
@@ -86,7 +109,7 @@ public final class StoredHandlings {
   }
 
   /** Ask this first: a record goes only as its stub comes. */
-  private static Optional<Span> unpacked(KeyValue store, long slot) {
+  static Optional<Span> unpacked(KeyValue store, long slot) {
     return among(Keys.HANDLINGS, store, slot).or(() -> among(Keys.LATE_HANDLINGS, store, slot));
   }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -15,11 +16,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.client.payout.Particulars;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.log.book.Change;
+import org.tallyway.log.book.DatedChange;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
@@ -60,6 +63,9 @@ final class LaneAnswers {
   /** For a caller that would rather hear "unknown" than wait long for the ledger. */
   static final RpcMethod FIND_SOON = RpcMethod.of("log.payouts.findSoon", Role.LOG);
 
+  /** As {@link #FIND}, with the particulars, which no payment should wait for. */
+  static final RpcMethod LOOK_UP = RpcMethod.of("log.payouts.lookUp", Role.LOG);
+
   static final RpcMethod BAR = RpcMethod.of("log.payouts.bar", Role.LOG);
   static final RpcMethod LIST = RpcMethod.of("log.payouts.list", Role.LOG);
   static final RpcMethod EVENTS = RpcMethod.of("log.payouts.events", Role.LOG);
@@ -70,7 +76,15 @@ final class LaneAnswers {
   private static final String UNREADABLE = "this replica cannot read its files";
 
   /** A decision as the disk has it. The book lacks those of release 0.1.0. */
-  private record Stored(String id, long slot, String receipt, Optional<Tracked> tracked) {}
+  private record Stored(
+      String id, long slot, String receipt, Optional<Tracked> tracked, Particulars particulars) {
+    Stored(String id, long slot, String receipt, Optional<Tracked> tracked) {
+      this(id, slot, receipt, tracked, Particulars.NONE);
+    }
+  }
+
+  /** What the book has of some slots, and their last events. */
+  private record Booked<T>(T entries, Map<Long, DatedChange> lastChanges) {}
 
   private record Listed(List<Stored> stored, OptionalLong next) {}
 
@@ -97,6 +111,7 @@ final class LaneAnswers {
     Loop loop = leaders.loop();
     leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, FIND)));
     leaders.serve(FIND_SOON, BoundedReads.ofList(loop, ids -> find(ids, FIND_SOON)));
+    leaders.serve(LOOK_UP, BoundedReads.ofList(loop, ids -> find(ids, LOOK_UP)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
     leaders.serve(LIST, new BoundedReads(loop, _ -> IN_PAGE, this::list));
     leaders.serve(EVENTS, new BoundedReads(loop, _ -> IN_PAGE, this::events));
@@ -159,8 +174,17 @@ final class LaneAnswers {
               () ->
                   consult(
                       request,
-                      book -> book.get(slots),
-                      (store, tracked) -> found(store, ids, places, tracked.iterator()),
+                      book ->
+                          new Booked<>(
+                              book.get(slots),
+                              book.lastChanges(method.equals(LOOK_UP) ? slots : List.of())),
+                      (store, booked) -> {
+                        List<Stored> stored =
+                            found(store, ids, places, booked.entries().iterator());
+                        return method.equals(LOOK_UP)
+                            ? withParticulars(store, stored, booked)
+                            : stored;
+                      },
                       stored ->
                           withOutcomes(
                               stored,
@@ -265,6 +289,21 @@ final class LaneAnswers {
     return stored;
   }
 
+  private List<Stored> withParticulars(LaneStore store, List<Stored> stored, Booked<?> booked) {
+    var receipts = new StoredReceipts(store, world.operator());
+    return NotFetched.each(
+        stored,
+        each -> {
+          DatedChange last = booked.lastChanges().get(each.slot());
+          return new Stored(
+              each.id(),
+              each.slot(),
+              each.receipt(),
+              each.tracked(),
+              receipts.particulars(each.slot(), last == null ? 0 : last.utcMs()));
+        });
+  }
+
   private void list(RpcRequest request) {
     PayoutFilter.From query = Decoder.parse(request.body(), PayoutFilter.From::decode);
     PayoutFilter filter = query.filter();
@@ -277,7 +316,11 @@ final class LaneAnswers {
                 && (filter.needsPerson() ? decision.needsPerson() : !decision.isFinished());
     whenCurrent(
         request,
-        book -> book.open(query.slot(), candidate, IN_PAGE),
+        book -> {
+          StoredBook.Found found = book.open(query.slot(), candidate, IN_PAGE);
+          return new Booked<>(
+              found, book.lastChanges(found.items().stream().map(Tracked::slot).toList()));
+        },
         this::listed,
         (listed, whole) -> {
           if (!whole) {
@@ -299,7 +342,8 @@ final class LaneAnswers {
         });
   }
 
-  private Listed listed(LaneStore store, StoredBook.Found found) {
+  private Listed listed(LaneStore store, Booked<StoredBook.Found> booked) {
+    StoredBook.Found found = booked.entries();
     var receipts = new StoredReceipts(store, world.operator());
     List<Stored> stored =
         NotFetched.each(
@@ -312,13 +356,13 @@ final class LaneAnswers {
                   receipt.map(Receipt::format).orElse(""),
                   Optional.of(decision));
             });
-    return new Listed(stored, found.next());
+    return new Listed(withParticulars(store, stored, booked), found.next());
   }
 
   private void events(RpcRequest request) {
     long seen = Decoder.parse(request.body(), Decoder::number);
-    Function<StoredBook, Optional<List<Change>>> query = book -> book.changes(seen, IN_PAGE);
-    BiFunction<LaneStore, Optional<List<Change>>, Optional<Json.Fields>> read =
+    Function<StoredBook, Optional<List<DatedChange>>> query = book -> book.changes(seen, IN_PAGE);
+    BiFunction<LaneStore, Optional<List<DatedChange>>, Optional<Json.Fields>> read =
         (store, changes) -> changes.map(found -> events(store, found));
     // Only a leader that is current can say that the feed is shorter than a cursor.
     Runnable askAgain =
@@ -335,19 +379,23 @@ final class LaneAnswers {
         request, query, read, page -> page.ifPresentOrElse(some -> reply(request, some), askAgain));
   }
 
-  private Json.Fields events(LaneStore store, List<Change> changes) {
+  private Json.Fields events(LaneStore store, List<DatedChange> changes) {
     var receipts = new StoredReceipts(store, world.operator());
     List<PayoutEvent> events =
         NotFetched.each(
             changes,
-            change ->
-                new PayoutEvent(
-                    idIn(receipts, change.slot()),
-                    lane.number(),
-                    change.slot(),
-                    reference(change.slot()),
-                    change.outcome(),
-                    change.remarks()));
+            dated -> {
+              Change change = dated.change();
+              Particulars particulars = receipts.particulars(change.slot(), dated.utcMs());
+              return new PayoutEvent(
+                  particulars.decision().map(Decision::id).orElse(""),
+                  lane.number(),
+                  change.slot(),
+                  reference(change.slot()),
+                  change.outcome(),
+                  change.remarks(),
+                  particulars);
+            });
     return out -> Json.writeList(out, "events", events, PayoutEvent::write);
   }
 
@@ -402,7 +450,24 @@ final class LaneAnswers {
         stored.receipt(),
         outcome,
         tracked.filter(Tracked::asked).isPresent(),
-        remarks);
+        remarks,
+        dated(stored, report));
+  }
+
+  /** An outcome that the ledger has and the book has yet to record is dated now. */
+  private Particulars dated(Stored stored, PaymentReport report) {
+    Particulars had = stored.particulars();
+    long atMs = had.outcomeAtMs();
+    if (had.equals(Particulars.NONE) || stored.tracked().isEmpty()) {
+      return had;
+    } else if (report.outcome() == PaymentOutcome.UNKNOWN) {
+      atMs = 0;
+    } else if (!stored.tracked().get().report().equals(report)) {
+      atMs = Math.max(Math.max(atMs, had.loggedAtMs()), world.rules().clock().reachedMillis());
+    } else if (atMs == 0 && report.outcome() == PaymentOutcome.NOT_SENT) {
+      atMs = had.loggedAtMs();
+    }
+    return new Particulars(had.decision(), had.caller(), had.batch(), had.loggedAtMs(), atMs);
   }
 
   private String reference(long slot) {

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,6 +46,7 @@ public final class LaneCalendar implements Calendar {
   private final Map<String, Long> aheadMs = new TreeMap<>();
 
   private volatile long medianAheadMs;
+  private volatile OptionalLong majorityAheadMs = OptionalLong.empty();
   private volatile boolean settled;
 
   public LaneCalendar(InstantSource wallClock, Loop loop, Rpc rpc, Supplier<List<String>> peers) {
@@ -71,6 +73,12 @@ public final class LaneCalendar implements Calendar {
   @Override
   public boolean isSettled() {
     return settled;
+  }
+
+  @Override
+  public long reachedMillis() {
+    OptionalLong ahead = majorityAheadMs;
+    return ahead.isPresent() ? own() + ahead.getAsLong() : 0;
   }
 
   private long own() {
@@ -105,6 +113,11 @@ public final class LaneCalendar implements Calendar {
     long median = all.get(all.size() / 2);
     long agreeing = all.stream().filter(ahead -> Math.abs(ahead - median) <= AGREEMENT_MS).count();
     medianAheadMs = median;
+    int majority = (names.size() + 1) / 2 + 1;
+    majorityAheadMs =
+        all.size() < majority
+            ? OptionalLong.empty()
+            : OptionalLong.of(all.get(all.size() - majority));
     settled =
         settled
             || all.size() > names.size()

@@ -87,8 +87,8 @@ final class Notes {
     return submit(new Command.TakeNotes(clock.millis(), notes));
   }
 
-  CompletableFuture<Boolean> submit(Command command) {
-    byte[] bytes = command.toBytes();
+  CompletableFuture<Boolean> submit(Command.ForBook news) {
+    byte[] bytes = new Command.Dated(clock.reachedMillis(), news).toBytes();
     return CompletableFuture.supplyAsync(() -> lane.replica().submit(bytes), replicaLoop)
         .thenCompose(ending -> ending)
         .thenApply(outcome -> outcome instanceof Outcome.Applied);

@@ -173,7 +173,7 @@ public final class PayoutRoutes {
       answer(
           call,
           payouts.questions().list(filter(call), cursor(call), call::isAbandoned),
-          page -> call.respond(Response.json(page::writeFields)));
+          page -> call.respond(Response.json(out -> page.writeFields(out, payouts.nowMs()))));
       return;
     }
     call.takesOnly("id");
@@ -186,7 +186,7 @@ public final class PayoutRoutes {
               payout == null
                   ? new Problem(404, PayoutQueries.NO_SUCH_ID, "No decision has this id.")
                       .response()
-                  : Response.json(payout::writeFields));
+                  : Response.json(out -> payout.writeFields(out, payouts.nowMs())));
         });
   }
 

@@ -351,6 +351,10 @@ public final class Payouts {
     return name;
   }
 
+  long nowMs() {
+    return world.rules().clock().millis();
+  }
+
   Resuming resuming() {
     return resuming;
   }

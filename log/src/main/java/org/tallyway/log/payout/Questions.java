@@ -68,7 +68,9 @@ final class Questions {
   CompletableFuture<Optional<Payout>> lookUp(String id) {
     Supplier<CompletableFuture<Optional<Payout>>> read =
         () ->
-            find(List.of(id))
+            search()
+                .inAnyForm(LaneAnswers.LOOK_UP, List.of(id))
+                .thenApply(FoundIds::payouts)
                 .thenApply(found -> Optional.ofNullable(found.get(id)).map(Questions::forEngine));
     return read.get()
         .thenCompose(

@@ -1,6 +1,8 @@
 package org.tallyway.log.payout;
 
 import java.util.Optional;
+import org.tallyway.client.payout.Particulars;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.StoredHandlings;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.issue.StoredBatches;
@@ -10,6 +12,8 @@ import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 
 /**
  * Makes decisions and their receipts again from one replica's disk. One serves one reading, inside
@@ -47,6 +51,27 @@ final class StoredReceipts {
 
   private Optional<PublicPart> sign(Placement at) {
     return batches.holding(store, at).publicPart(at.position(), operator);
+  }
+
+  Particulars particulars(long slot, long outcomeAtMs) {
+    Origin origin = span(slot).map(span -> span.handling(slot).origin()).orElse(Origin.NONE);
+    long ownTime = span(slot).map(StoredHandlings.Span::loggedAtMs).orElse(0L);
+    return new Particulars(
+        body(slot).map(KeyedBody::decrypt),
+        origin.caller(),
+        origin.batch(),
+        loggedAtMs(store, slot, ownTime),
+        outcomeAtMs);
+  }
+
+  /**
+   * A decision of an earlier release has no time of its own. It gets its seal's, or 0 until that is
+   * known.
+   */
+  static long loggedAtMs(LaneStore store, long slot, long ownTime) {
+    return ownTime > 0
+        ? ownTime
+        : store.archive().record(Windows.windowOf(slot)).map(WindowRecord::sealedUtcMs).orElse(0L);
   }
 
   boolean isPlain(long slot) {

@@ -50,6 +50,7 @@ public sealed interface Command extends Wire {
               in.text(Integer.MAX_VALUE),
               in.text(Integer.MAX_VALUE),
               in.list(Integer.MAX_VALUE, Fact::decode));
+      case Dated.KIND -> Dated.decode(in);
       case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
       case Agree.KIND -> new Agree(Terms.decode(in));
       case Restore.KIND -> new Restore(in.list(Integer.MAX_VALUE, Restore.Run::decode));
@@ -258,6 +259,30 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).put(tenure);
+    }
+  }
+
+  /** News that first moves the book's time on. See {@link Book#advanceTo}. */
+  record Dated(long utcMs, ForBook news) implements ForBook {
+    private static final int KIND = 39;
+
+    private static Dated decode(Decoder in) {
+      long utcMs = in.number();
+      if (in.at(in.position()).u8() == KIND || !(Command.decode(in) instanceof ForBook news)) {
+        throw new InvalidException("only undated news for the book can be dated");
+      }
+      return new Dated(utcMs, news);
+    }
+
+    @Override
+    public void enter(Book book, long index) {
+      book.advanceTo(utcMs);
+      news.enter(book, index);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).number(utcMs).put(news);
     }
   }
 

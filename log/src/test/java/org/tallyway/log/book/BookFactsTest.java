@@ -64,7 +64,10 @@ class BookFactsTest {
     }
 
     var feed = new ArrayList<Change>();
-    while (feed.addAll(book.written().changes(feed.size(), dice.nextInt(1, 1500)).orElseThrow())) {}
+    while (feed.addAll(
+        book.written().changes(feed.size(), dice.nextInt(1, 1500)).orElseThrow().stream()
+            .map(DatedChange::change)
+            .toList())) {}
     assertThat(feed).isEqualTo(expected);
   }
 
@@ -75,7 +78,8 @@ class BookFactsTest {
     book.writeOut();
     book = new Book(store);
 
-    assertThat(book.written().changes(0, 9)).contains(List.of(new Change(0, PaymentOutcome.PAID)));
+    assertThat(book.written().changes(0, 9))
+        .contains(List.of(new DatedChange(new Change(0, PaymentOutcome.PAID), 0)));
     assertThat(
             book.in(new Group("a", Stage.EXECUTED, Optional.empty()), 0, _ -> true, _ -> true, 9)
                 .items())

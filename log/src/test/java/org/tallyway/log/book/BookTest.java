@@ -258,7 +258,7 @@ class BookTest {
   }
 
   private List<Change> feed() {
-    return book.written().changes(0, 100).orElseThrow();
+    return book.written().changes(0, 100).orElseThrow().stream().map(DatedChange::change).toList();
   }
 
   private void take(long index, Note... notes) {

@@ -87,6 +87,20 @@ class CatchUpTest {
   }
 
   @Test
+  void aLaneThatHasCaughtUpHasItsReservations() {
+    rig.gateway.paidSlots.add(((Issued) rig.decide(ReservationsTest.HOLD)).slot());
+    List<RigNode> old = backUp();
+    rig.decide(ReservationsTest.release("first", 40));
+    rig.assertSealsMatchReceipts();
+
+    forceBackTo(old);
+    resume();
+
+    assertThat(rig.decide(ReservationsTest.release("second", 40))).isInstanceOf(Refused.class);
+    assertThat(rig.decide(ReservationsTest.release("third", 20))).isInstanceOf(Issued.class);
+  }
+
+  @Test
   void aLaneCanCatchUpFromWhatALaneThatCaughtUpHasLeft() {
     List<RigNode> first = backUp();
     List<RigNode> second = backUp();

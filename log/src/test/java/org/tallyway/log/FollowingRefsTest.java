@@ -270,8 +270,7 @@ class FollowingRefsTest {
   }
 
   @Test
-  void aClawBackThatOnlyItsBankHeldUpIsListedAsTooOld() {
-    engine().pay(PAYMENT);
+  void aClawBackThatOnlyItsBankHeldUpIsListedAsTooOld() { engine().pay(Rig.decision("pay", 1, 1000));
     for (int i = 0; i < 10; i++) {
       turnedAway.add("claw-" + i);
       engine().pay(decision("claw-" + i, Kind.CLAWBACK, "pay"));
@@ -408,7 +407,7 @@ class FollowingRefsTest {
     rig.run((double) RigNode.MAX_PAYOUT_AGE.toSeconds() + 90);
     new Caller(rig).cancel(rig.node(1), "pay");
     rig.clock.await(engine().lookUps().resume(List.of("release", "hold")));
-    replaceLeader(0);
+    rig.replaceLeader(0);
     rig.run(10);
     assertThat(shown).isEmpty();
     assertThat(engine().lookUp("hold").outcome()).isEqualTo(PaymentOutcome.CANCELLED);
@@ -505,7 +504,7 @@ class FollowingRefsTest {
         rig.startLanes(3);
         rig.board.addLanes(3);
       } else if (step % 15 == 7) {
-        replaceLeader(rig.random.nextInt(rig.nodes.size() / Rig.REPLICAS));
+        rig.replaceLeader(rig.random.nextInt(rig.nodes.size() / Rig.REPLICAS));
       }
       rig.run(0.05);
     }
@@ -541,19 +540,6 @@ class FollowingRefsTest {
             Priority.INSTANT.urgency(),
             Duration.ofMillis(500L * rig.random.nextInt(3)),
             (index, result) -> answers.put(decisions.get(index).id(), result));
-  }
-
-  private void replaceLeader(int lane) {
-    List<RigNode> replicas = rig.nodes.subList(lane * Rig.REPLICAS, (lane + 1) * Rig.REPLICAS);
-    for (int i = 0; i < Rig.REPLICAS; i++) {
-      if (replicas.get(i).core.lane().replica().leading()) {
-        replicas.get(i).crash();
-        rig.run(0.2);
-        replicas.get((i + 1) % Rig.REPLICAS).lead();
-        replicas.get(i).restart();
-        return;
-      }
-    }
   }
 
   private Rig watched(Rig fresh) {

@@ -135,7 +135,20 @@ final class Rig {
             node(0).core.lane().replica().submit(new Command.BeginJournal(Hash.ZERO).toBytes()));
   }
 
-  void rotateKey() {
+    void replaceLeader(int lane) {
+    List<RigNode> replicas = nodes.subList(lane * REPLICAS, (lane + 1) * REPLICAS);
+    for (int i = 0; i < REPLICAS; i++) {
+      if (replicas.get(i).core.lane().replica().leading()) {
+        replicas.get(i).crash();
+        run(0.2);
+        replicas.get((i + 1) % REPLICAS).lead();
+        replicas.get(i).restart();
+        return;
+      }
+    }
+  }
+
+void rotateKey() {
     signingKeys.add(SigningKey.generate(random));
     nodes.forEach(node -> node.operator.update(signingKeys, banks));
     board.rotate(signingKeys.getLast().publicKey());

@@ -106,7 +106,7 @@ public final class Model implements BoardFacts {
     return Decision.of(
         "id-" + random.nextLong(),
         "w-" + account,
-        pick(List.copyOf(Kind.ALL)),
+        pick(List.of(Kind.PAY, Kind.HOLD, Kind.CLAWBACK)),
         1 + random.nextInt(500_000),
         pick(List.of("EUR", "JPY", "KWD")),
         "bank-3",

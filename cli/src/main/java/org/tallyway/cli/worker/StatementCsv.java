@@ -1,4 +1,5 @@
 package org.tallyway.cli.worker;
+import org.tallyway.protocol.statement.Holds;
 
 import java.io.IOException;
 import java.io.Writer;
@@ -32,6 +33,7 @@ final class StatementCsv implements StatementSink {
 
   private final CSVPrinter out;
   private final Genesis genesis;
+ private final Holds holds = new Holds();
 
   StatementCsv(Writer file, Genesis genesis) throws IOException {
     file.write(BYTE_ORDER_MARK);
@@ -99,13 +101,19 @@ final class StatementCsv implements StatementSink {
         entry.returnedMinor() > 0 ? (Object) entry.returnedMinor() : "",
         LocalDate.ofInstant(entry.sealedAt(), ZoneId.systemDefault()).toString(),
         carriedOut(entry, Kind.PAY),
-        carriedOut(entry, Kind.HOLD),
+        decision.flatMap(its -> changeInHeld(its, entry)).orElse(""),
         carriedOut(entry, Kind.CLAWBACK),
         carriedOut(entry, Kind.RELEASE),
         text.apply(its -> its.details().replaces()));
   }
 
-  /** What the bank carried out of that kind, less any part that came back, so a column adds up. */
+  /** Below zero for what ends a hold, so the column adds up to what is still held. */
+ private Optional<Object> changeInHeld(Decision decision, StatementEntry entry) {
+ long minor = holds.add(decision, entry.outcome(), entry.returnedMinor());
+ return Money.majorUnits(Math.abs(minor), decision.currency()).filter(_ -> minor != 0).map(BigDecimal::new).map(major -> minor < 0 ? major.negate() : major);
+ }
+
+ /** What the bank carried out of that kind, less any part that came back, so a column adds up. */
   private static Object carriedOut(StatementEntry entry, Kind kind) {
     return entry
         .decision()

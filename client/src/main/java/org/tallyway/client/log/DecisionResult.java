@@ -23,8 +23,12 @@ public sealed interface DecisionResult {
     INVALID,
     ID_CONFLICT,
     /** It would take more than is left of the decision that its {@code ref} names. */
-    OVER_REF
-  }
+    OVER_REF,
+ /** The payout that its {@code replaces} names has a successor. */
+ ALREADY_REPLACED,
+ /** The payout that its {@code replaces} names may still be paid, or was. */
+ NOT_REPLACEABLE
+ }
 
   /** Why a decision must wait. */
   enum Delay {

@@ -25,7 +25,11 @@ public enum WaitReason {
   /** It took money, and by then the payment that its {@code ref} names had come back. */
   REF_RETURNED,
   /** The log has it as returned and the ledger as paid, and nothing shows which is right. */
-  RETURN_DISPUTED;
+  RETURN_DISPUTED,
+ /** It was executed, and those that name one decision now exceed it. */
+ OVER_REF,
+ /** A payout was executed after it had been replaced. Its successor is listed too. */
+ PAID_AND_REPLACED;
 
   /** For a refusal that leaves the receipt spendable. */
   public static WaitReason of(PaymentResult.Refusal refusal) {
@@ -44,7 +48,7 @@ public enum WaitReason {
     return switch (this) {
       case IN_DOUBT -> PaymentOutcome.IN_DOUBT;
       case LONG_AT_BANK -> PaymentOutcome.AT_BANK;
-      case REF_RETURNED -> PaymentOutcome.PAID;
+      case REF_RETURNED, OVER_REF, PAID_AND_REPLACED -> PaymentOutcome.PAID;
       case RETURN_DISPUTED -> PaymentOutcome.RETURNED;
       default -> PaymentOutcome.NOT_SENT;
     };
@@ -61,7 +65,8 @@ public enum WaitReason {
       case IN_DOUBT, LONG_AT_BANK -> "the bank's word on whether it was paid: then settle it";
       case UNKNOWN -> "the ledger's word on whether it was sent";
       case REF_RETURNED -> "a refund to the worker: then resume it";
-      case RETURN_DISPUTED -> "the bank's word on whether it came back";
+      case OVER_REF, PAID_AND_REPLACED -> "a settlement with the worker of what was paid or taken twice: then resume it";
+case RETURN_DISPUTED -> "the bank's word on whether it came back";
     };
   }
 

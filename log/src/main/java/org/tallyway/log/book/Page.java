@@ -1,4 +1,5 @@
 package org.tallyway.log.book;
+import java.util.function.Consumer;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -181,7 +182,11 @@ final class Page implements Wire {
   Optional<Change> take(Note note, long utcMs) {
     int at = index(note.slot());
     if (!isUnfinished(at)) {
-      // Whichever reason a finished decision had, the person agrees with the ledger that it is
+      Optional<WaitReason> listing = note.remarks().reason().filter(reason -> reason.outcome() == PaymentOutcome.PAID);
+ if (listing.isPresent() && note.outcome() == PaymentOutcome.UNKNOWN && outcome(at) == PaymentOutcome.PAID) {
+   return finish(new Change(note.slot(), PaymentOutcome.PAID, remarks(at).with(listing)));
+ }
+ // Whichever reason a finished decision had, the person agrees with the ledger that it is
       // paid.
       return note.next() == Note.Next.RESUME && isOpen(at)
           ? finish(new Change(note.slot(), PaymentOutcome.PAID, remarks(at).with(Optional.empty())))
@@ -213,7 +218,7 @@ final class Page implements Wire {
   }
 
   /** Takes a fact that ends payments, and gives the slots whose outcome it has changed. */
-  BitSet end(Fact fact, PaymentOutcome outcome, Remarks given) {
+  BitSet end(Fact fact, PaymentOutcome outcome, Remarks given, Consumer<Change> overturned) {
     var ended = new BitSet(fact.offsets().length());
     for (int at = fact.offsets().nextSetBit(0); at >= 0; at = fact.offsets().nextSetBit(at + 1)) {
       if (states[at] == 0 || !OutcomeRule.replaces(fact.kind(), outcome(at))) {
@@ -222,8 +227,10 @@ final class Page implements Wire {
       if (fact.kind() == Fact.Kind.EXECUTED && isUnfinished(at) && !plain.get(at)) {
         executed.set(at);
       } else {
-        finish(at, outcome, given);
+        boolean hadEnded = !isUnfinished(at);
+ finish(at, outcome, given);
         ended.set(at);
+ if (hadEnded) { overturned.accept(standing(at)); }
       }
     }
     return ended;

@@ -1,4 +1,5 @@
 package org.tallyway.log.book;
+import org.tallyway.protocol.wire.Bytes;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -149,6 +150,27 @@ public final class StoredBook {
       }
     }
     return new Found(found, OptionalLong.empty());
+  }
+
+  public StoredReservations reservations(long key) {
+    byte[] stored = store.get(Keys.RESERVATIONS.of(key));
+    return stored == null ? new StoredReservations(key, 0, Bytes.wrap(new byte[0])) : Decoder.parse(stored, StoredReservations::decode);
+  }
+
+  /** A decision below this slot may have followed another, or been followed, with no reservation. */
+  public long reservingFrom() {
+    return numbers(Keys.RESERVING_FROM, 0, 1).stream().findFirst().orElse(Long.MAX_VALUE);
+  }
+
+  /** Up to {@code limit} decisions whose final outcome has changed since its last review, from a slot on. */
+  public List<Tracked> overturned(long fromSlot, int limit) {
+    return get(numbers(Keys.OVERTURNED, fromSlot, limit)).stream().flatMap(Optional::stream).toList();
+  }
+
+  private List<Long> numbers(Keys kind, long from, int limit) {
+    List<Long> found = new ArrayList<>();
+    kind.scan(store, from, (key, _) -> found.add(Keys.numberIn(key)) && found.size() < limit);
+    return found;
   }
 
   Position position() {

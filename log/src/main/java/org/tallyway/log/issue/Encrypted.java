@@ -30,7 +30,7 @@ record Encrypted(Draft draft, Handling handling, KeyedBody body) {
             decision.bank(),
             bank.lock(body.key(), draft.commitment()),
             wish(purpose, priority),
-            !RefRule.takesMoney(decision),
+            !decision.follows(),
             origin);
     return new Encrypted(draft, handling, body);
   }

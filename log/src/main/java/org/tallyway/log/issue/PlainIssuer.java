@@ -121,7 +121,7 @@ public final class PlainIssuer {
         hashes.add(hash);
         ids.add(IdKey.of(hash));
         keys[i] = Screening.keyIfPlain(decision, terms, banks).orElse(null);
-        if (keys[i] == null || decision.ref() != null || working.laneOf(hash) != lane.number()) {
+        if (keys[i] == null || decision.follows() || working.laneOf(hash) != lane.number()) {
           unusual.set(i);
         }
       }

@@ -57,7 +57,7 @@ final class Courier {
     }
 
     Load of(Decision decision) {
-      return new Load(slot, receipt, Optional.of(decision).filter(its -> its.ref() != null));
+      return new Load(slot, receipt, Optional.of(decision).filter(Decision::follows));
     }
   }
 

@@ -71,7 +71,7 @@ final class Followers implements ResultSink<PayoutResult> {
   }
 
   boolean has(int place) {
-    return decisions.get(place).ref() != null;
+    return decisions.get(place).follows();
   }
 
   /** Takes one that has just been logged. */

@@ -1,4 +1,5 @@
 package org.tallyway.log.payout;
+import org.tallyway.log.ref.RefRule;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +15,7 @@ import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.protocol.decision.Decision;
 
 /**
- * Finds holds and claw-backs that were executed after their payment had come back. Nobody can call
+ * Finds decisions that were executed after the outcome of one that they name had changed. Nobody can call
  * back a receipt that a gateway or the engine already holds, so the rule is asked once more before
  * the book takes one as paid.
  */
@@ -23,7 +24,7 @@ record LateTakings(RefLookUp refs) {
    * The notes that may be entered now. It leaves out one whose payment's fate cannot be heard,
    * which stays unfinished and so comes round again. It never fails.
    *
-   * @param takings by slot, the decisions that take money and that these notes call paid
+   * @param takings by slot, the decisions that name another and that these notes call paid
    * @param overdue the slots that have waited so long that they go to a person instead
    */
   CompletableFuture<List<Note>> checked(
@@ -40,25 +41,18 @@ record LateTakings(RefLookUp refs) {
               List<Note> checked = new ArrayList<>();
               for (Note note : notes) {
                 RefVerdict verdict = bySlot.getOrDefault(note.slot(), new RefVerdict.Go());
-                boolean unheard =
-                    verdict instanceof RefVerdict.Wait wait
-                        && wait.cause() == RefVerdict.Cause.UNHEARD;
-                if ((verdict instanceof RefVerdict.Never never && never.mayChange())
-                    || (unheard && overdue.test(note.slot()))) {
-                  checked.add(forPerson(note));
-                } else if (!unheard) {
-                  checked.add(note);
-                }
+                Optional<WaitReason> reason = Optional.ofNullable(takings.get(note.slot())).flatMap(decision -> RefRule.onceExecuted(decision, verdict));
+ if (reason.isPresent() || (verdict.isUndecided() && overdue.test(note.slot()))) { checked.add(forPerson(note, reason.orElse(WaitReason.REF_RETURNED))); } else if (!verdict.isUndecided()) { checked.add(note); }
               }
               return checked;
             });
   }
 
-  private static Note forPerson(Note note) {
+  private static Note forPerson(Note note, WaitReason reason) {
     return new Note(
         note.slot(),
         note.outcome(),
         note.next(),
-        note.remarks().with(Optional.of(WaitReason.REF_RETURNED)));
+        note.remarks().with(Optional.of(reason)));
   }
 }

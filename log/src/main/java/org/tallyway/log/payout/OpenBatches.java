@@ -38,7 +38,7 @@ final class OpenBatches {
   void pay(PayoutCall call, List<Decision> decisions, Duration wait) {
     Decision first = decisions.getFirst();
     // One that names another must first ask about it.
-    if (decisions.size() > 1 || !call.urgency().instant() || first.ref() != null) {
+    if (decisions.size() > 1 || !call.urgency().instant() || first.follows()) {
       payouts.pay(call, decisions);
     } else {
       payouts.requireGateways();

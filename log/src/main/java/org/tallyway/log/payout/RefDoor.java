@@ -1,4 +1,5 @@
 package org.tallyway.log.payout;
+import java.util.stream.IntStream;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +31,12 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private static final Duration PATIENCE_FOR_BARS = Duration.ofSeconds(3);
-  private static final long RETRY_MILLIS = 1000;
+  private static final Duration PATIENCE_FOR_RESERVING = Duration.ofSeconds(3);
+ private static final long RETRY_MILLIS = 1000;
+
+ /** The winner of a race is logged within a round or two, and the losers can then be refused. */
+ private static final List<Duration> PAUSES_WHEN_CONTESTED = List.of(Duration.ofMillis(10), Duration.ofMillis(100), Duration.ofMillis(400));
+
 
   /**
    * @param result stands in for the receipt, or for the whole result if the lane is not asked
@@ -52,7 +58,7 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
 
   static boolean anyFollows(List<Decision> decisions) {
     for (Decision decision : decisions) {
-      if (decision.ref() != null) {
+      if (decision.follows()) {
         return true;
       }
     }
@@ -69,16 +75,26 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
       lanes.decide(decisions, origin, front, done);
       return;
     }
-    List<Decision> followers = decisions.stream().filter(each -> each.ref() != null).toList();
-    List<String> ownIds = followers.stream().map(Decision::id).toList();
-    refs.within(
-            PATIENCE,
-            followers,
-            purpose == Purpose.RECEIPT
-                ? refs.judgeAfterNews(followers, ownIds)
-                : refs.judge(followers, ownIds))
-        .thenAcceptAsync(
-            verdicts -> pass(decisions, plans(decisions, verdicts), origin, front, done), front);
+    judge(decisions, origin, front, 0, done);
+  }
+
+  private void judge(List<Decision> decisions, Origin origin, Executor front, int tries, Consumer<List<DecisionResult>> done) {
+    List<Decision> followers = decisions.stream().filter(Decision::follows).toList();
+    Consumer<List<DecisionResult>> answered = results -> {
+      List<Integer> contested = IntStream.range(0, results.size()).filter(i -> results.get(i).equals(retry(decisions.get(i).id(), Reserving.CONTESTED.detail()))).boxed().toList();
+      if (contested.isEmpty() || tries == PAUSES_WHEN_CONTESTED.size()) {
+        done.accept(results);
+        return;
+      }
+      Consumer<List<DecisionResult>> merged = later -> {
+        List<DecisionResult> all = new ArrayList<>(results);
+        IntStream.range(0, later.size()).forEach(i -> all.set(contested.get(i), later.get(i)));
+        done.accept(all);
+      };
+      refs.loop().schedule(PAUSES_WHEN_CONTESTED.get(tries), () -> judge(contested.stream().map(decisions::get).toList(), origin, front, tries + 1, merged));
+    };
+    refs.judgeAtDoor(followers, purpose, PATIENCE, PATIENCE_FOR_RESERVING)
+        .thenAcceptAsync(verdicts -> pass(decisions, plans(decisions, verdicts), origin, front, answered), front);
   }
 
   private List<Plan> plans(List<Decision> decisions, RefLookUp.Verdicts verdicts) {
@@ -87,7 +103,7 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
     List<Plan> plans = new ArrayList<>();
     Map<String, Plan> deferred = new HashMap<>();
     for (Decision decision : decisions) {
-      Plan own = decision.ref() == null ? Plan.PASS : plan(decision, each.next(), found);
+      Plan own = !decision.follows() ? Plan.PASS : plan(decision, each.next(), found);
       // Of two decisions with one id, the later must not take it while the earlier waits.
       Plan plan = deferred.getOrDefault(decision.id(), own);
       if (plan.defers()) {
@@ -114,7 +130,7 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
         return Plan.answer(new DecisionResult.Refused(id, reason, detail));
       }
     }
-    if (verdict instanceof RefVerdict.Go || purpose == Purpose.PAYOUT) {
+    if (verdict instanceof RefVerdict.Go || (purpose == Purpose.PAYOUT && !(found.lacks(id) && mustReserveFirst(decision, verdict)))) {
       return Plan.PASS;
     }
     String detail =
@@ -131,7 +147,12 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
         : Plan.PASS;
   }
 
-  private static DecisionResult retry(String id, String detail) {
+  /** A second successor must never be logged, and the loser of a race is better refused than cancelled. */
+ private static boolean mustReserveFirst(Decision payout, RefVerdict verdict) {
+   return verdict.equals(Reserving.CONTESTED) || (verdict.isUndecided() && payout.details().replaces() != null);
+ }
+
+ private static DecisionResult retry(String id, String detail) {
     return new DecisionResult.Retry(id, DecisionResult.Delay.AWAITING_REF, detail, RETRY_MILLIS);
   }
 

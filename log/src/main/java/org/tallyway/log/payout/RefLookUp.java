@@ -1,4 +1,11 @@
 package org.tallyway.log.payout;
+import org.tallyway.log.ref.Link;
+import java.util.Iterator;
+import java.util.function.Function;
+import org.tallyway.log.issue.Purpose;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.LinkedHashMap;
 
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +25,7 @@ import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 
 /**
- * Finds what {@link RefRule} needs, in whichever lanes, for decisions that all have a {@code ref}.
+ * Finds what {@link RefRule} needs, in whichever lanes, for decisions that all name another. None may go until its part is reserved.
  * Any thread may ask, and no future fails.
  *
  * @param loop keeps the time
@@ -39,16 +46,62 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
 
   /** Takes as long as the lanes do. It also finds the ids in {@code beside}. */
   CompletableFuture<Verdicts> judge(List<Decision> followers, List<String> beside) {
-    Stream<String> refs = followers.stream().map(each -> Objects.requireNonNull(each.ref()));
+    return look(followers, beside).thenCompose(alone -> reserve(followers, alone, false));
+  }
+
+  /** The same for an engine that may just have been told that a named decision was executed. */
+  CompletableFuture<Verdicts> judgeAfterNews(List<Decision> followers, List<String> beside) {
+    return lookAfterNews(followers, beside).thenCompose(alone -> reserve(followers, alone, false));
+  }
+
+  /** For decisions that may be new, whose own ids it finds too. A payout that must wait is logged, so it reserves now. */
+  CompletableFuture<Verdicts> judgeAtDoor(List<Decision> followers, Purpose purpose, Duration toLook, Duration toReserve) {
+    List<String> own = followers.stream().map(Decision::id).toList();
+    boolean payouts = purpose == Purpose.PAYOUT;
+    return within(toLook, followers, payouts ? look(followers, own) : lookAfterNews(followers, own))
+        .thenCompose(alone -> within(toReserve, followers, reserve(followers, alone, payouts)));
+  }
+
+  private CompletableFuture<Verdicts> reserve(List<Decision> followers, Verdicts alone, boolean evenIfWaiting) {
+    List<RefVerdict> each = new ArrayList<>(alone.each());
+    Map<String, Payout> found = alone.found().orElse(FoundIds.NONE).payouts();
+    return reserve(Link.REPLACES, followers, found, each, evenIfWaiting)
+        .thenCompose(_ -> reserve(Link.REF, followers, found, each, evenIfWaiting))
+        .thenApply(_ -> new Verdicts(each, alone.found()));
+  }
+
+  /** Changes the verdict of each that does not get its part. */
+  private CompletableFuture<?> reserve(Link link, List<Decision> followers, Map<String, Payout> found, List<RefVerdict> verdicts, boolean evenIfWaiting) {
+    Map<Integer, Reserving.Need> needs = new LinkedHashMap<>();
+    for (int i = 0; i < followers.size(); i++) {
+      RefVerdict verdict = verdicts.get(i);
+      String id = link.in(followers.get(i));
+      Payout named = id == null ? null : found.get(id);
+      boolean wanted = verdict instanceof RefVerdict.Go || (evenIfWaiting && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
+      if (wanted && named != null && named.hasWholeReceipt()) {
+        needs.put(i, new Reserving.Need(followers.get(i), link, named));
+      }
+    }
+    return Reserving.reserve(questions, List.copyOf(needs.values())).thenAccept(results -> {
+      Iterator<RefVerdict> next = results.iterator();
+      for (int place : needs.keySet()) {
+        RefVerdict result = next.next();
+        if (!(result instanceof RefVerdict.Go)) {
+          verdicts.set(place, result);
+        }
+      }
+    });
+  }
+
+  private CompletableFuture<Verdicts> look(List<Decision> followers, List<String> beside) {
+    Stream<String> refs = followers.stream().flatMap(each -> each.namedIds().stream());
     return questions
         .search()
         .inAnyForm(Stream.concat(refs, beside.stream()).toList())
         .handle((found, _) -> verdicts(followers, Optional.ofNullable(found)));
   }
 
-  /** The same for an engine that may just have been told that a named decision was executed. */
-  CompletableFuture<Verdicts> judgeAfterNews(List<Decision> followers, List<String> beside) {
-    return judge(followers, beside)
+  private CompletableFuture<Verdicts> lookAfterNews(List<Decision> followers, List<String> beside) { return look(followers, beside)
         .thenCompose(
             first -> {
               if (!first.anyUnderWay()) {
@@ -56,7 +109,7 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
               }
               var later = new CompletableFuture<Boolean>();
               loop.schedule(Questions.NEWS_ON_ITS_WAY, () -> later.complete(true));
-              return later.thenCompose(_ -> judge(followers, beside));
+              return later.thenCompose(_ -> look(followers, beside));
             });
   }
 
@@ -82,20 +135,28 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
     return new Verdicts(
         followers.stream()
             .map(
-                each ->
-                    RefRule.judge(
-                        each, found.map(ids -> named(each, ids)).orElseGet(Named.Unheard::new)))
+                each -> verdict(each, found))
             .toList(),
         found);
   }
 
-  private Named named(Decision follower, FoundIds found) {
-    Payout payout = found.payouts().get(follower.ref());
+  private RefVerdict verdict(Decision follower, Optional<FoundIds> found) {
+    Function<String, Named> named = id -> found.map(ids -> named(follower, id, ids)).orElseGet(Named.Unheard::new);
+    String replaces = follower.details().replaces();
+    RefVerdict asSuccessor = replaces == null ? new RefVerdict.Go() : RefRule.judgeSuccessor(follower, named.apply(replaces));
+    return follower.ref() != null && asSuccessor instanceof RefVerdict.Go ? RefRule.judge(follower, named.apply(follower.ref())) : asSuccessor;
+  }
+
+  private Named named(Decision follower, String id, FoundIds found) {
+    Payout payout = found.payouts().get(id);
     if (payout == null) {
-      return found.barred().contains(follower.ref()) ? new Named.Barred() : new Named.Absent();
+      return found.barred().contains(id) ? new Named.Barred() : new Named.Absent();
     }
     Optional<Decision> opened = payout.decision();
-    if (opened.isPresent()) {
+    if (opened.isPresent() && !payout.hasWholeReceipt()) {
+ // Nothing can be reserved without its key.
+ return new Named.Unheard();
+ } else if (opened.isPresent()) {
       return new Named.Logged(opened.get(), payout.outcome(), payout.remarks().returnedMinor());
     }
     // A node that lacks a key, or the amendment that bears it out, can say nothing against it.

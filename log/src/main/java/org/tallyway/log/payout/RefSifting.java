@@ -55,7 +55,7 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
       switch (follows(each) ? ofFollowers.next() : new RefVerdict.Go()) {
         case RefVerdict.Go _ -> ready.add(each);
         case RefVerdict.Wait _ -> {}
-        case RefVerdict.Never _ when RefRule.takesMoney(each.decision()) ->
+        case RefVerdict.Never _ when RefRule.isTiedToRef(each.decision()) ->
             never.add(each.load(lane.number()));
         // A hold that never took effect may have left the money with the worker, or with the
         // platform. Only a person knows whether the payment that names it is still due.
@@ -83,7 +83,7 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
     if (slots.isEmpty()) {
       return CompletableFuture.completedFuture(news);
     }
-    return decisionsIn(slots, decision -> decision.ref() != null)
+    return decisionsIn(slots, Decision::follows)
         .thenCompose(this::thatMayGo)
         .thenApplyAsync(
             sound ->
@@ -113,7 +113,7 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
     }
     return lane.consult(
             _ -> paid,
-            (store, _) -> decisionsIn(store, notPlain(store, paid), RefRule::takesMoney),
+            (store, _) -> decisionsIn(store, notPlain(store, paid), Decision::follows),
             world.readers())
         .thenCompose(
             found ->
@@ -166,6 +166,6 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
   }
 
   private static boolean follows(Sending.Due due) {
-    return due.decision().ref() != null;
+    return due.decision().follows();
   }
 }

@@ -1,4 +1,7 @@
 package org.tallyway.log.ref;
+import org.tallyway.client.payout.WaitReason;
+import org.tallyway.protocol.decision.IdForms;
+import java.util.Optional;
 
 import org.tallyway.client.log.DecisionResult.Refusal;
 import org.tallyway.log.ref.RefVerdict.Cause;
@@ -7,8 +10,7 @@ import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
- * A hold or claw-back follows the decision that its {@code ref} names, and a payment follows a
- * hold. This guards against an engine's mistakes. No gateway checks it, so it does not bind the
+ * A hold, release or claw-back follows the decision that its {@code ref} names, a payment follows a hold, and a successor follows a payout that failed. Each is judged alone here, and a {@link ReservationOrder} bounds them together. This guards against an engine's mistakes. No gateway checks it, so it does not bind the
  * operator.
  */
 public final class RefRule {
@@ -16,22 +18,62 @@ public final class RefRule {
 
   private RefRule() {}
 
+  /** Judges a decision that has {@code replaces}. It waits only for what cannot be heard. */
+  public static RefVerdict judgeSuccessor(Decision successor, Named named) {
+    return switch (named) {
+      case Named.Unheard _ -> new RefVerdict.Wait("The lane of the payout that replaces names did not answer.", Cause.UNHEARD);
+      case Named.Absent _ -> notReplaceable("an id that no decision has", true);
+      case Named.Barred _ -> notReplaceable("an id that is barred and was never logged; leave it out", false);
+      case Named.Unopened _ -> notReplaceable("a decision of release 0.1.0, which the log cannot open", true);
+      case Named.Logged(Decision first, PaymentOutcome outcome, _) -> {
+        if (first.kind() != successor.kind() && !(first.kind().paysWorker() && successor.kind().paysWorker())) {
+          yield new RefVerdict.Never("replaces names a " + first.kind().code() + ", and so needs that kind");
+        } else if (first.ref() != null && (successor.ref() == null || !IdForms.composed(first.ref()).equals(IdForms.composed(successor.ref())))) {
+          // Its failure has freed its part of a hold, which could otherwise be paid as well.
+          yield new RefVerdict.Never("replaces names a decision that has a ref, and so needs the same ref");
+        }
+        yield switch (outcome) {
+          case CANCELLED, REJECTED, RETURNED -> GO;
+          case PAID, RECORDED -> notReplaceable("a payout that was " + outcome.code(), true);
+          case NOT_SENT, AT_BANK, IN_DOUBT -> notReplaceable("a payout that is " + outcome.code() + " and may still be paid", true);
+          case UNKNOWN -> new RefVerdict.Wait("No gateway could say what became of the payout that replaces names. See `tallyway status`.", Cause.UNHEARD);
+        };
+      }
+    };
+  }
+
+  private static RefVerdict notReplaceable(String what, boolean mayChange) {
+    return new RefVerdict.Never(Refusal.NOT_REPLACEABLE, "replaces names " + what, mayChange);
+  }
+
+  /** Why a person must see to a decision that was executed, if it is judged thus now. */
+  public static Optional<WaitReason> onceExecuted(Decision decision, RefVerdict verdict) {
+    if (!(verdict instanceof RefVerdict.Never never && never.mayChange())) {
+      return Optional.empty();
+    } else if (never.reason() == Refusal.NOT_REPLACEABLE) {
+      return Optional.of(WaitReason.PAID_AND_REPLACED);
+    }
+    return Optional.of(decision.kind().paysWorker() ? WaitReason.OVER_REF : WaitReason.REF_RETURNED);
+  }
+
   /** Judges a decision that has a {@code ref}. */
   public static RefVerdict judge(Decision follower, Named named) {
-    boolean takes = takesMoney(follower);
+    boolean tied = isTiedToRef(follower);
     return switch (named) {
       case Named.Absent _ -> later("No decision has the id that ref names yet.");
       case Named.Unheard _ ->
           new RefVerdict.Wait(
               "The lane of the decision that ref names did not answer.", Cause.UNHEARD);
       case Named.Barred _ -> new RefVerdict.Never("ref names an id that is barred");
-      case Named.Unopened(boolean sameAccount, PaymentOutcome outcome) ->
-          takes && !sameAccount ? forAnother("bank or account") : after(outcome);
+      case Named.Unopened _ when follower.kind() == Kind.RELEASE -> new RefVerdict.Never(Refusal.INVALID, "ref names a decision of release 0.1.0, whose amount the log cannot see", true);
+ case Named.Unopened(boolean sameAccount, PaymentOutcome outcome) -> tied && !sameAccount ? forAnother("bank or account") : after(outcome);
       case Named.Logged(Decision first, PaymentOutcome outcome, long returnedMinor) -> {
         if (first.id().equals(follower.id())) {
           yield later("Its ref names the decision itself.");
-        } else if (!takes) {
-          yield first.kind() == Kind.HOLD ? after(outcome) : GO;
+        } else if (follower.kind() == Kind.RELEASE && first.kind() != Kind.HOLD) {
+ yield new RefVerdict.Never("a release must name a hold, and ref names a " + first.kind().code());
+ } else if (!tied) {
+          if (first.kind() != Kind.HOLD) { yield GO; }
         } else if (!first.bank().equals(follower.bank())) {
           yield forAnother("bank");
         } else if (!first.account().equalsIgnoreCase(follower.account())) {
@@ -39,20 +81,21 @@ public final class RefRule {
         } else if (!first.currency().equals(follower.currency())) {
           yield forAnother("currency");
         }
-        long left = first.amountMinor() - returnedMinor;
-        yield follower.kind() == Kind.CLAWBACK && follower.amountMinor() > left
-            ? new RefVerdict.Never(
-                Refusal.OVER_REF,
-                "amount_minor is over the %s that is left of the decision that ref names"
-                    .formatted(left),
-                follower.amountMinor() <= first.amountMinor())
+        long left = Link.REF.limitOf(first, returnedMinor);
+ long taken = Link.REF.takenBy(follower, first);
+ yield taken > left
+            ? overRef(left, taken <= first.amountMinor())
             : after(outcome);
       }
     };
   }
 
-  /** Whether it has a {@code ref}, and takes from the worker what that one gave. */
-  public static boolean takesMoney(Decision decision) {
+  public static RefVerdict overRef(long left, boolean mayChange) {
+ return new RefVerdict.Never(Refusal.OVER_REF, "amount_minor is over the %s that is left of the decision that ref names".formatted(left), mayChange);
+ }
+
+ /** Whether it has a {@code ref}, and makes no sense without that decision's money. */
+ public static boolean isTiedToRef(Decision decision) {
     return decision.ref() != null && decision.kind() != Kind.PAY;
   }
 
@@ -62,7 +105,7 @@ public final class RefRule {
    * a rollback of the ledger casts one on every unspent slot.
    */
   public static boolean withholdsReceipt(Decision payout, PaymentOutcome outcome) {
-    return payout.ref() != null
+    return payout.follows()
         && (outcome == PaymentOutcome.NOT_SENT
             || outcome == PaymentOutcome.UNKNOWN
             || outcome == PaymentOutcome.IN_DOUBT);

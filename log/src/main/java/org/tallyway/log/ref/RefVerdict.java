@@ -2,7 +2,7 @@ package org.tallyway.log.ref;
 
 import org.tallyway.client.log.DecisionResult.Refusal;
 
-/** What is to become of a decision that has a {@code ref}. Each detail is for the engine. */
+/** What is to become of a decision that names another. Each detail is for the engine. */
 public sealed interface RefVerdict {
   /** It may go now. This is not kept, since money can still come back. */
   record Go() implements RefVerdict {}
@@ -16,11 +16,18 @@ public sealed interface RefVerdict {
     /** A gateway has the named decision, and may just have executed it. */
     UNDER_WAY,
     /** Its lane or the ledger did not say what became of it. */
-    UNHEARD
-  }
+    UNHEARD,
+ /** What it needs is reserved for an id that may never be logged. */
+ CONTESTED
+ }
+
+ /** Whether asking again may show that it must not go, though nothing else happens meanwhile. */
+ default boolean isUndecided() {
+   return this instanceof Wait wait && (wait.cause() == Cause.UNHEARD || wait.cause() == Cause.CONTESTED);
+ }
 
   /**
-   * It is refused. If it is logged already, one that takes money is cancelled, and a payment goes
+   * It is refused. If it is logged already, one that is tied to its ref is cancelled, and any other goes
    * to a person. This rests on replicated facts alone.
    *
    * @param mayChange whether that fact is an outcome, which an undo or a bank can overturn

@@ -1,4 +1,5 @@
 package org.tallyway.log.state;
+import org.tallyway.log.book.StoredReservations;
 
 import java.util.List;
 import org.tallyway.log.book.Ask;
@@ -51,7 +52,10 @@ public sealed interface Command extends Wire {
               in.text(Integer.MAX_VALUE),
               in.list(Integer.MAX_VALUE, Fact::decode));
       case Dated.KIND -> Dated.decode(in);
-      case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
+      
+      case Reserve.KIND -> new Reserve(in.list(in.remaining(), StoredReservations::decode));
+ case EndReviews.KIND -> new EndReviews(Change.decodeAll(in));
+ case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
       case Agree.KIND -> new Agree(Terms.decode(in));
       case Restore.KIND -> new Restore(in.list(Integer.MAX_VALUE, Restore.Run::decode));
       case AdoptTenure.KIND -> new AdoptTenure(Tenure.decode(in));
@@ -347,6 +351,28 @@ public sealed interface Command extends Wire {
     public void encode(Encoder out) {
       out.u8(KIND).text(from).text(to).list(facts);
     }
+  }
+
+  /** See {@link Book#reserve}. */
+  record Reserve(List<StoredReservations> versions) implements ForBook {
+    private static final int KIND = 34;
+
+    @Override
+    public void enter(Book book, long index) { book.reserve(index, versions); }
+
+    @Override
+    public void encode(Encoder out) { out.u8(KIND).list(versions); }
+  }
+
+  /** See {@link Book#reviewed}. */
+  record EndReviews(List<Change> standings) implements ForBook {
+    private static final int KIND = 35;
+
+    @Override
+    public void enter(Book book, long index) { book.reviewed(index, standings); }
+
+    @Override
+    public void encode(Encoder out) { Change.encodeAll(out.u8(KIND), standings); }
   }
 
   /** See {@link Book#takeReturns}. */

@@ -33,12 +33,7 @@ public final class Slips {
   }
 
   private static Optional<String> linkFaultIn(Decision decision) {
-    if (decision.kind() == Kind.RELEASE && decision.ref() == null) {
-      return Optional.of("a release needs ref, with the id of its hold");
-    }
-    return decision.kind() == Kind.RELEASE || decision.details().replaces() != null
-        ? Optional.of("release and replaces are not taken yet")
-        : Optional.empty();
+    return decision.kind() == Kind.RELEASE && decision.ref() == null ? Optional.of("a release needs ref, with the id of its hold") : Optional.empty();
   }
 
   /** Two ids that look alike are two payments. */

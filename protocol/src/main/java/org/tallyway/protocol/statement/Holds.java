@@ -18,23 +18,25 @@ public final class Holds {
     BigInteger minor = BigInteger.ZERO;
     boolean mayBeHeld;
     boolean unknown;
+
+ BigInteger held() { return mayBeHeld ? minor.max(BigInteger.ZERO) : BigInteger.ZERO; }
   }
 
   private final Map<Name, Balance> balances = new HashMap<>();
 
-  /** A decision of any other kind draws down the hold that its {@code ref} names. */
-  public void add(Decision decision, PaymentOutcome outcome, long returnedMinor) {
+  /** Gives the change in what is known to be held. A decision of any other kind draws down the hold that its {@code ref} names. */ public long add(Decision decision, PaymentOutcome outcome, long returnedMinor) {
     boolean isHold = decision.kind() == Kind.HOLD;
     String id = isHold ? decision.id() : decision.ref();
     if (id == null || !(outcome.isCarriedOut() || outcome == PaymentOutcome.UNKNOWN)) {
-      return;
-    }
-    long minor = Math.max(0, decision.amountMinor() - returnedMinor);
+      return 0; }
+    long minor = outcome.isCarriedOut() ? Math.max(0, decision.amountMinor() - returnedMinor) : 0;
     Balance balance =
         balances.computeIfAbsent(new Name(id, decision.currency()), _ -> new Balance());
-    balance.minor = balance.minor.add(BigInteger.valueOf(isHold ? minor : -minor));
+    BigInteger before = balance.held();
+balance.minor = balance.minor.add(BigInteger.valueOf(isHold ? minor : -minor));
     balance.mayBeHeld |= isHold;
     balance.unknown |= outcome == PaymentOutcome.UNKNOWN;
+ return balance.held().subtract(before).longValue();
   }
 
   /**
@@ -50,7 +52,7 @@ public final class Holds {
                 name.currency(),
                 balance.unknown
                     ? Optional.empty()
-                    : Optional.of(balance.minor.max(BigInteger.ZERO)),
+                    : Optional.of(balance.held()),
                 (sum, more) -> sum.flatMap(known -> more.map(known::add)));
           }
         });

@@ -1,0 +1,37 @@
+package org.tallyway.log.ref;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.IdForms;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.decision.Decision;
+
+/** The ways in which one decision names another. The order is part of the stored format. */
+public enum Link {
+  /** It takes some of the other's amount. */
+  REF,
+  /** It takes the other's one place for a successor, which counts as an amount of 1. */
+  REPLACES;
+
+  /** The id that a decision names in this way, if any. */
+  public @Nullable String in(Decision decision) {
+    return this == REF ? decision.ref() : decision.details().replaces();
+  }
+
+  /** How much of {@code named} is to be had in this way. */
+  public long limitOf(Decision named, long returnedMinor) {
+    return this == REF ? Math.max(0, named.amountMinor() - returnedMinor) : 1;
+  }
+
+  /** How much of that {@code follower} takes. It is zero unless it names it in this way. */
+  public long takenBy(Decision follower, Decision named) {
+    String id = in(follower);
+    if (id == null || !IdForms.composed(id).equals(IdForms.composed(named.id())) || follower.id().equals(named.id())) {
+      return 0;
+    } else if (this == REPLACES) {
+      return 1;
+    } else if (follower.kind() == Kind.HOLD || (follower.kind().paysWorker() && named.kind() != Kind.HOLD)) {
+      return 0;
+    }
+    // The log knows no rates of exchange.
+    return follower.currency().equals(named.currency()) ? follower.amountMinor() : named.amountMinor();
+  }
+}

@@ -1,0 +1,33 @@
+package org.tallyway.log.ref;
+import java.util.List;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.protocol.wire.Decoder;
+import java.util.Collection;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.decision.Decision;
+
+/**
+ * The part of one decision that is set aside for another, whose id may not be logged yet.
+ *
+ * @param utcMs when it was made, by its lane's calendar
+ */
+public record ReservedPart(String id, long minor, long utcMs) implements Wire {
+  /** One that is only asked for. */
+  public ReservedPart(String id, long minor) {
+    this(id, minor, 0);
+  }
+
+  public static List<ReservedPart> decodeAll(Decoder in) {
+    return in.list(in.remaining(), from -> new ReservedPart(from.text(Decision.MAX_ID_BYTES), from.number(), from.number()));
+  }
+
+  /** It stops above every limit, and so never overflows. */
+  public static long sum(Collection<ReservedPart> all) {
+    return all.stream().mapToLong(ReservedPart::minor).reduce(0, (sum, more) -> Math.min(sum + more, 2 * Decoder.MAX_NUMBER));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.text(id).number(minor).number(utcMs);
+  }
+}

@@ -270,7 +270,8 @@ class FollowingRefsTest {
   }
 
   @Test
-  void aClawBackThatOnlyItsBankHeldUpIsListedAsTooOld() { engine().pay(Rig.decision("pay", 1, 1000));
+  void aClawBackThatOnlyItsBankHeldUpIsListedAsTooOld() {
+    engine().pay(Rig.decision("pay", 1, 1000));
     for (int i = 0; i < 10; i++) {
       turnedAway.add("claw-" + i);
       engine().pay(decision("claw-" + i, Kind.CLAWBACK, "pay"));

@@ -1,29 +1,31 @@
 package org.tallyway.log;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tallyway.protocol.decision.PaymentOutcome;
-import org.tallyway.client.payout.PayoutResult;
+
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import org.tallyway.protocol.decision.Kind;
-import java.util.HashSet;
-import org.tallyway.protocol.decision.Details;
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.client.log.DecisionResult;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import org.tallyway.runtime.flow.Urgency;
-import org.tallyway.protocol.receipt.Receipt;
-import java.util.stream.Collectors;
-import org.tallyway.client.payout.PayoutEvent;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import org.tallyway.runtime.json.Codes;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tallyway.protocol.decision.PaymentReport;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.stream.IntStream;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Details;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.flow.Urgency;
+import org.tallyway.runtime.json.Codes;
 
 /** Nothing is released, taken or reissued twice over. */
 class ReservationsTest {
@@ -50,7 +52,9 @@ class ReservationsTest {
   void aPaymentInAnotherCurrencyTakesTheWholeHold() {
     pay(HOLD);
 
-    assertThat(pay(new Decision("a", "w", Kind.PAY, 9000, "JPY", Rig.BANK, "A2", null, null, "hold"))).isEqualTo("paid");
+    assertThat(
+            pay(new Decision("a", "w", Kind.PAY, 9000, "JPY", Rig.BANK, "A2", null, null, "hold")))
+        .isEqualTo("paid");
     assertThat(pay(release("b", 1))).isEqualTo("over_ref");
   }
 
@@ -58,8 +62,11 @@ class ReservationsTest {
   void ofRivalsInOneListTheFirstWinsAndTheOthersAreRefusedAtOnce() {
     pay(HOLD);
 
-    assertThat(new Caller(rig).decide(rig.node(1), List.of(release("a", 40), release("b", 40), release("c", 20))))
-        .map(ReservationsTest::word).containsExactly("issued", "over_ref", "issued");
+    assertThat(
+            new Caller(rig)
+                .decide(rig.node(1), List.of(release("a", 40), release("b", 40), release("c", 20))))
+        .map(ReservationsTest::word)
+        .containsExactly("issued", "over_ref", "issued");
   }
 
   @ParameterizedTest
@@ -68,11 +75,13 @@ class ReservationsTest {
     pay(HOLD);
     rig.gateway.reports.put(slotOf(release("first", 60)), PaymentReport.of(outcome));
 
-    assertThat(word(rig.decide(release("second", 60)))).isEqualTo(switch (outcome) {
-      case CANCELLED, REJECTED, RETURNED -> "issued";
-      case UNKNOWN -> "awaiting_ref";
-      case NOT_SENT, AT_BANK, IN_DOUBT, PAID, RECORDED -> "over_ref";
-    });
+    assertThat(word(rig.decide(release("second", 60))))
+        .isEqualTo(
+            switch (outcome) {
+              case CANCELLED, REJECTED, RETURNED -> "issued";
+              case UNKNOWN -> "awaiting_ref";
+              case NOT_SENT, AT_BANK, IN_DOUBT, PAID, RECORDED -> "over_ref";
+            });
   }
 
   @Test
@@ -118,7 +127,8 @@ class ReservationsTest {
     rig = new Rig(1, 3);
     List<Decision> old = new ArrayList<>(List.of(HOLD));
     IntStream.range(0, 300).forEach(i -> old.add(Rig.decision("other-" + i)));
-    IntStream.range(0, 5).forEach(i -> old.add(decision("old-" + i, i < 2 ? Kind.PAY : Kind.CLAWBACK, 10, "hold")));
+    IntStream.range(0, 5)
+        .forEach(i -> old.add(decision("old-" + i, i < 2 ? Kind.PAY : Kind.CLAWBACK, 10, "hold")));
     old.forEach(new Caller(rig)::issueUnchecked);
     pay(HOLD);
     IntStream.range(0, 10).forEach(i -> pay(Rig.decision("new-" + i)));
@@ -133,11 +143,13 @@ class ReservationsTest {
   void onlyAPayoutThatCanNoLongerBePaidIsReplaced(PaymentOutcome outcome) {
     rig.gateway.reports.put(slotOf(WAGE), PaymentReport.of(outcome));
 
-    assertThat(pay(successor("again", WAGE))).isEqualTo(switch (outcome) {
-      case CANCELLED, REJECTED, RETURNED -> "paid";
-      case UNKNOWN -> "awaiting_ref";
-      case NOT_SENT, AT_BANK, IN_DOUBT, PAID, RECORDED -> "not_replaceable";
-    });
+    assertThat(pay(successor("again", WAGE)))
+        .isEqualTo(
+            switch (outcome) {
+              case CANCELLED, REJECTED, RETURNED -> "paid";
+              case UNKNOWN -> "awaiting_ref";
+              case NOT_SENT, AT_BANK, IN_DOUBT, PAID, RECORDED -> "not_replaceable";
+            });
   }
 
   @Test
@@ -212,10 +224,15 @@ class ReservationsTest {
     assertThat(pay(HOLD)).isEqualTo("recorded");
     assertThat(pay(release("a", 60))).isEqualTo("paid");
     assertThat(listed()).isEmpty();
-    assertThat(engine().events()).map(PayoutEvent::outcome).containsExactly(PaymentOutcome.RECORDED, PaymentOutcome.PAID);
+    assertThat(engine().events())
+        .map(PayoutEvent::outcome)
+        .containsExactly(PaymentOutcome.RECORDED, PaymentOutcome.PAID);
   }
 
-  /** Rivals come by any node and are sent until they are answered, while leaders die and one lane becomes three. */
+  /**
+   * Rivals come by any node and are sent until they are answered, while leaders die and one lane
+   * becomes three.
+   */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void eachWageIsPaidExactlyOnceThroughRacesFaultsAndGrowth(long seed) {
@@ -226,14 +243,18 @@ class ReservationsTest {
       Decision wage = decision("wage-" + i, Kind.PAY, 100, null);
       pay(hold);
       reject(wage);
-      races.add(IntStream.range(0, 5).mapToObj(n -> decision(hold.id() + "/" + n, Kind.RELEASE, 50, hold.id())).toList());
+      races.add(
+          IntStream.range(0, 5)
+              .mapToObj(n -> decision(hold.id() + "/" + n, Kind.RELEASE, 50, hold.id()))
+              .toList());
       races.add(IntStream.range(0, 4).mapToObj(n -> successor(wage.id() + "/" + n, wage)).toList());
     }
     Set<Decision> executed = new HashSet<>();
-    rig.gateway.script = receipt -> {
-      executed.add(receipt.open());
-      return Optional.empty();
-    };
+    rig.gateway.script =
+        receipt -> {
+          executed.add(receipt.open());
+          return Optional.empty();
+        };
 
     for (int step = 0; step < 4 * races.size(); step++) {
       races.get(step % races.size()).forEach(this::offer);
@@ -248,13 +269,21 @@ class ReservationsTest {
     }
     rig.run(40);
 
-    assertThat(executed.stream().collect(Collectors.groupingBy(Decision::namedIds, Collectors.summingLong(Decision::amountMinor))).values())
-        .hasSameSizeAs(races).containsOnly(100L);
+    assertThat(
+            executed.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        Decision::namedIds, Collectors.summingLong(Decision::amountMinor)))
+                .values())
+        .hasSameSizeAs(races)
+        .containsOnly(100L);
   }
 
   private void offer(Decision decision) {
     RigNode node = rig.node(rig.random.nextInt(Rig.REPLICAS));
-    node.core.payouts().pay(node.loop, List.of(decision), Urgency.INSTANT, Duration.ofSeconds(1), (_, _) -> {});
+    node.core
+        .payouts()
+        .pay(node.loop, List.of(decision), Urgency.INSTANT, Duration.ofSeconds(1), (_, _) -> {});
   }
 
   private long slotOf(Decision decision) {
@@ -278,7 +307,9 @@ class ReservationsTest {
 
   private List<String> listed() {
     rig.run(12);
-    return engine().needingPerson().stream().map(each -> each.id() + " " + Codes.of(each.remarks().reason().orElseThrow())).toList();
+    return engine().needingPerson().stream()
+        .map(each -> each.id() + " " + Codes.of(each.remarks().reason().orElseThrow()))
+        .toList();
   }
 
   private RigEngine engine() {
@@ -299,7 +330,8 @@ class ReservationsTest {
   }
 
   private static Decision successor(String id, Decision first) {
-    return decision(id, first.kind(), first.amountMinor(), first.ref()).with(new Details(first.id(), null, null, null));
+    return decision(id, first.kind(), first.amountMinor(), first.ref())
+        .with(new Details(first.id(), null, null, null));
   }
 
   private static Decision decision(String id, Kind kind, long minor, @Nullable String ref) {

@@ -135,7 +135,7 @@ final class Rig {
             node(0).core.lane().replica().submit(new Command.BeginJournal(Hash.ZERO).toBytes()));
   }
 
-    void replaceLeader(int lane) {
+  void replaceLeader(int lane) {
     List<RigNode> replicas = nodes.subList(lane * REPLICAS, (lane + 1) * REPLICAS);
     for (int i = 0; i < REPLICAS; i++) {
       if (replicas.get(i).core.lane().replica().leading()) {
@@ -148,7 +148,7 @@ final class Rig {
     }
   }
 
-void rotateKey() {
+  void rotateKey() {
     signingKeys.add(SigningKey.generate(random));
     nodes.forEach(node -> node.operator.update(signingKeys, banks));
     board.rotate(signingKeys.getLast().publicKey());

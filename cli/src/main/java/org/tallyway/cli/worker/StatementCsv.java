@@ -1,5 +1,4 @@
 package org.tallyway.cli.worker;
-import org.tallyway.protocol.statement.Holds;
 
 import java.io.IOException;
 import java.io.Writer;
@@ -19,6 +18,7 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.statement.Holds;
 import org.tallyway.runtime.text.Money;
 
 /** Writes a statement for a spreadsheet, where text must stay text and amounts be numbers. */
@@ -33,7 +33,7 @@ final class StatementCsv implements StatementSink {
 
   private final CSVPrinter out;
   private final Genesis genesis;
- private final Holds holds = new Holds();
+  private final Holds holds = new Holds();
 
   StatementCsv(Writer file, Genesis genesis) throws IOException {
     file.write(BYTE_ORDER_MARK);
@@ -108,12 +108,15 @@ final class StatementCsv implements StatementSink {
   }
 
   /** Below zero for what ends a hold, so the column adds up to what is still held. */
- private Optional<Object> changeInHeld(Decision decision, StatementEntry entry) {
- long minor = holds.add(decision, entry.outcome(), entry.returnedMinor());
- return Money.majorUnits(Math.abs(minor), decision.currency()).filter(_ -> minor != 0).map(BigDecimal::new).map(major -> minor < 0 ? major.negate() : major);
- }
+  private Optional<Object> changeInHeld(Decision decision, StatementEntry entry) {
+    long minor = holds.add(decision, entry.outcome(), entry.returnedMinor());
+    return Money.majorUnits(Math.abs(minor), decision.currency())
+        .filter(_ -> minor != 0)
+        .map(BigDecimal::new)
+        .map(major -> minor < 0 ? major.negate() : major);
+  }
 
- /** What the bank carried out of that kind, less any part that came back, so a column adds up. */
+  /** What the bank carried out of that kind, less any part that came back, so a column adds up. */
   private static Object carriedOut(StatementEntry entry, Kind kind) {
     return entry
         .decision()

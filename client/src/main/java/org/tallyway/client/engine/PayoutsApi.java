@@ -55,10 +55,11 @@ record PayoutsApi(DecisionsApi lanes, String token, Priority priority, boolean w
   @Override
   public Optional<Again> judge(Decision decision, PayoutResult result, Server from) {
     // Unlike a receipt, a payout never waits for its own caller.
- if (result instanceof PayoutResult.NotLogged(DecisionResult.Retry retry) && retry.reason() == DecisionResult.Delay.AWAITING_REF) {
-   return Optional.of(new Again(Codes.of(retry.reason()), retry.afterMillis(), false));
- }
- return result instanceof PayoutResult.NotLogged(DecisionResult why)
+    if (result instanceof PayoutResult.NotLogged(DecisionResult.Retry retry)
+        && retry.reason() == DecisionResult.Delay.AWAITING_REF) {
+      return Optional.of(new Again(Codes.of(retry.reason()), retry.afterMillis(), false));
+    }
+    return result instanceof PayoutResult.NotLogged(DecisionResult why)
         ? lanes.judge(decision, why, from)
         : Optional.empty();
   }

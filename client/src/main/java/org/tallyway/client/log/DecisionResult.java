@@ -24,11 +24,11 @@ public sealed interface DecisionResult {
     ID_CONFLICT,
     /** It would take more than is left of the decision that its {@code ref} names. */
     OVER_REF,
- /** The payout that its {@code replaces} names has a successor. */
- ALREADY_REPLACED,
- /** The payout that its {@code replaces} names may still be paid, or was. */
- NOT_REPLACEABLE
- }
+    /** The payout that its {@code replaces} names has a successor. */
+    ALREADY_REPLACED,
+    /** The payout that its {@code replaces} names may still be paid, or was. */
+    NOT_REPLACEABLE
+  }
 
   /** Why a decision must wait. */
   enum Delay {

@@ -26,10 +26,10 @@ public enum WaitReason {
   REF_RETURNED,
   /** The log has it as returned and the ledger as paid, and nothing shows which is right. */
   RETURN_DISPUTED,
- /** It was executed, and those that name one decision now exceed it. */
- OVER_REF,
- /** A payout was executed after it had been replaced. Its successor is listed too. */
- PAID_AND_REPLACED;
+  /** It was executed, and those that name one decision now exceed it. */
+  OVER_REF,
+  /** A payout was executed after it had been replaced. Its successor is listed too. */
+  PAID_AND_REPLACED;
 
   /** For a refusal that leaves the receipt spendable. */
   public static WaitReason of(PaymentResult.Refusal refusal) {

@@ -60,7 +60,7 @@ public final class Book {
   private long events;
   private String cursor;
   private long uncheckedFrom;
- private long reservingFrom;
+  private long reservingFrom;
 
   public Book(KeyValue store) {
     this.store = store;
@@ -73,7 +73,7 @@ public final class Book {
     timeUtcMs = position.utcMs();
     cursor = position.cursor();
     uncheckedFrom = position.uncheckedFrom();
- reservingFrom = stored.reservingFrom();
+    reservingFrom = stored.reservingFrom();
     if (!position.grouped()) {
       groupAll();
     }
@@ -107,11 +107,11 @@ public final class Book {
         unwritten, StoredHandlings.Span.ofBatch(firstSlot, handlings, loggedAt(firstSlot, utcMs)));
     
     // Older releases called no decision plain.
- if (firstSlot < reservingFrom && handlings.stream().anyMatch(Handling::plain)) {
- reservingFrom = firstSlot;
- unwritten.put(Keys.RESERVING_FROM.of(firstSlot), NOTHING);
- }
- Page page = toChange(firstSlot);
+    if (firstSlot < reservingFrom && handlings.stream().anyMatch(Handling::plain)) {
+      reservingFrom = firstSlot;
+      unwritten.put(Keys.RESERVING_FROM.of(firstSlot), NOTHING);
+    }
+    Page page = toChange(firstSlot);
     for (int i = 0; i < handlings.size(); i++) {
       long slot = firstSlot + i;
       page = page.number() == Page.numberOf(slot) ? page : toChange(slot);
@@ -246,40 +246,52 @@ public final class Book {
     if (outcome == PaymentOutcome.PAID
         || outcome == PaymentOutcome.RETURNED
         || (OutcomeRule.hasEnded(outcome) && change.outcome() == PaymentOutcome.PAID)) {
-      page.finish(change).ifPresent(news -> { announce(news); noteOverturned(news); });
- }
- }
+      page.finish(change)
+          .ifPresent(
+              news -> {
+                announce(news);
+                noteOverturned(news);
+              });
+    }
+  }
 
- /** Money that came back matters only to the decisions that took some of it. */
- private void noteOverturned(Change change) {
-   if (change.outcome() == PaymentOutcome.PAID || stored.reservations(StoredReservations.keyOf(change.slot(), 0)).exists()) {
-     unwritten.put(Keys.OVERTURNED.of(change.slot()), NOTHING);
-   }
- }
+  /** Money that came back matters only to the decisions that took some of it. */
+  private void noteOverturned(Change change) {
+    if (change.outcome() == PaymentOutcome.PAID
+        || stored.reservations(StoredReservations.keyOf(change.slot(), 0)).exists()) {
+      unwritten.put(Keys.OVERTURNED.of(change.slot()), NOTHING);
+    }
+  }
 
- /** Ends the review of each decision that still stands as it was reviewed. */
- public void reviewed(long index, List<Change> standings) {
-   if (isNew(index)) {
-     for (Change seen : standings) {
-       if (toChange(seen.slot()).get(seen.slot()).filter(now -> now.outcome() == seen.outcome() && now.remarks().returnedMinor() == seen.remarks().returnedMinor()).isPresent()) {
-         unwritten.delete(Keys.OVERTURNED.of(seen.slot()));
-       }
-     }
-     publish();
-   }
- }
+  /** Ends the review of each decision that still stands as it was reviewed. */
+  public void reviewed(long index, List<Change> standings) {
+    if (isNew(index)) {
+      for (Change seen : standings) {
+        if (toChange(seen.slot())
+            .get(seen.slot())
+            .filter(
+                now ->
+                    now.outcome() == seen.outcome()
+                        && now.remarks().returnedMinor() == seen.remarks().returnedMinor())
+            .isPresent()) {
+          unwritten.delete(Keys.OVERTURNED.of(seen.slot()));
+        }
+      }
+      publish();
+    }
+  }
 
- /** Takes each that is its key's next version. No key may come twice. */
- public void reserve(long index, List<StoredReservations> versions) {
-   if (isNew(index)) {
-     for (StoredReservations next : versions) {
-       if (next.version() == stored.reservations(next.key()).version() + 1) {
-         unwritten.put(Keys.RESERVATIONS.of(next.key()), next.toBytes());
-       }
-     }
-     writeOut();
-   }
- }
+  /** Takes each that is its key's next version. No key may come twice. */
+  public void reserve(long index, List<StoredReservations> versions) {
+    if (isNew(index)) {
+      for (StoredReservations next : versions) {
+        if (next.version() == stored.reservations(next.key()).version() + 1) {
+          unwritten.put(Keys.RESERVATIONS.of(next.key()), next.toBytes());
+        }
+      }
+      writeOut();
+    }
+  }
 
   /** The first slot whose return the leader has yet to compare with the ledger. */
   public long uncheckedFrom() {

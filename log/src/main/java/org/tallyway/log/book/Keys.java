@@ -29,12 +29,14 @@ enum Keys {
   /** By slot. Empty, and present if news of its return came after format version 2. */
   FOLLOWED_RETURN('r'),
   /** By their own key: {@link StoredReservations}. */
- RESERVATIONS('Z'),
- /** One empty record, by the first slot that is known to be logged by a release that reserves. */
- RESERVING_FROM('Y'),
- /** By slot. Empty, and present from a change to a final outcome until the leader has reviewed it. */
- OVERTURNED('X'),
- /** One record, the {@link Position}. */
+  RESERVATIONS('Z'),
+  /** One empty record, by the first slot that is known to be logged by a release that reserves. */
+  RESERVING_FROM('Y'),
+  /**
+   * By slot. Empty, and present from a change to a final outcome until the leader has reviewed it.
+   */
+  OVERTURNED('X'),
+  /** One record, the {@link Position}. */
   POSITION('b');
 
   private final char prefix;

@@ -1,5 +1,4 @@
 package org.tallyway.log.book;
-import java.util.function.Consumer;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -182,11 +182,14 @@ final class Page implements Wire {
   Optional<Change> take(Note note, long utcMs) {
     int at = index(note.slot());
     if (!isUnfinished(at)) {
-      Optional<WaitReason> listing = note.remarks().reason().filter(reason -> reason.outcome() == PaymentOutcome.PAID);
- if (listing.isPresent() && note.outcome() == PaymentOutcome.UNKNOWN && outcome(at) == PaymentOutcome.PAID) {
-   return finish(new Change(note.slot(), PaymentOutcome.PAID, remarks(at).with(listing)));
- }
- // Whichever reason a finished decision had, the person agrees with the ledger that it is
+      Optional<WaitReason> listing =
+          note.remarks().reason().filter(reason -> reason.outcome() == PaymentOutcome.PAID);
+      if (listing.isPresent()
+          && note.outcome() == PaymentOutcome.UNKNOWN
+          && outcome(at) == PaymentOutcome.PAID) {
+        return finish(new Change(note.slot(), PaymentOutcome.PAID, remarks(at).with(listing)));
+      }
+      // Whichever reason a finished decision had, the person agrees with the ledger that it is
       // paid.
       return note.next() == Note.Next.RESUME && isOpen(at)
           ? finish(new Change(note.slot(), PaymentOutcome.PAID, remarks(at).with(Optional.empty())))
@@ -228,9 +231,11 @@ final class Page implements Wire {
         executed.set(at);
       } else {
         boolean hadEnded = !isUnfinished(at);
- finish(at, outcome, given);
+        finish(at, outcome, given);
         ended.set(at);
- if (hadEnded) { overturned.accept(standing(at)); }
+        if (hadEnded) {
+          overturned.accept(standing(at));
+        }
       }
     }
     return ended;

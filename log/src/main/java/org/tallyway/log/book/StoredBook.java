@@ -1,5 +1,4 @@
 package org.tallyway.log.book;
-import org.tallyway.protocol.wire.Bytes;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.store.KeyValue;
 
@@ -154,17 +154,26 @@ public final class StoredBook {
 
   public StoredReservations reservations(long key) {
     byte[] stored = store.get(Keys.RESERVATIONS.of(key));
-    return stored == null ? new StoredReservations(key, 0, Bytes.wrap(new byte[0])) : Decoder.parse(stored, StoredReservations::decode);
+    return stored == null
+        ? new StoredReservations(key, 0, Bytes.wrap(new byte[0]))
+        : Decoder.parse(stored, StoredReservations::decode);
   }
 
-  /** A decision below this slot may have followed another, or been followed, with no reservation. */
+  /**
+   * A decision below this slot may have followed another, or been followed, with no reservation.
+   */
   public long reservingFrom() {
     return numbers(Keys.RESERVING_FROM, 0, 1).stream().findFirst().orElse(Long.MAX_VALUE);
   }
 
-  /** Up to {@code limit} decisions whose final outcome has changed since its last review, from a slot on. */
+  /**
+   * Up to {@code limit} decisions whose final outcome has changed since its last review, from a
+   * slot on.
+   */
   public List<Tracked> overturned(long fromSlot, int limit) {
-    return get(numbers(Keys.OVERTURNED, fromSlot, limit)).stream().flatMap(Optional::stream).toList();
+    return get(numbers(Keys.OVERTURNED, fromSlot, limit)).stream()
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private List<Long> numbers(Keys kind, long from, int limit) {

@@ -1,11 +1,13 @@
 package org.tallyway.log.book;
-import org.tallyway.protocol.wire.Wire;
+
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Wire;
 
 /**
- * One version of what is reserved of a decision, encrypted. The book takes only the next version. So two leaders cannot both change one, and a journal that is replayed twice ends as it did once.
+ * One version of what is reserved of a decision, encrypted. The book takes only the next version.
+ * So two leaders cannot both change one, and a journal that is replayed twice ends as it did once.
  */
 public record StoredReservations(long key, long version, Bytes content) implements Wire {
   /** The ways in which a decision can be named. */

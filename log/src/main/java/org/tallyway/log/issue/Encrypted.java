@@ -4,7 +4,6 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.ids.IdKey;
-import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.state.Draft;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Body;

@@ -71,8 +71,9 @@ final class Attention {
           case UNKNOWN -> "and check the gateways and the ledger";
           case REF_RETURNED ->
               "give each worker back what was taken, and run `tallyway payout --resume FILE` for those";
-          case OVER_REF, PAID_AND_REPLACED -> "settle with each worker what was paid or taken twice, and run `tallyway payout --resume FILE` for those";
- case RETURN_DISPUTED ->
+          case OVER_REF, PAID_AND_REPLACED ->
+              "settle with each worker what was paid or taken twice, and run `tallyway payout --resume FILE` for those";
+          case RETURN_DISPUTED ->
               "ask the bank, and run `tallyway returned` for each that came back and `tallyway payout --resume FILE` for the others";
           case AWAITING_REF ->
               "and see to the decisions that they name. Then cancel them, or "

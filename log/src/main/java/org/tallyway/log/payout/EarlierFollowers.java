@@ -1,33 +1,37 @@
 package org.tallyway.log.payout;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import org.tallyway.log.ref.Link;
-import org.tallyway.runtime.config.Role;
-import java.util.stream.LongStream;
-import org.tallyway.log.state.Banks;
-import org.tallyway.runtime.rpc.RpcMethod;
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.runtime.json.Json;
+
 import java.util.List;
-import org.tallyway.protocol.wire.Wire;
-import org.tallyway.protocol.window.Windows;
-import org.tallyway.archive.Archive;
-import org.tallyway.log.book.StoredBook;
-import org.tallyway.log.lanes.Leaders;
-import org.tallyway.log.state.Operator;
-import org.tallyway.log.lanes.WorkingLanes;
-import org.tallyway.protocol.wire.Encoder;
-import java.util.stream.Stream;
-import org.tallyway.log.lanes.BoundedReads;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.tallyway.protocol.receipt.Entry;
-import org.tallyway.protocol.wire.Decoder;
-import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.tallyway.archive.Archive;
+import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.lanes.BoundedReads;
+import org.tallyway.log.lanes.Leaders;
+import org.tallyway.log.lanes.WorkingLanes;
+import org.tallyway.log.ref.Link;
 import org.tallyway.log.ref.ReservedPart;
+import org.tallyway.log.state.Banks;
+import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.rpc.RpcMethod;
 
 /**
- * Finds what older releases, which reserved nothing, let follow a decision. It reads the account's old entries in every lane, once for each decision that is named again. A future fails as those of {@link Questions} do.
+ * Finds what older releases, which reserved nothing, let follow a decision. It reads the account's
+ * old entries in every lane, once for each decision that is named again. A future fails as those of
+ * {@link Questions} do.
  */
 record EarlierFollowers(Questions questions, WorkingLanes working) {
   private static final RpcMethod SEARCH = RpcMethod.of("log.reservations.earlier", Role.LOG);
@@ -48,52 +52,84 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
 
   /** Call it after some lane's answer, which tells this node of every lane that has taken ids. */
   CompletableFuture<List<ReservedPart>> of(Decision named) {
-    return Questions.all(IntStream.range(0, working.count()).mapToObj(lane -> inLane(lane, named, 1)).toList())
+    return Questions.all(
+            IntStream.range(0, working.count()).mapToObj(lane -> inLane(lane, named, 1)).toList())
         .thenApply(lanes -> lanes.stream().flatMap(List::stream).toList());
   }
 
   private CompletableFuture<List<ReservedPart>> inLane(int lane, Decision named, long fromOrdinal) {
-    return questions.ask(lane, SEARCH, new Search(named, fromOrdinal)).thenCompose(page -> {
-      List<ReservedPart> found = Decoder.parse(page.bytes(FOUND), ReservedPart::decodeAll);
-      return page.bool(MORE)
-          ? inLane(lane, named, fromOrdinal + ENTRIES_IN_PAGE).thenApply(rest -> Stream.concat(found.stream(), rest.stream()).toList())
-          : completedFuture(found);
-    });
+    return questions
+        .ask(lane, SEARCH, new Search(named, fromOrdinal))
+        .thenCompose(
+            page -> {
+              List<ReservedPart> found = Decoder.parse(page.bytes(FOUND), ReservedPart::decodeAll);
+              return page.bool(MORE)
+                  ? inLane(lane, named, fromOrdinal + ENTRIES_IN_PAGE)
+                      .thenApply(rest -> Stream.concat(found.stream(), rest.stream()).toList())
+                  : completedFuture(found);
+            });
   }
 
   /** The leader's side. */
   static void serveOn(Leaders leaders, LaneAnswers answers, Operator operator) {
-    leaders.serve(SEARCH, new BoundedReads(leaders.loop(), _ -> ENTRIES_IN_PAGE, request -> {
-      Search search = Decoder.parse(request.body(), Search::decode);
-      answers.whenCurrent(request, StoredBook::reservingFrom,
-          (store, reservingFrom) -> passbookOf(search.named(), operator.banksNow()).flatMap(passbook -> page(store.archive(), reservingFrom, passbook, search)),
-          (page, whole) -> page.filter(_ -> whole).ifPresentOrElse(fields -> answers.reply(request, fields), () -> request.decline("this node cannot read all of that account's old entries yet")));
-    }));
+    leaders.serve(
+        SEARCH,
+        new BoundedReads(
+            leaders.loop(),
+            _ -> ENTRIES_IN_PAGE,
+            request -> {
+              Search search = Decoder.parse(request.body(), Search::decode);
+              answers.whenCurrent(
+                  request,
+                  StoredBook::reservingFrom,
+                  (store, reservingFrom) ->
+                      passbookOf(search.named(), operator.banksNow())
+                          .flatMap(
+                              passbook -> page(store.archive(), reservingFrom, passbook, search)),
+                  (page, whole) ->
+                      page.filter(_ -> whole)
+                          .ifPresentOrElse(
+                              fields -> answers.reply(request, fields),
+                              () ->
+                                  request.decline(
+                                      "this node cannot read all of that account's old entries yet")));
+            }));
   }
 
   /** A key that no amendment bears out may give another tag, under which nothing would be found. */
   private static Optional<Passbook> passbookOf(Decision named, Banks banks) {
-    return banks.key(named.bank()).filter(_ -> banks.turnOf(named.bank()) > 0).map(key -> key.passbook(named.account()));
+    return banks
+        .key(named.bank())
+        .filter(_ -> banks.turnOf(named.bank()) > 0)
+        .map(key -> key.passbook(named.account()));
   }
 
-  private static Optional<Json.Fields> page(Archive archive, long reservingFrom, Passbook passbook, Search search) {
+  private static Optional<Json.Fields> page(
+      Archive archive, long reservingFrom, Passbook passbook, Search search) {
     // Only sealed entries can be found by their account.
     if (Windows.firstSlot(archive.sealedWindows()) < Math.min(reservingFrom, archive.nextSlot())) {
       return Optional.empty();
     }
-    List<Entry> entries = LongStream.range(0, ENTRIES_IN_PAGE)
-        .mapToObj(i -> archive.entry(passbook.tag(), search.fromOrdinal() + i).filter(entry -> entry.leaf().slot() < reservingFrom))
-        .takeWhile(Optional::isPresent)
-        .flatMap(Optional::stream)
-        .toList();
-    List<ReservedPart> found = entries.stream()
-        .flatMap(entry -> entry.open(passbook.bodyKey(entry.body().salt())).stream())
-        .map(each -> new ReservedPart(each.id(), Link.REF.takenBy(each, search.named())))
-        .filter(each -> each.minor() > 0)
-        .toList();
-    return Optional.of(out -> {
-      out.writeBinaryField(FOUND, ((Wire) to -> to.list(found)).toBytes());
-      out.writeBooleanField(MORE, entries.size() == ENTRIES_IN_PAGE);
-    });
+    List<Entry> entries =
+        LongStream.range(0, ENTRIES_IN_PAGE)
+            .mapToObj(
+                i ->
+                    archive
+                        .entry(passbook.tag(), search.fromOrdinal() + i)
+                        .filter(entry -> entry.leaf().slot() < reservingFrom))
+            .takeWhile(Optional::isPresent)
+            .flatMap(Optional::stream)
+            .toList();
+    List<ReservedPart> found =
+        entries.stream()
+            .flatMap(entry -> entry.open(passbook.bodyKey(entry.body().salt())).stream())
+            .map(each -> new ReservedPart(each.id(), Link.REF.takenBy(each, search.named())))
+            .filter(each -> each.minor() > 0)
+            .toList();
+    return Optional.of(
+        out -> {
+          out.writeBinaryField(FOUND, ((Wire) to -> to.list(found)).toBytes());
+          out.writeBooleanField(MORE, entries.size() == ENTRIES_IN_PAGE);
+        });
   }
 }

@@ -1,5 +1,4 @@
 package org.tallyway.log.payout;
-import org.tallyway.log.ref.RefRule;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,13 +10,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.protocol.decision.Decision;
 
 /**
- * Finds decisions that were executed after the outcome of one that they name had changed. Nobody can call
- * back a receipt that a gateway or the engine already holds, so the rule is asked once more before
- * the book takes one as paid.
+ * Finds decisions that were executed after the outcome of one that they name had changed. Nobody
+ * can call back a receipt that a gateway or the engine already holds, so the rule is asked once
+ * more before the book takes one as paid.
  */
 record LateTakings(RefLookUp refs) {
   /**
@@ -41,8 +41,14 @@ record LateTakings(RefLookUp refs) {
               List<Note> checked = new ArrayList<>();
               for (Note note : notes) {
                 RefVerdict verdict = bySlot.getOrDefault(note.slot(), new RefVerdict.Go());
-                Optional<WaitReason> reason = Optional.ofNullable(takings.get(note.slot())).flatMap(decision -> RefRule.onceExecuted(decision, verdict));
- if (reason.isPresent() || (verdict.isUndecided() && overdue.test(note.slot()))) { checked.add(forPerson(note, reason.orElse(WaitReason.REF_RETURNED))); } else if (!verdict.isUndecided()) { checked.add(note); }
+                Optional<WaitReason> reason =
+                    Optional.ofNullable(takings.get(note.slot()))
+                        .flatMap(decision -> RefRule.onceExecuted(decision, verdict));
+                if (reason.isPresent() || (verdict.isUndecided() && overdue.test(note.slot()))) {
+                  checked.add(forPerson(note, reason.orElse(WaitReason.REF_RETURNED)));
+                } else if (!verdict.isUndecided()) {
+                  checked.add(note);
+                }
               }
               return checked;
             });
@@ -50,9 +56,6 @@ record LateTakings(RefLookUp refs) {
 
   private static Note forPerson(Note note, WaitReason reason) {
     return new Note(
-        note.slot(),
-        note.outcome(),
-        note.next(),
-        note.remarks().with(Optional.of(reason)));
+        note.slot(), note.outcome(), note.next(), note.remarks().with(Optional.of(reason)));
   }
 }

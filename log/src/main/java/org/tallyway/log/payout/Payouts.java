@@ -97,8 +97,8 @@ public final class Payouts {
 
     var answers = new LaneAnswers(world, lane, earlier, barring, awaited);
     answers.serveOn(leaders);
- new ReservationDesk(world, barring, notes, answers, leaders.loop()).serveOn(leaders);
- EarlierFollowers.serveOn(leaders, answers, world.operator());
+    new ReservationDesk(world, barring, notes, answers, leaders.loop()).serveOn(leaders);
+    EarlierFollowers.serveOn(leaders, answers, world.operator());
     resuming = new Resuming(world, lane.number(), notes, questions, working);
     resuming.serveOn(leaders, answers);
     following = new Followers.Helpers(world, refs, notes);

@@ -126,7 +126,12 @@ final class Reconciler {
                   inheritedBelow = found.get().getKey();
 
                   run(new Try(beat, new OldReturns(world, lane, notes), 0, term));
- run(new Try(beat, new OverturnedOutcomes(world, lane, notes, sifting.refs()), 0, term));
+                  run(
+                      new Try(
+                          beat,
+                          new OverturnedOutcomes(world, lane, notes, sifting.refs()),
+                          0,
+                          term));
                 }
                 follow(found.get().getValue());
               }

@@ -1,5 +1,4 @@
 package org.tallyway.log.payout;
-import java.util.stream.IntStream;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.log.book.Origin;
@@ -32,11 +32,11 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
 
   private static final Duration PATIENCE_FOR_BARS = Duration.ofSeconds(3);
   private static final Duration PATIENCE_FOR_RESERVING = Duration.ofSeconds(3);
- private static final long RETRY_MILLIS = 1000;
+  private static final long RETRY_MILLIS = 1000;
 
- /** The winner of a race is logged within a round or two, and the losers can then be refused. */
- private static final List<Duration> PAUSES_WHEN_CONTESTED = List.of(Duration.ofMillis(10), Duration.ofMillis(100), Duration.ofMillis(400));
-
+  /** The winner of a race is logged within a round or two, and the losers can then be refused. */
+  private static final List<Duration> PAUSES_WHEN_CONTESTED =
+      List.of(Duration.ofMillis(10), Duration.ofMillis(100), Duration.ofMillis(400));
 
   /**
    * @param result stands in for the receipt, or for the whole result if the lane is not asked
@@ -78,23 +78,50 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
     judge(decisions, origin, front, 0, done);
   }
 
-  private void judge(List<Decision> decisions, Origin origin, Executor front, int tries, Consumer<List<DecisionResult>> done) {
+  private void judge(
+      List<Decision> decisions,
+      Origin origin,
+      Executor front,
+      int tries,
+      Consumer<List<DecisionResult>> done) {
     List<Decision> followers = decisions.stream().filter(Decision::follows).toList();
-    Consumer<List<DecisionResult>> answered = results -> {
-      List<Integer> contested = IntStream.range(0, results.size()).filter(i -> results.get(i).equals(retry(decisions.get(i).id(), Reserving.CONTESTED.detail()))).boxed().toList();
-      if (contested.isEmpty() || tries == PAUSES_WHEN_CONTESTED.size()) {
-        done.accept(results);
-        return;
-      }
-      Consumer<List<DecisionResult>> merged = later -> {
-        List<DecisionResult> all = new ArrayList<>(results);
-        IntStream.range(0, later.size()).forEach(i -> all.set(contested.get(i), later.get(i)));
-        done.accept(all);
-      };
-      refs.loop().schedule(PAUSES_WHEN_CONTESTED.get(tries), () -> judge(contested.stream().map(decisions::get).toList(), origin, front, tries + 1, merged));
-    };
+    Consumer<List<DecisionResult>> answered =
+        results -> {
+          List<Integer> contested =
+              IntStream.range(0, results.size())
+                  .filter(
+                      i ->
+                          results
+                              .get(i)
+                              .equals(retry(decisions.get(i).id(), Reserving.CONTESTED.detail())))
+                  .boxed()
+                  .toList();
+          if (contested.isEmpty() || tries == PAUSES_WHEN_CONTESTED.size()) {
+            done.accept(results);
+            return;
+          }
+          Consumer<List<DecisionResult>> merged =
+              later -> {
+                List<DecisionResult> all = new ArrayList<>(results);
+                IntStream.range(0, later.size())
+                    .forEach(i -> all.set(contested.get(i), later.get(i)));
+                done.accept(all);
+              };
+          refs.loop()
+              .schedule(
+                  PAUSES_WHEN_CONTESTED.get(tries),
+                  () ->
+                      judge(
+                          contested.stream().map(decisions::get).toList(),
+                          origin,
+                          front,
+                          tries + 1,
+                          merged));
+        };
     refs.judgeAtDoor(followers, purpose, PATIENCE, PATIENCE_FOR_RESERVING)
-        .thenAcceptAsync(verdicts -> pass(decisions, plans(decisions, verdicts), origin, front, answered), front);
+        .thenAcceptAsync(
+            verdicts -> pass(decisions, plans(decisions, verdicts), origin, front, answered),
+            front);
   }
 
   private List<Plan> plans(List<Decision> decisions, RefLookUp.Verdicts verdicts) {
@@ -130,7 +157,9 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
         return Plan.answer(new DecisionResult.Refused(id, reason, detail));
       }
     }
-    if (verdict instanceof RefVerdict.Go || (purpose == Purpose.PAYOUT && !(found.lacks(id) && mustReserveFirst(decision, verdict)))) {
+    if (verdict instanceof RefVerdict.Go
+        || (purpose == Purpose.PAYOUT
+            && !(found.lacks(id) && mustReserveFirst(decision, verdict)))) {
       return Plan.PASS;
     }
     String detail =
@@ -147,12 +176,16 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
         : Plan.PASS;
   }
 
-  /** A second successor must never be logged, and the loser of a race is better refused than cancelled. */
- private static boolean mustReserveFirst(Decision payout, RefVerdict verdict) {
-   return verdict.equals(Reserving.CONTESTED) || (verdict.isUndecided() && payout.details().replaces() != null);
- }
+  /**
+   * A second successor must never be logged, and the loser of a race is better refused than
+   * cancelled.
+   */
+  private static boolean mustReserveFirst(Decision payout, RefVerdict verdict) {
+    return verdict.equals(Reserving.CONTESTED)
+        || (verdict.isUndecided() && payout.details().replaces() != null);
+  }
 
- private static DecisionResult retry(String id, String detail) {
+  private static DecisionResult retry(String id, String detail) {
     return new DecisionResult.Retry(id, DecisionResult.Delay.AWAITING_REF, detail, RETRY_MILLIS);
   }
 

@@ -1,20 +1,19 @@
 package org.tallyway.log.payout;
-import org.tallyway.log.ref.Link;
-import java.util.Iterator;
-import java.util.function.Function;
-import org.tallyway.log.issue.Purpose;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.LinkedHashMap;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.log.issue.Purpose;
+import org.tallyway.log.ref.Link;
 import org.tallyway.log.ref.Named;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
@@ -25,8 +24,8 @@ import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 
 /**
- * Finds what {@link RefRule} needs, in whichever lanes, for decisions that all name another. None may go until its part is reserved.
- * Any thread may ask, and no future fails.
+ * Finds what {@link RefRule} needs, in whichever lanes, for decisions that all name another. None
+ * may go until its part is reserved. Any thread may ask, and no future fails.
  *
  * @param loop keeps the time
  */
@@ -54,15 +53,20 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
     return lookAfterNews(followers, beside).thenCompose(alone -> reserve(followers, alone, false));
   }
 
-  /** For decisions that may be new, whose own ids it finds too. A payout that must wait is logged, so it reserves now. */
-  CompletableFuture<Verdicts> judgeAtDoor(List<Decision> followers, Purpose purpose, Duration toLook, Duration toReserve) {
+  /**
+   * For decisions that may be new, whose own ids it finds too. A payout that must wait is logged,
+   * so it reserves now.
+   */
+  CompletableFuture<Verdicts> judgeAtDoor(
+      List<Decision> followers, Purpose purpose, Duration toLook, Duration toReserve) {
     List<String> own = followers.stream().map(Decision::id).toList();
     boolean payouts = purpose == Purpose.PAYOUT;
     return within(toLook, followers, payouts ? look(followers, own) : lookAfterNews(followers, own))
         .thenCompose(alone -> within(toReserve, followers, reserve(followers, alone, payouts)));
   }
 
-  private CompletableFuture<Verdicts> reserve(List<Decision> followers, Verdicts alone, boolean evenIfWaiting) {
+  private CompletableFuture<Verdicts> reserve(
+      List<Decision> followers, Verdicts alone, boolean evenIfWaiting) {
     List<RefVerdict> each = new ArrayList<>(alone.each());
     Map<String, Payout> found = alone.found().orElse(FoundIds.NONE).payouts();
     return reserve(Link.REPLACES, followers, found, each, evenIfWaiting)
@@ -71,26 +75,35 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
   }
 
   /** Changes the verdict of each that does not get its part. */
-  private CompletableFuture<?> reserve(Link link, List<Decision> followers, Map<String, Payout> found, List<RefVerdict> verdicts, boolean evenIfWaiting) {
+  private CompletableFuture<?> reserve(
+      Link link,
+      List<Decision> followers,
+      Map<String, Payout> found,
+      List<RefVerdict> verdicts,
+      boolean evenIfWaiting) {
     Map<Integer, Reserving.Need> needs = new LinkedHashMap<>();
     for (int i = 0; i < followers.size(); i++) {
       RefVerdict verdict = verdicts.get(i);
       String id = link.in(followers.get(i));
       Payout named = id == null ? null : found.get(id);
-      boolean wanted = verdict instanceof RefVerdict.Go || (evenIfWaiting && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
+      boolean wanted =
+          verdict instanceof RefVerdict.Go
+              || (evenIfWaiting && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
       if (wanted && named != null && named.hasWholeReceipt()) {
         needs.put(i, new Reserving.Need(followers.get(i), link, named));
       }
     }
-    return Reserving.reserve(questions, List.copyOf(needs.values())).thenAccept(results -> {
-      Iterator<RefVerdict> next = results.iterator();
-      for (int place : needs.keySet()) {
-        RefVerdict result = next.next();
-        if (!(result instanceof RefVerdict.Go)) {
-          verdicts.set(place, result);
-        }
-      }
-    });
+    return Reserving.reserve(questions, List.copyOf(needs.values()))
+        .thenAccept(
+            results -> {
+              Iterator<RefVerdict> next = results.iterator();
+              for (int place : needs.keySet()) {
+                RefVerdict result = next.next();
+                if (!(result instanceof RefVerdict.Go)) {
+                  verdicts.set(place, result);
+                }
+              }
+            });
   }
 
   private CompletableFuture<Verdicts> look(List<Decision> followers, List<String> beside) {
@@ -101,7 +114,8 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
         .handle((found, _) -> verdicts(followers, Optional.ofNullable(found)));
   }
 
-  private CompletableFuture<Verdicts> lookAfterNews(List<Decision> followers, List<String> beside) { return look(followers, beside)
+  private CompletableFuture<Verdicts> lookAfterNews(List<Decision> followers, List<String> beside) {
+    return look(followers, beside)
         .thenCompose(
             first -> {
               if (!first.anyUnderWay()) {
@@ -132,19 +146,20 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
   }
 
   private Verdicts verdicts(List<Decision> followers, Optional<FoundIds> found) {
-    return new Verdicts(
-        followers.stream()
-            .map(
-                each -> verdict(each, found))
-            .toList(),
-        found);
+    return new Verdicts(followers.stream().map(each -> verdict(each, found)).toList(), found);
   }
 
   private RefVerdict verdict(Decision follower, Optional<FoundIds> found) {
-    Function<String, Named> named = id -> found.map(ids -> named(follower, id, ids)).orElseGet(Named.Unheard::new);
+    Function<String, Named> named =
+        id -> found.map(ids -> named(follower, id, ids)).orElseGet(Named.Unheard::new);
     String replaces = follower.details().replaces();
-    RefVerdict asSuccessor = replaces == null ? new RefVerdict.Go() : RefRule.judgeSuccessor(follower, named.apply(replaces));
-    return follower.ref() != null && asSuccessor instanceof RefVerdict.Go ? RefRule.judge(follower, named.apply(follower.ref())) : asSuccessor;
+    RefVerdict asSuccessor =
+        replaces == null
+            ? new RefVerdict.Go()
+            : RefRule.judgeSuccessor(follower, named.apply(replaces));
+    return follower.ref() != null && asSuccessor instanceof RefVerdict.Go
+        ? RefRule.judge(follower, named.apply(follower.ref()))
+        : asSuccessor;
   }
 
   private Named named(Decision follower, String id, FoundIds found) {
@@ -154,9 +169,9 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
     }
     Optional<Decision> opened = payout.decision();
     if (opened.isPresent() && !payout.hasWholeReceipt()) {
- // Nothing can be reserved without its key.
- return new Named.Unheard();
- } else if (opened.isPresent()) {
+      // Nothing can be reserved without its key.
+      return new Named.Unheard();
+    } else if (opened.isPresent()) {
       return new Named.Logged(opened.get(), payout.outcome(), payout.remarks().returnedMinor());
     }
     // A node that lacks a key, or the amendment that bears it out, can say nothing against it.

@@ -1,34 +1,37 @@
 package org.tallyway.log.payout;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import org.tallyway.runtime.json.JsonValue;
-import org.tallyway.log.ref.Link;
-import org.tallyway.runtime.config.Role;
-import java.util.TreeMap;
+
 import java.util.HashMap;
-import org.tallyway.runtime.rpc.RpcRequest;
-import org.tallyway.runtime.Loop;
-import java.util.function.Supplier;
-import org.tallyway.log.state.Command;
-import org.tallyway.runtime.rpc.RpcMethod;
 import java.util.List;
-import org.tallyway.protocol.wire.Wire;
-import org.tallyway.log.book.StoredReservations;
-import org.tallyway.log.ref.ReservationOrder;
-import java.util.stream.Collectors;
 import java.util.Map;
-import org.tallyway.log.lanes.Leaders;
-import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.runtime.flow.Conveyor;
-import org.tallyway.log.lanes.BoundedReads;
-import java.util.concurrent.CompletableFuture;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.log.lanes.Barring;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.tallyway.log.book.StoredReservations;
+import org.tallyway.log.lanes.Barring;
+import org.tallyway.log.lanes.BoundedReads;
+import org.tallyway.log.lanes.Leaders;
+import org.tallyway.log.ref.Link;
+import org.tallyway.log.ref.ReservationOrder;
 import org.tallyway.log.ref.ReservedPart;
+import org.tallyway.log.state.Command;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.flow.Conveyor;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
- * A leader's side of the reservations on its lane's decisions. It works on one lot of orders at a time, so they never contend for a version. Used on the leaders' loop.
+ * A leader's side of the reservations on its lane's decisions. It works on one lot of orders at a
+ * time, so they never contend for a version. Used on the leaders' loop.
  */
 final class ReservationDesk {
   static final RpcMethod RESERVE = RpcMethod.of("log.reservations", Role.LOG);
@@ -54,40 +57,73 @@ final class ReservationDesk {
   }
 
   void serveOn(Leaders leaders) {
-    var lots = new Conveyor<Asked>(loop, asked -> asked.orders().size(), ORDERS_IN_LOT, 1, this::answer);
-    leaders.serve(RESERVE, BoundedReads.ofList(loop, request -> lots.add(new Asked(request, Decoder.parse(request.body(), in -> in.list(in.remaining(), ReservationOrder::decode))))));
+    var lots =
+        new Conveyor<Asked>(loop, asked -> asked.orders().size(), ORDERS_IN_LOT, 1, this::answer);
+    leaders.serve(
+        RESERVE,
+        BoundedReads.ofList(
+            loop,
+            request ->
+                lots.add(
+                    new Asked(
+                        request,
+                        Decoder.parse(
+                            request.body(),
+                            in -> in.list(in.remaining(), ReservationOrder::decode))))));
   }
 
   private void answer(List<Asked> lot, Runnable returned) {
     List<ReservationOrder> orders = lot.stream().flatMap(asked -> asked.orders().stream()).toList();
-    var _ = onReplica(() -> barring.lane().replica().awaitCurrent().thenApply(current -> current && barring.keeper().holdsWholeHistory()))
-        .thenCompose(_ -> read(orders.stream().map(ReservationOrder::key).toList()))
-        .thenCompose(read -> carryOut(orders, read))
-        // That goes for a repeat too, since its first answer may not have got this far.
-        .thenCompose(after -> onReplica(barring.keeper()::whenBarsOutlastBackups).thenApply(_ -> after))
-        .whenCompleteAsync((after, failure) -> {
-          returned.run();
-          for (Asked asked : lot) {
-            if (failure == null) {
-              reply(asked, after);
-            } else {
-              asked.request().decline("the lane has another leader, or may lack some of its history");
-            }
-          }
-        }, loop);
+    var _ =
+        onReplica(
+                () ->
+                    barring
+                        .lane()
+                        .replica()
+                        .awaitCurrent()
+                        .thenApply(current -> current && barring.keeper().holdsWholeHistory()))
+            .thenCompose(_ -> read(orders.stream().map(ReservationOrder::key).toList()))
+            .thenCompose(read -> carryOut(orders, read))
+            // That goes for a repeat too, since its first answer may not have got this far.
+            .thenCompose(
+                after -> onReplica(barring.keeper()::whenBarsOutlastBackups).thenApply(_ -> after))
+            .whenCompleteAsync(
+                (after, failure) -> {
+                  returned.run();
+                  for (Asked asked : lot) {
+                    if (failure == null) {
+                      reply(asked, after);
+                    } else {
+                      asked
+                          .request()
+                          .decline("the lane has another leader, or may lack some of its history");
+                    }
+                  }
+                },
+                loop);
   }
 
-  /** Gives the reservations by key. It leaves out those of a decision whose earlier followers are yet to be searched for. */
-  private CompletableFuture<Map<Long, List<ReservedPart>>> carryOut(List<ReservationOrder> orders, Read read) {
+  /**
+   * Gives the reservations by key. It leaves out those of a decision whose earlier followers are
+   * yet to be searched for.
+   */
+  private CompletableFuture<Map<Long, List<ReservedPart>>> carryOut(
+      List<ReservationOrder> orders, Read read) {
     Map<Long, List<ReservedPart>> after = new HashMap<>();
     Map<Long, StoredReservations> changed = new TreeMap<>();
     for (ReservationOrder order : orders) {
       StoredReservations stored = requireNonNull(read.stored().get(order.key()));
       boolean isFirst = !stored.exists() && !after.containsKey(order.key());
-      if (isFirst && order.link() == Link.REF && order.slot() < read.reservingFrom() && order.earlier().isEmpty()) {
+      if (isFirst
+          && order.link() == Link.REF
+          && order.slot() < read.reservingFrom()
+          && order.earlier().isEmpty()) {
         continue;
       }
-      List<ReservedPart> before = after.computeIfAbsent(order.key(), _ -> isFirst ? order.earlier().orElse(List.of()) : order.decrypt(stored.content()));
+      List<ReservedPart> before =
+          after.computeIfAbsent(
+              order.key(),
+              _ -> isFirst ? order.earlier().orElse(List.of()) : order.decrypt(stored.content()));
       List<ReservedPart> now = order.applyTo(before, world.rules().clock().millis());
       after.put(order.key(), now);
       if (!now.equals(before) || (isFirst && order.earlier().isPresent())) {
@@ -97,24 +133,48 @@ final class ReservationDesk {
     if (changed.isEmpty()) {
       return completedFuture(after);
     }
-    return notes.submit(new Command.Reserve(List.copyOf(changed.values())))
+    return notes
+        .submit(new Command.Reserve(List.copyOf(changed.values())))
         .thenCompose(_ -> read(List.copyOf(changed.keySet())))
-        .thenApply(written -> Optional.of(after).filter(_ -> written.stored().equals(changed)).orElseThrow(Questions::noLeader));
+        .thenApply(
+            written ->
+                Optional.of(after)
+                    .filter(_ -> written.stored().equals(changed))
+                    .orElseThrow(Questions::noLeader));
   }
 
   private CompletableFuture<Read> read(List<Long> keys) {
-    return barring.lane().readBook(book -> new Read(book.reservingFrom(), keys.stream().distinct().collect(Collectors.toMap(key -> key, book::reservations))), (_, read) -> read, world.readers())
+    return barring
+        .lane()
+        .readBook(
+            book ->
+                new Read(
+                    book.reservingFrom(),
+                    keys.stream()
+                        .distinct()
+                        .collect(Collectors.toMap(key -> key, book::reservations))),
+            (_, read) -> read,
+            world.readers())
         .thenApply(read -> read.orElseThrow(Questions::noLeader));
   }
 
   private CompletableFuture<?> onReplica(Supplier<CompletableFuture<Boolean>> condition) {
     return CompletableFuture.supplyAsync(condition, barring.replicaLoop())
         .thenCompose(holds -> holds)
-        .thenCompose(holds -> holds ? completedFuture(true) : CompletableFuture.failedFuture(Questions.noLeader()));
+        .thenCompose(
+            holds ->
+                holds
+                    ? completedFuture(true)
+                    : CompletableFuture.failedFuture(Questions.noLeader()));
   }
 
   private void reply(Asked asked, Map<Long, List<ReservedPart>> after) {
-    var standing = new Standing(world.rules().clock().millis(), asked.orders().stream().map(order -> Optional.ofNullable(after.get(order.key()))).toList());
+    var standing =
+        new Standing(
+            world.rules().clock().millis(),
+            asked.orders().stream()
+                .map(order -> Optional.ofNullable(after.get(order.key())))
+                .toList());
     answers.reply(asked.request(), out -> out.writeBinaryField(Standing.FIELD, standing.toBytes()));
   }
 
@@ -128,12 +188,18 @@ final class ReservationDesk {
     private static final String FIELD = "reservations";
 
     static Standing read(JsonValue reply) {
-      return Decoder.parse(reply.bytes(FIELD), in -> new Standing(in.number(), in.list(in.remaining(), from -> from.optional(ReservedPart::decodeAll))));
+      return Decoder.parse(
+          reply.bytes(FIELD),
+          in ->
+              new Standing(
+                  in.number(),
+                  in.list(in.remaining(), from -> from.optional(ReservedPart::decodeAll))));
     }
 
     @Override
     public void encode(Encoder out) {
-      out.number(utcMs).list(each, (to, one) -> to.optional(one.<Wire>map(all -> list -> list.list(all))));
+      out.number(utcMs)
+          .list(each, (to, one) -> to.optional(one.<Wire>map(all -> list -> list.list(all))));
     }
   }
 }

@@ -1,31 +1,36 @@
 package org.tallyway.log.payout;
+
 import static java.util.Objects.requireNonNull;
-import org.tallyway.log.ref.Link;
-import java.util.TreeMap;
-import org.tallyway.log.ref.RefVerdict;
-import java.util.function.Supplier;
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.client.payout.Payout;
-import java.util.List;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.client.log.DecisionResult;
-import org.tallyway.log.ref.ReservationOrder;
-import java.util.Set;
-import org.tallyway.protocol.receipt.Receipt;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.Map;
-import org.tallyway.protocol.decision.PaymentOutcome;
-import java.util.concurrent.CompletableFuture;
-import org.tallyway.spend.OutcomeRule;
-import org.tallyway.log.ref.RefRule;
-import java.util.Optional;
-import org.tallyway.log.ref.ReservedPart;
+
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.Payout;
+import org.tallyway.log.ref.Link;
+import org.tallyway.log.ref.RefRule;
+import org.tallyway.log.ref.RefVerdict;
+import org.tallyway.log.ref.ReservationOrder;
+import org.tallyway.log.ref.ReservedPart;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.spend.OutcomeRule;
 
 /**
- * One attempt to reserve what some decisions need, in the lanes of those that they name. Where too little is left, it first frees what can never be used: the parts of decisions that ended unpaid, and of ids that are barred. No step is ever undone, so a crash between two loses nothing. Its futures never fail.
+ * One attempt to reserve what some decisions need, in the lanes of those that they name. Where too
+ * little is left, it first frees what can never be used: the parts of decisions that ended unpaid,
+ * and of ids that are barred. No step is ever undone, so a crash between two loses nothing. Its
+ * futures never fail.
  */
 final class Reserving {
   /** An id that is still not logged after this long is barred, if another needs its part. */
@@ -34,8 +39,13 @@ final class Reserving {
   /** The others wait for a later attempt. */
   private static final int SEARCHES_AT_ONCE = 64;
 
-  private static final RefVerdict UNHEARD = new RefVerdict.Wait("What is left of the decision that it names could not be learned. See `tallyway status`.", RefVerdict.Cause.UNHEARD);
-  static final RefVerdict.Wait CONTESTED = new RefVerdict.Wait("Another decision that names the same one is being logged.", RefVerdict.Cause.CONTESTED);
+  private static final RefVerdict UNHEARD =
+      new RefVerdict.Wait(
+          "What is left of the decision that it names could not be learned. See `tallyway status`.",
+          RefVerdict.Cause.UNHEARD);
+  static final RefVerdict.Wait CONTESTED =
+      new RefVerdict.Wait(
+          "Another decision that names the same one is being logged.", RefVerdict.Cause.CONTESTED);
 
   /** A decision, and one that it names and that the log can open. */
   record Need(Decision follower, Link link, Payout named) {}
@@ -75,7 +85,9 @@ final class Reserving {
     }
 
     boolean covers(ReservedPart want) {
-      return held.filter(all -> ReservedPart.sum(all) <= limit).stream().flatMap(List::stream).anyMatch(each -> each.id().equals(want.id()) && each.minor() >= want.minor());
+      return held.filter(all -> ReservedPart.sum(all) <= limit).stream()
+          .flatMap(List::stream)
+          .anyMatch(each -> each.id().equals(want.id()) && each.minor() >= want.minor());
     }
 
     /** Those that stand in the way of what is wanted. */
@@ -84,7 +96,8 @@ final class Reserving {
     }
 
     boolean isStale(ReservedPart one) {
-      return Math.abs(utcMs - one.utcMs()) >= TIME_TO_LOG.toMillis() && wanted.stream().noneMatch(want -> want.id().equals(one.id()));
+      return Math.abs(utcMs - one.utcMs()) >= TIME_TO_LOG.toMillis()
+          && wanted.stream().noneMatch(want -> want.id().equals(one.id()));
     }
   }
 
@@ -100,22 +113,34 @@ final class Reserving {
   static CompletableFuture<List<RefVerdict>> reserve(Questions questions, List<Need> needs) {
     var attempt = new Reserving(questions);
     List<Supplier<RefVerdict>> verdicts = needs.stream().map(attempt::add).toList();
-    List<Source> asked = attempt.sources.values().stream().filter(source -> !source.wanted.isEmpty()).toList();
-    return attempt.order(asked)
+    List<Source> asked =
+        attempt.sources.values().stream().filter(source -> !source.wanted.isEmpty()).toList();
+    return attempt
+        .order(asked)
         .thenCompose(_ -> attempt.searchEarlier(asked))
         .thenCompose(_ -> attempt.freeUnused(asked))
         .thenApply(_ -> verdicts.stream().map(Supplier::get).toList());
   }
 
   /** The ids that hold a part of a decision that the log can open, if its lane answers. */
-  static CompletableFuture<Optional<List<String>>> holders(Questions questions, Payout named, Link link) {
+  static CompletableFuture<Optional<List<String>>> holders(
+      Questions questions, Payout named, Link link) {
     var source = new Source(named, link);
-    return new Reserving(questions).order(List.of(source)).thenApply(_ -> source.needsSearch ? Optional.of(List.of()) : source.held.map(all -> all.stream().map(ReservedPart::id).toList()));
+    return new Reserving(questions)
+        .order(List.of(source))
+        .thenApply(
+            _ ->
+                source.needsSearch
+                    ? Optional.of(List.of())
+                    : source.held.map(all -> all.stream().map(ReservedPart::id).toList()));
   }
 
   private Supplier<RefVerdict> add(Need need) {
-    Source source = sources.computeIfAbsent(Key.of(need.named(), need.link()), _ -> new Source(need.named(), need.link()));
-    var want = new ReservedPart(need.follower().id(), need.link().takenBy(need.follower(), source.named));
+    Source source =
+        sources.computeIfAbsent(
+            Key.of(need.named(), need.link()), _ -> new Source(need.named(), need.link()));
+    var want =
+        new ReservedPart(need.follower().id(), need.link().takenBy(need.follower(), source.named));
     if (want.minor() == 0) {
       return RefVerdict.Go::new;
     }
@@ -124,48 +149,78 @@ final class Reserving {
   }
 
   private CompletableFuture<?> order(List<Source> some) {
-    Map<Integer, List<Source>> byLane = some.stream().collect(Collectors.groupingBy(source -> source.key.lane(), TreeMap::new, Collectors.toList()));
-    return Questions.all(byLane.entrySet().stream().map(lane -> order(lane.getKey(), lane.getValue())).toList());
+    Map<Integer, List<Source>> byLane =
+        some.stream()
+            .collect(
+                Collectors.groupingBy(
+                    source -> source.key.lane(), TreeMap::new, Collectors.toList()));
+    return Questions.all(
+        byLane.entrySet().stream().map(lane -> order(lane.getKey(), lane.getValue())).toList());
   }
 
   private CompletableFuture<Boolean> order(int lane, List<Source> own) {
     own.forEach(source -> source.held = Optional.empty());
-    return questions.ask(lane, ReservationDesk.RESERVE, out -> out.list(own.stream().map(Source::order).toList()))
+    return questions
+        .ask(
+            lane,
+            ReservationDesk.RESERVE,
+            out -> out.list(own.stream().map(Source::order).toList()))
         .thenApply(ReservationDesk.Standing::read)
-        .thenAccept(standing -> {
-          for (int i = 0; i < own.size(); i++) {
-            own.get(i).held = standing.each().get(i);
-            own.get(i).needsSearch = standing.each().get(i).isEmpty();
-            own.get(i).utcMs = standing.utcMs();
-          }
-        })
+        .thenAccept(
+            standing -> {
+              for (int i = 0; i < own.size(); i++) {
+                own.get(i).held = standing.each().get(i);
+                own.get(i).needsSearch = standing.each().get(i).isEmpty();
+                own.get(i).utcMs = standing.utcMs();
+              }
+            })
         .handle((_, failure) -> failure == null);
   }
 
   private CompletableFuture<?> searchEarlier(List<Source> asked) {
     var search = new EarlierFollowers(questions, questions.search().working());
-    List<Source> old = asked.stream().filter(source -> source.needsSearch).limit(SEARCHES_AT_ONCE).toList();
-    return Questions.all(old.stream().map(source -> search.of(source.named).handle((found, _) -> source.earlier = Optional.ofNullable(found))).toList())
-        .thenCompose(_ -> order(old.stream().filter(source -> source.earlier.isPresent()).toList()));
+    List<Source> old =
+        asked.stream().filter(source -> source.needsSearch).limit(SEARCHES_AT_ONCE).toList();
+    return Questions.all(
+            old.stream()
+                .map(
+                    source ->
+                        search
+                            .of(source.named)
+                            .handle((found, _) -> source.earlier = Optional.ofNullable(found)))
+                .toList())
+        .thenCompose(
+            _ -> order(old.stream().filter(source -> source.earlier.isPresent()).toList()));
   }
 
   private CompletableFuture<?> freeUnused(List<Source> asked) {
-    List<String> ids = asked.stream().flatMap(source -> source.rivals().stream()).map(ReservedPart::id).toList();
-    return questions.search().exactly(ids)
+    List<String> ids =
+        asked.stream().flatMap(source -> source.rivals().stream()).map(ReservedPart::id).toList();
+    return questions
+        .search()
+        .exactly(ids)
         .thenCompose(found -> barStale(asked, found))
         .handle((found, _) -> rivals = Optional.ofNullable(found))
-        .thenCompose(found -> {
-          found.ifPresent(known -> asked.forEach(source -> lower(source, known)));
-          return order(asked.stream().filter(source -> !source.lowered.isEmpty()).toList());
-        });
+        .thenCompose(
+            found -> {
+              found.ifPresent(known -> asked.forEach(source -> lower(source, known)));
+              return order(asked.stream().filter(source -> !source.lowered.isEmpty()).toList());
+            });
   }
 
   /** Gives as barred only the ids whose bars are known to last. */
   private CompletableFuture<FoundIds> barStale(List<Source> asked, FoundIds found) {
-    List<String> ids = asked.stream()
-        .flatMap(source -> source.rivals().stream().filter(each -> found.barred().contains(each.id()) || (found.lacks(each.id()) && source.isStale(each))))
-        .map(ReservedPart::id)
-        .toList();
+    List<String> ids =
+        asked.stream()
+            .flatMap(
+                source ->
+                    source.rivals().stream()
+                        .filter(
+                            each ->
+                                found.barred().contains(each.id())
+                                    || (found.lacks(each.id()) && source.isStale(each))))
+            .map(ReservedPart::id)
+            .toList();
     return questions.search().orBar(ids).thenApply(new FoundIds(found.payouts(), Set.of())::and);
   }
 
@@ -173,11 +228,13 @@ final class Reserving {
     for (ReservedPart rival : source.rivals()) {
       Payout logged = found.payouts().get(rival.id());
       long most = rival.minor();
-      if (found.barred().contains(rival.id()) || (logged != null && isSpentUnpaid(source, rival, logged))) {
+      if (found.barred().contains(rival.id())
+          || (logged != null && isSpentUnpaid(source, rival, logged))) {
         most = 0;
       } else if (logged != null) {
         // Another decision may have won the id.
-        most = logged.decision().map(it -> source.key.link().takenBy(it, source.named)).orElse(most);
+        most =
+            logged.decision().map(it -> source.key.link().takenBy(it, source.named)).orElse(most);
       }
       if (most < rival.minor()) {
         source.lowered.add(new ReservedPart(rival.id(), most));
@@ -185,9 +242,15 @@ final class Reserving {
     }
   }
 
-  /** A successor that fails keeps its place, and is replaced in its turn. An id that is logged in another Unicode form can get no slot. */
+  /**
+   * A successor that fails keeps its place, and is replaced in its turn. An id that is logged in
+   * another Unicode form can get no slot.
+   */
   private static boolean isSpentUnpaid(Source source, ReservedPart rival, Payout logged) {
-    return !logged.id().equals(rival.id()) || (source.key.link() == Link.REF && OutcomeRule.hasEnded(logged.outcome()) && !logged.outcome().isCarriedOut());
+    return !logged.id().equals(rival.id())
+        || (source.key.link() == Link.REF
+            && OutcomeRule.hasEnded(logged.outcome())
+            && !logged.outcome().isCarriedOut());
   }
 
   private RefVerdict verdict(Source source, ReservedPart want) {
@@ -197,12 +260,27 @@ final class Reserving {
       return UNHEARD;
     }
     Map<String, Payout> logged = rivals.get().payouts();
-    List<ReservedPart> others = source.held.get().stream().filter(each -> !each.id().equals(want.id()) && logged.containsKey(each.id())).toList();
+    List<ReservedPart> others =
+        source.held.get().stream()
+            .filter(each -> !each.id().equals(want.id()) && logged.containsKey(each.id()))
+            .toList();
     if (source.key.link() == Link.REPLACES) {
-      return others.isEmpty() ? CONTESTED : new RefVerdict.Never(DecisionResult.Refusal.ALREADY_REPLACED, "replaces names a payout that " + others.getFirst().id() + " has replaced", false);
+      return others.isEmpty()
+          ? CONTESTED
+          : new RefVerdict.Never(
+              DecisionResult.Refusal.ALREADY_REPLACED,
+              "replaces names a payout that " + others.getFirst().id() + " has replaced",
+              false);
     }
-    List<ReservedPart> sure = others.stream().filter(each -> requireNonNull(logged.get(each.id())).outcome() != PaymentOutcome.UNKNOWN).toList();
-    long left = sure.size() >= ReservationOrder.MAX_RESERVATIONS ? 0 : Math.max(0, source.limit - ReservedPart.sum(sure));
+    List<ReservedPart> sure =
+        others.stream()
+            .filter(
+                each -> requireNonNull(logged.get(each.id())).outcome() != PaymentOutcome.UNKNOWN)
+            .toList();
+    long left =
+        sure.size() >= ReservationOrder.MAX_RESERVATIONS
+            ? 0
+            : Math.max(0, source.limit - ReservedPart.sum(sure));
     if (want.minor() > left) {
       return RefRule.overRef(left, true);
     }

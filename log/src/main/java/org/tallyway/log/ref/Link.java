@@ -1,8 +1,9 @@
 package org.tallyway.log.ref;
-import org.tallyway.protocol.decision.Kind;
-import org.tallyway.protocol.decision.IdForms;
+
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.IdForms;
+import org.tallyway.protocol.decision.Kind;
 
 /** The ways in which one decision names another. The order is part of the stored format. */
 public enum Link {
@@ -24,14 +25,19 @@ public enum Link {
   /** How much of that {@code follower} takes. It is zero unless it names it in this way. */
   public long takenBy(Decision follower, Decision named) {
     String id = in(follower);
-    if (id == null || !IdForms.composed(id).equals(IdForms.composed(named.id())) || follower.id().equals(named.id())) {
+    if (id == null
+        || !IdForms.composed(id).equals(IdForms.composed(named.id()))
+        || follower.id().equals(named.id())) {
       return 0;
     } else if (this == REPLACES) {
       return 1;
-    } else if (follower.kind() == Kind.HOLD || (follower.kind().paysWorker() && named.kind() != Kind.HOLD)) {
+    } else if (follower.kind() == Kind.HOLD
+        || (follower.kind().paysWorker() && named.kind() != Kind.HOLD)) {
       return 0;
     }
     // The log knows no rates of exchange.
-    return follower.currency().equals(named.currency()) ? follower.amountMinor() : named.amountMinor();
+    return follower.currency().equals(named.currency())
+        ? follower.amountMinor()
+        : named.amountMinor();
   }
 }

@@ -1,17 +1,19 @@
 package org.tallyway.log.ref;
-import org.tallyway.client.payout.WaitReason;
-import org.tallyway.protocol.decision.IdForms;
-import java.util.Optional;
 
+import java.util.Optional;
 import org.tallyway.client.log.DecisionResult.Refusal;
+import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.ref.RefVerdict.Cause;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.IdForms;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
- * A hold, release or claw-back follows the decision that its {@code ref} names, a payment follows a hold, and a successor follows a payout that failed. Each is judged alone here, and a {@link ReservationOrder} bounds them together. This guards against an engine's mistakes. No gateway checks it, so it does not bind the
- * operator.
+ * A hold, release or claw-back follows the decision that its {@code ref} names, a payment follows a
+ * hold, and a successor follows a payout that failed. Each is judged alone here, and a {@link
+ * ReservationOrder} bounds them together. This guards against an engine's mistakes. No gateway
+ * checks it, so it does not bind the operator.
  */
 public final class RefRule {
   private static final RefVerdict GO = new RefVerdict.Go();
@@ -21,22 +23,35 @@ public final class RefRule {
   /** Judges a decision that has {@code replaces}. It waits only for what cannot be heard. */
   public static RefVerdict judgeSuccessor(Decision successor, Named named) {
     return switch (named) {
-      case Named.Unheard _ -> new RefVerdict.Wait("The lane of the payout that replaces names did not answer.", Cause.UNHEARD);
+      case Named.Unheard _ ->
+          new RefVerdict.Wait(
+              "The lane of the payout that replaces names did not answer.", Cause.UNHEARD);
       case Named.Absent _ -> notReplaceable("an id that no decision has", true);
-      case Named.Barred _ -> notReplaceable("an id that is barred and was never logged; leave it out", false);
-      case Named.Unopened _ -> notReplaceable("a decision of release 0.1.0, which the log cannot open", true);
+      case Named.Barred _ ->
+          notReplaceable("an id that is barred and was never logged; leave it out", false);
+      case Named.Unopened _ ->
+          notReplaceable("a decision of release 0.1.0, which the log cannot open", true);
       case Named.Logged(Decision first, PaymentOutcome outcome, _) -> {
-        if (first.kind() != successor.kind() && !(first.kind().paysWorker() && successor.kind().paysWorker())) {
-          yield new RefVerdict.Never("replaces names a " + first.kind().code() + ", and so needs that kind");
-        } else if (first.ref() != null && (successor.ref() == null || !IdForms.composed(first.ref()).equals(IdForms.composed(successor.ref())))) {
+        if (first.kind() != successor.kind()
+            && !(first.kind().paysWorker() && successor.kind().paysWorker())) {
+          yield new RefVerdict.Never(
+              "replaces names a " + first.kind().code() + ", and so needs that kind");
+        } else if (first.ref() != null
+            && (successor.ref() == null
+                || !IdForms.composed(first.ref()).equals(IdForms.composed(successor.ref())))) {
           // Its failure has freed its part of a hold, which could otherwise be paid as well.
-          yield new RefVerdict.Never("replaces names a decision that has a ref, and so needs the same ref");
+          yield new RefVerdict.Never(
+              "replaces names a decision that has a ref, and so needs the same ref");
         }
         yield switch (outcome) {
           case CANCELLED, REJECTED, RETURNED -> GO;
           case PAID, RECORDED -> notReplaceable("a payout that was " + outcome.code(), true);
-          case NOT_SENT, AT_BANK, IN_DOUBT -> notReplaceable("a payout that is " + outcome.code() + " and may still be paid", true);
-          case UNKNOWN -> new RefVerdict.Wait("No gateway could say what became of the payout that replaces names. See `tallyway status`.", Cause.UNHEARD);
+          case NOT_SENT, AT_BANK, IN_DOUBT ->
+              notReplaceable("a payout that is " + outcome.code() + " and may still be paid", true);
+          case UNKNOWN ->
+              new RefVerdict.Wait(
+                  "No gateway could say what became of the payout that replaces names. See `tallyway status`.",
+                  Cause.UNHEARD);
         };
       }
     };
@@ -53,7 +68,8 @@ public final class RefRule {
     } else if (never.reason() == Refusal.NOT_REPLACEABLE) {
       return Optional.of(WaitReason.PAID_AND_REPLACED);
     }
-    return Optional.of(decision.kind().paysWorker() ? WaitReason.OVER_REF : WaitReason.REF_RETURNED);
+    return Optional.of(
+        decision.kind().paysWorker() ? WaitReason.OVER_REF : WaitReason.REF_RETURNED);
   }
 
   /** Judges a decision that has a {@code ref}. */
@@ -65,15 +81,23 @@ public final class RefRule {
           new RefVerdict.Wait(
               "The lane of the decision that ref names did not answer.", Cause.UNHEARD);
       case Named.Barred _ -> new RefVerdict.Never("ref names an id that is barred");
-      case Named.Unopened _ when follower.kind() == Kind.RELEASE -> new RefVerdict.Never(Refusal.INVALID, "ref names a decision of release 0.1.0, whose amount the log cannot see", true);
- case Named.Unopened(boolean sameAccount, PaymentOutcome outcome) -> tied && !sameAccount ? forAnother("bank or account") : after(outcome);
+      case Named.Unopened _ when follower.kind() == Kind.RELEASE ->
+          new RefVerdict.Never(
+              Refusal.INVALID,
+              "ref names a decision of release 0.1.0, whose amount the log cannot see",
+              true);
+      case Named.Unopened(boolean sameAccount, PaymentOutcome outcome) ->
+          tied && !sameAccount ? forAnother("bank or account") : after(outcome);
       case Named.Logged(Decision first, PaymentOutcome outcome, long returnedMinor) -> {
         if (first.id().equals(follower.id())) {
           yield later("Its ref names the decision itself.");
         } else if (follower.kind() == Kind.RELEASE && first.kind() != Kind.HOLD) {
- yield new RefVerdict.Never("a release must name a hold, and ref names a " + first.kind().code());
- } else if (!tied) {
-          if (first.kind() != Kind.HOLD) { yield GO; }
+          yield new RefVerdict.Never(
+              "a release must name a hold, and ref names a " + first.kind().code());
+        } else if (!tied) {
+          if (first.kind() != Kind.HOLD) {
+            yield GO;
+          }
         } else if (!first.bank().equals(follower.bank())) {
           yield forAnother("bank");
         } else if (!first.account().equalsIgnoreCase(follower.account())) {
@@ -82,20 +106,21 @@ public final class RefRule {
           yield forAnother("currency");
         }
         long left = Link.REF.limitOf(first, returnedMinor);
- long taken = Link.REF.takenBy(follower, first);
- yield taken > left
-            ? overRef(left, taken <= first.amountMinor())
-            : after(outcome);
+        long taken = Link.REF.takenBy(follower, first);
+        yield taken > left ? overRef(left, taken <= first.amountMinor()) : after(outcome);
       }
     };
   }
 
   public static RefVerdict overRef(long left, boolean mayChange) {
- return new RefVerdict.Never(Refusal.OVER_REF, "amount_minor is over the %s that is left of the decision that ref names".formatted(left), mayChange);
- }
+    return new RefVerdict.Never(
+        Refusal.OVER_REF,
+        "amount_minor is over the %s that is left of the decision that ref names".formatted(left),
+        mayChange);
+  }
 
- /** Whether it has a {@code ref}, and makes no sense without that decision's money. */
- public static boolean isTiedToRef(Decision decision) {
+  /** Whether it has a {@code ref}, and makes no sense without that decision's money. */
+  public static boolean isTiedToRef(Decision decision) {
     return decision.ref() != null && decision.kind() != Kind.PAY;
   }
 

@@ -17,18 +17,19 @@ public sealed interface RefVerdict {
     UNDER_WAY,
     /** Its lane or the ledger did not say what became of it. */
     UNHEARD,
- /** What it needs is reserved for an id that may never be logged. */
- CONTESTED
- }
+    /** What it needs is reserved for an id that may never be logged. */
+    CONTESTED
+  }
 
- /** Whether asking again may show that it must not go, though nothing else happens meanwhile. */
- default boolean isUndecided() {
-   return this instanceof Wait wait && (wait.cause() == Cause.UNHEARD || wait.cause() == Cause.CONTESTED);
- }
+  /** Whether asking again may show that it must not go, though nothing else happens meanwhile. */
+  default boolean isUndecided() {
+    return this instanceof Wait wait
+        && (wait.cause() == Cause.UNHEARD || wait.cause() == Cause.CONTESTED);
+  }
 
   /**
-   * It is refused. If it is logged already, one that is tied to its ref is cancelled, and any other goes
-   * to a person. This rests on replicated facts alone.
+   * It is refused. If it is logged already, one that is tied to its ref is cancelled, and any other
+   * goes to a person. This rests on replicated facts alone.
    *
    * @param mayChange whether that fact is an outcome, which an undo or a bank can overturn
    */

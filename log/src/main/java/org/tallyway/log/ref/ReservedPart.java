@@ -1,10 +1,11 @@
 package org.tallyway.log.ref;
-import java.util.List;
-import org.tallyway.protocol.wire.Wire;
-import org.tallyway.protocol.wire.Decoder;
+
 import java.util.Collection;
-import org.tallyway.protocol.wire.Encoder;
+import java.util.List;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
 
 /**
  * The part of one decision that is set aside for another, whose id may not be logged yet.
@@ -18,12 +19,16 @@ public record ReservedPart(String id, long minor, long utcMs) implements Wire {
   }
 
   public static List<ReservedPart> decodeAll(Decoder in) {
-    return in.list(in.remaining(), from -> new ReservedPart(from.text(Decision.MAX_ID_BYTES), from.number(), from.number()));
+    return in.list(
+        in.remaining(),
+        from -> new ReservedPart(from.text(Decision.MAX_ID_BYTES), from.number(), from.number()));
   }
 
   /** It stops above every limit, and so never overflows. */
   public static long sum(Collection<ReservedPart> all) {
-    return all.stream().mapToLong(ReservedPart::minor).reduce(0, (sum, more) -> Math.min(sum + more, 2 * Decoder.MAX_NUMBER));
+    return all.stream()
+        .mapToLong(ReservedPart::minor)
+        .reduce(0, (sum, more) -> Math.min(sum + more, 2 * Decoder.MAX_NUMBER));
   }
 
   @Override

@@ -1,5 +1,4 @@
 package org.tallyway.log.state;
-import org.tallyway.log.book.StoredReservations;
 
 import java.util.List;
 import org.tallyway.log.book.Ask;
@@ -7,6 +6,7 @@ import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Change;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.book.StoredReservations;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.crypto.Hash;
@@ -54,8 +54,8 @@ public sealed interface Command extends Wire {
       case Dated.KIND -> Dated.decode(in);
       
       case Reserve.KIND -> new Reserve(in.list(in.remaining(), StoredReservations::decode));
- case EndReviews.KIND -> new EndReviews(Change.decodeAll(in));
- case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
+      case EndReviews.KIND -> new EndReviews(Change.decodeAll(in));
+      case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
       case Agree.KIND -> new Agree(Terms.decode(in));
       case Restore.KIND -> new Restore(in.list(Integer.MAX_VALUE, Restore.Run::decode));
       case AdoptTenure.KIND -> new AdoptTenure(Tenure.decode(in));
@@ -358,10 +358,14 @@ public sealed interface Command extends Wire {
     private static final int KIND = 34;
 
     @Override
-    public void enter(Book book, long index) { book.reserve(index, versions); }
+    public void enter(Book book, long index) {
+      book.reserve(index, versions);
+    }
 
     @Override
-    public void encode(Encoder out) { out.u8(KIND).list(versions); }
+    public void encode(Encoder out) {
+      out.u8(KIND).list(versions);
+    }
   }
 
   /** See {@link Book#reviewed}. */
@@ -369,10 +373,14 @@ public sealed interface Command extends Wire {
     private static final int KIND = 35;
 
     @Override
-    public void enter(Book book, long index) { book.reviewed(index, standings); }
+    public void enter(Book book, long index) {
+      book.reviewed(index, standings);
+    }
 
     @Override
-    public void encode(Encoder out) { Change.encodeAll(out.u8(KIND), standings); }
+    public void encode(Encoder out) {
+      Change.encodeAll(out.u8(KIND), standings);
+    }
   }
 
   /** See {@link Book#takeReturns}. */

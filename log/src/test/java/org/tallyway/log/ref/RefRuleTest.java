@@ -27,7 +27,9 @@ class RefRuleTest {
         assertThat(RefRule.judge(follower(following), new Named.Logged(first(named), outcome, 0)))
             .as("a %s after a %s", following, named)
             .isInstanceOf(
-                named == Kind.HOLD || !following.paysWorker() ? expected : following == Kind.PAY ? RefVerdict.Go.class : RefVerdict.Never.class);
+                named == Kind.HOLD || !following.paysWorker()
+                    ? expected
+                    : following == Kind.PAY ? RefVerdict.Go.class : RefVerdict.Never.class);
       }
       assertThat(RefRule.judge(follower(following), new Named.Unopened(true, outcome)))
           .isInstanceOf(following == Kind.RELEASE ? RefVerdict.Never.class : expected);

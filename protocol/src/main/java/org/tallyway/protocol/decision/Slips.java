@@ -33,7 +33,9 @@ public final class Slips {
   }
 
   private static Optional<String> linkFaultIn(Decision decision) {
-    return decision.kind() == Kind.RELEASE && decision.ref() == null ? Optional.of("a release needs ref, with the id of its hold") : Optional.empty();
+    return decision.kind() == Kind.RELEASE && decision.ref() == null
+        ? Optional.of("a release needs ref, with the id of its hold")
+        : Optional.empty();
   }
 
   /** Two ids that look alike are two payments. */

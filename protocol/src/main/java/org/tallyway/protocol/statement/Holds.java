@@ -19,24 +19,31 @@ public final class Holds {
     boolean mayBeHeld;
     boolean unknown;
 
- BigInteger held() { return mayBeHeld ? minor.max(BigInteger.ZERO) : BigInteger.ZERO; }
+    BigInteger held() {
+      return mayBeHeld ? minor.max(BigInteger.ZERO) : BigInteger.ZERO;
+    }
   }
 
   private final Map<Name, Balance> balances = new HashMap<>();
 
-  /** Gives the change in what is known to be held. A decision of any other kind draws down the hold that its {@code ref} names. */ public long add(Decision decision, PaymentOutcome outcome, long returnedMinor) {
+  /**
+   * Gives the change in what is known to be held. A decision of any other kind draws down the hold
+   * that its {@code ref} names.
+   */
+  public long add(Decision decision, PaymentOutcome outcome, long returnedMinor) {
     boolean isHold = decision.kind() == Kind.HOLD;
     String id = isHold ? decision.id() : decision.ref();
     if (id == null || !(outcome.isCarriedOut() || outcome == PaymentOutcome.UNKNOWN)) {
-      return 0; }
+      return 0;
+    }
     long minor = outcome.isCarriedOut() ? Math.max(0, decision.amountMinor() - returnedMinor) : 0;
     Balance balance =
         balances.computeIfAbsent(new Name(id, decision.currency()), _ -> new Balance());
     BigInteger before = balance.held();
-balance.minor = balance.minor.add(BigInteger.valueOf(isHold ? minor : -minor));
+    balance.minor = balance.minor.add(BigInteger.valueOf(isHold ? minor : -minor));
     balance.mayBeHeld |= isHold;
     balance.unknown |= outcome == PaymentOutcome.UNKNOWN;
- return balance.held().subtract(before).longValue();
+    return balance.held().subtract(before).longValue();
   }
 
   /**
@@ -50,9 +57,7 @@ balance.minor = balance.minor.add(BigInteger.valueOf(isHold ? minor : -minor));
           if (balance.mayBeHeld) {
             sums.merge(
                 name.currency(),
-                balance.unknown
-                    ? Optional.empty()
-                    : Optional.of(balance.held()),
+                balance.unknown ? Optional.empty() : Optional.of(balance.held()),
                 (sum, more) -> sum.flatMap(known -> more.map(known::add)));
           }
         });

@@ -65,8 +65,9 @@ public enum WaitReason {
       case IN_DOUBT, LONG_AT_BANK -> "the bank's word on whether it was paid: then settle it";
       case UNKNOWN -> "the ledger's word on whether it was sent";
       case REF_RETURNED -> "a refund to the worker: then resume it";
-      case OVER_REF, PAID_AND_REPLACED -> "a settlement with the worker of what was paid or taken twice: then resume it";
-case RETURN_DISPUTED -> "the bank's word on whether it came back";
+      case OVER_REF, PAID_AND_REPLACED ->
+          "a settlement with the worker of what was paid or taken twice: then resume it";
+      case RETURN_DISPUTED -> "the bank's word on whether it came back";
     };
   }
 

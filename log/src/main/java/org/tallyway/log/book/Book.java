@@ -105,7 +105,7 @@ public final class Book {
   public void add(long firstSlot, List<Handling> handlings, long utcMs) {
     StoredHandlings.put(
         unwritten, StoredHandlings.Span.ofBatch(firstSlot, handlings, loggedAt(firstSlot, utcMs)));
-    
+
     // Older releases called no decision plain.
     if (firstSlot < reservingFrom && handlings.stream().anyMatch(Handling::plain)) {
       reservingFrom = firstSlot;

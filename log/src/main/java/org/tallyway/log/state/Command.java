@@ -52,7 +52,7 @@ public sealed interface Command extends Wire {
               in.text(Integer.MAX_VALUE),
               in.list(Integer.MAX_VALUE, Fact::decode));
       case Dated.KIND -> Dated.decode(in);
-      
+
       case Reserve.KIND -> new Reserve(in.list(in.remaining(), StoredReservations::decode));
       case EndReviews.KIND -> new EndReviews(Change.decodeAll(in));
       case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));

@@ -12,6 +12,7 @@ import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.DecisionResult.Refused;
 import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.log.book.StoredReservations;
 import org.tallyway.protocol.archive.JournalPiece;
 
 /**
@@ -98,6 +99,27 @@ class CatchUpTest {
 
     assertThat(rig.decide(ReservationsTest.release("second", 40))).isInstanceOf(Refused.class);
     assertThat(rig.decide(ReservationsTest.release("third", 20))).isInstanceOf(Issued.class);
+  }
+
+  @Test
+  void aLaneThatIsRestoredFromEarlierInItsPauseGetsItsReservationsBack() {
+    long hold = ((Issued) rig.decide(ReservationsTest.HOLD)).slot();
+    rig.gateway.paidSlots.add(hold);
+    rig.assertSealsMatchReceipts();
+    List<RigNode> old = backUp();
+    rig.decide(ReservationsTest.release("at rest", 60));
+
+    forceBackTo(old);
+
+    var stored =
+        rig.node(0)
+            .core
+            .lane()
+            .consult(
+                book -> book.written().reservations(StoredReservations.keyOf(hold, 0)),
+                (_, found) -> found.version(),
+                Runnable::run);
+    assertThat(rig.clock.await(stored)).contains(1L);
   }
 
   @Test

@@ -68,6 +68,11 @@ public sealed interface Command extends Wire {
   sealed interface ForBook extends Command {
     /** {@code index} is the command's place in the lane's log. */
     void enter(Book book, long index);
+
+    /** Whether money rests on it, so that a lane must not be restored from before it unnoticed. */
+    default boolean mustOutlastBackups() {
+      return false;
+    }
   }
 
   /**
@@ -285,6 +290,11 @@ public sealed interface Command extends Wire {
     }
 
     @Override
+    public boolean mustOutlastBackups() {
+      return news.mustOutlastBackups();
+    }
+
+    @Override
     public void encode(Encoder out) {
       out.u8(KIND).number(utcMs).put(news);
     }
@@ -360,6 +370,11 @@ public sealed interface Command extends Wire {
     @Override
     public void enter(Book book, long index) {
       book.reserve(index, versions);
+    }
+
+    @Override
+    public boolean mustOutlastBackups() {
+      return true;
     }
 
     @Override

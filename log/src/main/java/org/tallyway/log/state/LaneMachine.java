@@ -157,8 +157,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   }
 
   /**
-   * The number of the first tenure after the bars that were made with no window in hand, or 0 once
-   * the lane is at work again. Read it on the loop.
+   * The number of the first tenure after the bars and reservations that were made with no window in
+   * hand, or 0 once the lane is at work again. Read it on the loop.
    */
   public long tenureOwed() {
     return tenureOwed;
@@ -226,6 +226,9 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       case Command.ForBook news -> {
         bookEntries.incrementAndGet();
         store.enter(new Event.Booked(index, Bytes.wrap(bytes)), book -> news.enter(book, index));
+        if (news.mustOutlastBackups()) {
+          oweTenureIfAtRest();
+        }
       }
       case Command.Restore(var runs) -> runs.forEach(this::restore);
       case Command.Steer steer -> {
@@ -264,6 +267,10 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       }
     }
     store.bar(new Event.Barred(++barrings, barred));
+    oweTenureIfAtRest();
+  }
+
+  private void oweTenureIfAtRest() {
     tenureOwed = schedule.inHand().isEmpty() ? tenure.number() + 1 : 0;
   }
 

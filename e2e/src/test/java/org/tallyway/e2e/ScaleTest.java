@@ -42,12 +42,14 @@ class ScaleTest {
     trial.close();
   }
 
+  /** It comes first, since the other scenarios pay these accounts. */
   @Test
+  @Order(0)
   void aPreloadedLogProvesItsEntriesAndGivesWholeStatements() throws Exception {
     JsonValue report = scale("proofs --proofs 500");
 
     assertThat(report.get("long_serving_cold").number("entries")).isEqualTo(1499);
-    assertThat(report.get("ordinary").number("entries")).isGreaterThanOrEqualTo(749);
+    assertThat(report.get("ordinary").number("entries")).isEqualTo(749);
   }
 
   @Test

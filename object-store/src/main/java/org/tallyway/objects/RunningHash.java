@@ -6,11 +6,11 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.store.ObjectId;
 
 /** Works out an object's id from its bytes, piece by piece. */
-final class RunningHash {
+public final class RunningHash {
   private final MessageDigest digest;
   private long size;
 
-  RunningHash() {
+  public RunningHash() {
     try {
       digest = MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
@@ -18,17 +18,17 @@ final class RunningHash {
     }
   }
 
-  void add(byte[] bytes, int offset, int length) {
+  public void add(byte[] bytes, int offset, int length) {
     digest.update(bytes, offset, length);
     size += length;
   }
 
-  long size() {
+  public long size() {
     return size;
   }
 
   /** Call it once. */
-  ObjectId finish(String name) {
+  public ObjectId finish(String name) {
     return new ObjectId(name, size, Hash.of(digest.digest()));
   }
 }

@@ -2,6 +2,7 @@ package org.tallyway.archive.counts;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -150,6 +151,10 @@ public final class CountsMap implements Stored {
   }
 
   /** Adds new tags that earlier windows have sealed, before the map is in use. */
+  public void fill(Map<Hash, Latest> accounts) {
+    fill(Rows.of(accounts));
+  }
+
   synchronized void fill(long[] rows) {
     var sealing = new Sealing(store, rows);
     sealing.apply(undo.writer(-1), false);

@@ -16,6 +16,10 @@ public record BlockRow(
     long firstSlot, long position, int object, long offset, int length, long digest) {
   static final int BYTES = 3 * Long.BYTES + 3 * Integer.BYTES;
 
+  public static BlockRow of(long firstSlot, long position, int object, long offset, byte[] block) {
+    return new BlockRow(firstSlot, position, object, offset, block.length, digestOf(block));
+  }
+
   static long digestOf(byte[] block) {
     return Sha256.of(block).w0();
   }

@@ -61,7 +61,7 @@ public final class PackedWindows implements Stored {
   public PackedWindows(Directory directory, PackedMark mark, LongFunction<Hash> windowRoots) {
     this.windowRoots = windowRoots;
     long segmentBytes = SegmentedFile.LARGE_SEGMENT_BYTES;
-    objects = list(directory, mark);
+    objects = openList(directory, mark);
     blocks = Table.withGaps(directory, "blocks", segmentBytes, BlockRow.BYTES, mark.blocks());
     added = mark;
     saved = mark;
@@ -69,14 +69,14 @@ public final class PackedWindows implements Stored {
 
   /** The objects of an archive that is not open. It needs only the {@link #LIST}. */
   public static List<ObjectId> listedIn(int lane, Directory directory, PackedMark mark) {
-    try (Table rows = list(directory, mark)) {
+    try (Table rows = openList(directory, mark)) {
       return LongStream.range(0, mark.objects())
           .mapToObj(number -> ObjectRow.parse(rows.get(number)).id(lane))
           .toList();
     }
   }
 
-  private static Table list(Directory directory, PackedMark mark) {
+  private static Table openList(Directory directory, PackedMark mark) {
     return Table.withGaps(
         directory, LIST, SegmentedFile.LARGE_SEGMENT_BYTES, ObjectRow.BYTES, mark.objects());
   }
@@ -135,6 +135,18 @@ public final class PackedWindows implements Stored {
   public boolean hasRoom() {
     return added.entriesEnd() - saved.entriesEnd() < MAX_UNSAVED_BYTES
         && attached().home().objects().hasRoomFor(USUAL_OBJECT_BYTES);
+  }
+
+  /** Adds the next object, which is stored already. The last three are as in {@link PackedMark}. */
+  public void list(ObjectId id, List<BlockRow> rows, long windows, long entriesEnd, long tilesEnd) {
+    blocks.append(rows.stream().map(BlockRow::toRow).toList());
+    objects.append(List.of(new ObjectRow(added.windows(), windows, id.size(), id.hash()).toRow()));
+    added = new PackedMark(windows, entriesEnd, tilesEnd, objects.size(), blocks.size());
+  }
+
+  /** The name of the object with the windows from one up to but not another. */
+  public static String nameOf(int lane, long firstWindow, long endWindow) {
+    return ObjectRow.nameOf(lane, firstWindow, endWindow);
   }
 
   /** Begins the next object. */
@@ -209,31 +221,21 @@ public final class PackedWindows implements Stored {
   public final class Draft implements AutoCloseable {
     private final Home home = attached().home();
     private final ObjectWriter writer = home.objects().local().create();
-    private final List<byte[]> rows = new ArrayList<>();
+    private final List<BlockRow> rows = new ArrayList<>();
 
     private Draft() {}
 
     public void add(long firstSlot, long position, byte[] block) {
       int object = Math.toIntExact(objects.size());
-      rows.add(
-          new BlockRow(
-                  firstSlot,
-                  position,
-                  object,
-                  writer.size(),
-                  block.length,
-                  BlockRow.digestOf(block))
-              .toRow());
+      rows.add(BlockRow.of(firstSlot, position, object, writer.size(), block));
+
       writer.write(block);
     }
 
     /** The arguments are as in {@link PackedMark}. */
     public void finish(long windows, long entriesEnd, long tilesEnd) {
       ObjectId id = writer.finish(ObjectRow.nameOf(home.lane(), added.windows(), windows));
-      blocks.append(rows);
-      objects.append(
-          List.of(new ObjectRow(added.windows(), windows, id.size(), id.hash()).toRow()));
-      added = new PackedMark(windows, entriesEnd, tilesEnd, objects.size(), blocks.size());
+      list(id, rows, windows, entriesEnd, tilesEnd);
     }
 
     @Override

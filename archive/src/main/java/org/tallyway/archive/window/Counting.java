@@ -56,7 +56,7 @@ public final class Counting {
       long link = StoredEntry.linkTo(position);
       tally.set(leaf.tag(), leaf.ordinal(), link);
       if (leaf.ordinal() % OrdinalIndex.ANCHOR_EVERY == 0) {
-        OrdinalIndex.anchor(anchors, leaf, link);
+        OrdinalIndex.anchor(anchors, leaf.tag(), leaf.ordinal(), link);
       }
     }
     return before;

@@ -22,7 +22,7 @@ import org.tallyway.runtime.store.KeyValue;
  * Releases up to 0.2.1 wrote every 32nd.
  */
 public final class OrdinalIndex {
-  static final int ANCHOR_EVERY = 16;
+  public static final int ANCHOR_EVERY = 16;
 
   /** Sets the anchors apart from the store's other keys. */
   private static final int ANCHOR = 'a';
@@ -105,8 +105,8 @@ public final class OrdinalIndex {
     return stretches;
   }
 
-  static void anchor(Batch batch, Leaf leaf, long link) {
-    batch.put(key(leaf.tag(), leaf.ordinal()), new Encoder(Long.BYTES).i64(link).toArray());
+  public static void anchor(Batch batch, Hash tag, long ordinal, long link) {
+    batch.put(key(tag, ordinal), new Encoder(Long.BYTES).i64(link).toArray());
   }
 
   /**

@@ -50,8 +50,7 @@ public final class Packer {
    */
   public synchronized boolean packNext(long windows, BooleanSupplier goesOn) {
     PackedMark before = store.packed.added();
-    long full =
-        before.tilesEnd() + Math.clamp(before.tilesEnd() / GROWTH, leastTileBytes, MOST_TILE_BYTES);
+    long full = fullAt(before.tilesEnd(), leastTileBytes);
     if (windows <= before.windows() || store.sealed(windows - 1).tilesAt() < full) {
       return false;
     }
@@ -76,6 +75,16 @@ public final class Packer {
       object.finish(end, entriesEnd, store.sealed(end).tilesAt());
     }
     return true;
+  }
+
+  /** Where the object that begins at a window ends, if every window has so many entries. */
+  public static long endOfObject(long firstWindow, int used) {
+    long each = SealedWindow.tilesBytes(used);
+    return Math.ceilDiv(fullAt(firstWindow * each, LEAST_TILE_BYTES), each);
+  }
+
+  private static long fullAt(long tilesAt, long leastTileBytes) {
+    return tilesAt + Math.clamp(tilesAt / GROWTH, leastTileBytes, MOST_TILE_BYTES);
   }
 
   /** Returns where the block's entries end. */

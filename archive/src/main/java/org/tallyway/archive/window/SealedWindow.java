@@ -38,6 +38,11 @@ public record SealedWindow(int used, Hash root, Hash countsRoot, long tilesAt) {
     return Math.ceilDiv(bits, Tile.HEIGHT);
   }
 
+  /** What a window of so many leaves takes in the stream of tiles. */
+  static long tilesBytes(int used) {
+    return new SealedWindow(used, Hash.ZERO, Hash.ZERO, 0).tileAt(tiers(used), 0);
+  }
+
   /** Where the record of one tile starts. */
   long tileAt(int tier, long index) {
     long position = tilesAt;

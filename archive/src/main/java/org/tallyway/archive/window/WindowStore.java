@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.archive.pack.BlockRow;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.PackedMark;
 import org.tallyway.archive.pack.PackedWindows;
@@ -21,6 +22,7 @@ import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -28,6 +30,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.ObjectId;
 
 /**
  * Every window of a lane. Each has a row. The recent ones are in two streams, of entries and of
@@ -199,6 +202,23 @@ public final class WindowStore implements Stored {
     sealed.append(List.of(result.toRow()));
     unsealed.remove(window);
     return result;
+  }
+
+  /**
+   * For a store with no recent windows: adds an object that was made elsewhere, with its windows.
+   *
+   * @return the mark at which to open the store
+   */
+  public Mark adopt(ObjectId object, List<BlockRow> blocks, List<Seal> seals, long entriesEnd) {
+    long tilesAt = packed.added().tilesEnd();
+    var rows = new ArrayList<byte[]>();
+    for (Seal seal : seals) {
+      rows.add(new SealedWindow(seal.used(), seal.root(), seal.countsRoot(), tilesAt).toRow());
+      tilesAt += SealedWindow.tilesBytes(seal.used());
+    }
+    sealed.append(rows);
+    packed.list(object, blocks, sealedWindows(), entriesEnd, tilesAt);
+    return new Mark(sealedWindows(), tilesAt, entriesEnd, entriesEnd, packed.added());
   }
 
   /** The records that an archive must read to open at a mark, unless they are very many. */

@@ -20,7 +20,7 @@ final class ClosedIds {
   /**
    * A fingerprint leaves this many bits of a positive word for its block, while they are sorted.
    */
-  private static final int BLOCK_BITS = Long.SIZE - 1 - Fingerprints.BITS;
+  static final int BLOCK_BITS = Long.SIZE - 1 - Fingerprints.BITS;
 
   /** At one call a second, ten years' fingerprints are read in ten days. */
   private static final int SCRUBBED_PAGES = 256;
@@ -163,6 +163,17 @@ final class ClosedIds {
   }
 
   private void addPrints(int volume, IdList ids, LongPredicate wanted, Batch write) {
+    long[] sorted = sortedPrints(ids, sizes, secret, wanted);
+    int[] blocks = new int[sorted.length];
+    for (int i = 0; i < sorted.length; i++) {
+      blocks[i] = volume * sizes.blocks() + (int) (sorted[i] & ((1 << BLOCK_BITS) - 1));
+      sorted[i] >>>= BLOCK_BITS;
+    }
+    prints.add(sorted, blocks, write);
+  }
+
+  /** A volume's fingerprints, each followed by its block there in {@link #BLOCK_BITS}. */
+  static long[] sortedPrints(IdList ids, IdSizes sizes, IdSecret secret, LongPredicate wanted) {
     long[] sorted = new long[ids.size()];
     int count = 0;
     for (int block = 0; block * sizes.blockIds() < ids.size(); block++) {
@@ -177,11 +188,6 @@ final class ClosedIds {
     }
     sorted = count == sorted.length ? sorted : Arrays.copyOf(sorted, count);
     Arrays.sort(sorted);
-    int[] blocks = new int[count];
-    for (int i = 0; i < count; i++) {
-      blocks[i] = volume * sizes.blocks() + (int) (sorted[i] & ((1 << BLOCK_BITS) - 1));
-      sorted[i] >>>= BLOCK_BITS;
-    }
-    prints.add(sorted, blocks, write);
+    return sorted;
   }
 }

@@ -81,6 +81,11 @@ final class NewestIds {
     return stored == null ? 0 : new Decoder(stored).i64();
   }
 
+  /** Adds to a write the ids that follow so many others, and how many there are in all. */
+  static Batch put(Batch write, long first, long count, byte[] ids) {
+    return write.put(key(first), ids).put(COUNT_KEY, new Encoder().i64(count).toArray());
+  }
+
   Held held() {
     return held;
   }
@@ -105,8 +110,7 @@ final class NewestIds {
   void writeOut() {
     if (written < count || (written == count && !nextWrite.changes().isEmpty())) {
       byte[] ids = filling.encode(filling.size() - (int) (count - written), filling.size());
-      index.write(
-          nextWrite.put(key(written), ids).put(COUNT_KEY, new Encoder().i64(count).toArray()));
+      index.write(put(nextWrite, written, count, ids));
       nextWrite = new Batch();
       written = count;
     }

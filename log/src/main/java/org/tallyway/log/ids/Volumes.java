@@ -69,9 +69,19 @@ final class Volumes {
     try (ObjectWriter out = world.objects().local().create()) {
       List<Integer> ends = new ArrayList<>();
       encode(volume, ids, world.sizes(), secret, block -> ends.add((int) out.write(block).size()));
-      ObjectId object = out.finish(folder() + (volume < 0 ? "/old" : "/") + volume);
-      write.put(key(volume), new Listing(object, ids.firstSlot(), ends).toBytes());
+      list(
+          volume,
+          new Listing(out.finish(nameOf(world.lane(), volume)), ids.firstSlot(), ends),
+          write);
     }
+  }
+
+  static String nameOf(int lane, int volume) {
+    return folderOf(lane) + (volume < 0 ? "/old" : "/") + volume;
+  }
+
+  static void list(int volume, Listing listing, Batch write) {
+    write.put(key(volume), listing.toBytes());
   }
 
   static void encode(
@@ -86,8 +96,8 @@ final class Volumes {
 
   /** Has the volumes uploaded, checked and mended. The suppliers count those of each kind. */
   void keep(IntSupplier closed, IntSupplier old) {
-    world.objects().keep(folder(), catalog(closed, number -> number));
-    world.objects().keep(folder() + "/old", catalog(old, number -> -1 - number));
+    world.objects().keep(folderOf(world.lane()), catalog(closed, number -> number));
+    world.objects().keep(folderOf(world.lane()) + "/old", catalog(old, number -> -1 - number));
   }
 
   Listing listing(int volume) {
@@ -186,8 +196,8 @@ final class Volumes {
     };
   }
 
-  private String folder() {
-    return "lane-" + world.lane() + "/ids";
+  private static String folderOf(int lane) {
+    return "lane-" + lane + "/ids";
   }
 
   private static byte[] key(int volume) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,7 +45,7 @@ public final class Fingerprints implements AutoCloseable {
   /** The files that are being emptied, and how many of those below have had their share. */
   private final Map<FileSet.Place, Integer> emptying = new HashMap<>();
 
-  private long merges;
+  private final AtomicLong merges = new AtomicLong();
   private int scrubbedPlace;
   private int scrubbedPage;
 
@@ -154,6 +155,15 @@ public final class Fingerprints implements AutoCloseable {
     } else {
       mergeInto(top, _ -> Input.of(prints, blocks), write);
     }
+  }
+
+  /**
+   * For a program that builds an index: stores one of a tier's files, with entries as for {@link
+   * #add}. Several threads may each store their own.
+   */
+  public void fill(int tier, long[] prints, int[] blocks) {
+    var place = new FileSet.Place(tier, tiers.get(tier).fileOf(prints[0]));
+    mergeInto(place, _ -> Input.of(prints, blocks), new Batch());
   }
 
   /** Whether it should be tidied before more is added. */
@@ -269,7 +279,14 @@ public final class Fingerprints implements AutoCloseable {
     List<Range> lost = new ArrayList<>();
     Input own = files.at(place).map(file -> file.read(range, lost::add)).orElseGet(Input::none);
     PrintFile merged =
-        Merge.of(own, more.apply(lost::add), range, directory, merges++, tier.filterBits(), wanted);
+        Merge.of(
+            own,
+            more.apply(lost::add),
+            range,
+            directory,
+            merges.getAndIncrement(),
+            tier.filterBits(),
+            wanted);
     if (!lost.isEmpty()) {
       Losses all = losses.with(lost);
       write.put(LOSSES_KEY, all.toBytes());

@@ -1,15 +1,17 @@
 package org.tallyway.sandbox.scale.preload;
 
-import java.io.BufferedOutputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.IntBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
-import org.tallyway.protocol.counts.CountsTree;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.tallyway.archive.store.Bisection;
+import org.tallyway.protocol.crypto.Hash;
 
 /**
  * The order in which a preloaded log's accounts take turns. It is that of their tags, so that a
@@ -17,6 +19,8 @@ import org.tallyway.protocol.counts.CountsTree;
  */
 final class AccountOrder {
   private static final String FILE = "accounts";
+  private static final int LOT = 1 << 18;
+  private static final int PART_BITS = 14;
 
   private final IntBuffer accounts;
 
@@ -24,19 +28,46 @@ final class AccountOrder {
     this.accounts = accounts;
   }
 
-  static AccountOrder create(Path folder, History history, Accounts all) throws IOException {
-    long[] byTag = new long[history.subjects()];
-    Arrays.parallelSetAll(
-        byTag, i -> (long) CountsTree.bucketOf(all.passbook(i).tag()) << Integer.SIZE | i);
-    Arrays.sort(byTag);
-    try (var out =
-        new DataOutputStream(
-            new BufferedOutputStream(Files.newOutputStream(folder.resolve(FILE))))) {
-      for (long account : byTag) {
-        out.writeInt((int) account);
-      }
+  /** Also fills {@code tags} with the accounts' tags, in their order. */
+  static AccountOrder create(Path folder, Accounts all, Tags tags) throws IOException {
+    List<long[]> lots =
+        IntStream.range(0, Math.ceilDiv(tags.size(), LOT))
+            .parallel()
+            .mapToObj(lot -> byPart(all, lot * LOT, Math.min(tags.size(), (lot + 1) * LOT)))
+            .toList();
+    try (Arena arena = Arena.ofShared()) {
+      IntBuffer order =
+          MappedFile.create(folder.resolve(FILE), (long) tags.size() * Integer.BYTES, arena)
+              .asByteBuffer()
+              .asIntBuffer();
+      IntStream.range(0, 1 << PART_BITS)
+          .parallel()
+          .forEach(part -> place(part, lots, all, order, tags));
     }
     return open(folder);
+  }
+
+  /** Some accounts, each after the first bits of its tag. */
+  private static long[] byPart(Accounts all, int from, int to) {
+    return IntStream.range(from, to)
+        .mapToLong(i -> all.passbook(i).tag().w0() >>> (Long.SIZE - PART_BITS) << Integer.SIZE | i)
+        .sorted()
+        .toArray();
+  }
+
+  private static void place(int part, List<long[]> lots, Accounts all, IntBuffer order, Tags tags) {
+    int turn = 0;
+    Map<Hash, Integer> byTag = new TreeMap<>();
+    for (long[] lot : lots) {
+      int at = (int) Bisection.first(lot.length, i -> lot[(int) i] >>> Integer.SIZE >= part);
+      for (turn += at; at < lot.length && lot[at] >>> Integer.SIZE == part; at++) {
+        byTag.put(all.passbook((int) lot[at]).tag(), (int) lot[at]);
+      }
+    }
+    for (var account : byTag.entrySet()) {
+      tags.set(turn, account.getKey());
+      order.put(turn++, account.getValue());
+    }
   }
 
   static AccountOrder open(Path folder) throws IOException {

@@ -22,6 +22,9 @@ public record History(long leaves, int subjects) {
   /** About a second of the design load, in whole signed batches. */
   public static final int PER_WINDOW = 2 * BatchHeader.MAX_COUNT;
 
+  /** Stands for the long-serving account among the turns. */
+  static final int NO_TURN = -1;
+
   /** Three decisions a week for ten years. */
   private static final int LONG_SERVICE = 1500;
 
@@ -108,11 +111,28 @@ public record History(long leaves, int subjects) {
 
   /** The same account's decision before one whose ordinal is not 1. */
   long previous(long decision) {
-    if (isLongServing(decision)) {
-      return decision - longServingEvery();
+    return decisionOf(turnOf(decision).orElse(NO_TURN), ordinalOf(decision) - 1);
+  }
+
+  /** The decision in which the account with a turn, or with {@link #NO_TURN}, takes an ordinal. */
+  long decisionOf(int turn, long ordinal) {
+    if (turn == NO_TURN) {
+      return (ordinal - 1) * longServingEvery();
     }
-    long turns = turnsBefore(decision) - subjects;
+    long turns = (ordinal - 1) * subjects + turn;
     return turns + turns / (longServingEvery() - 1) + 1;
+  }
+
+  /** How many of the first decisions are not the long-serving account's. */
+  long turnsAmong(long decisions) {
+    return decisions - Math.ceilDiv(decisions, longServingEvery());
+  }
+
+  /** The end of the run of decisions from this one on whose links only rise. */
+  long endOfRun(long decision) {
+    return isLongServing(decision)
+        ? decision + 1
+        : Math.ceilDiv(decision, longServingEvery()) * longServingEvery();
   }
 
   private long turnsBefore(long decision) {

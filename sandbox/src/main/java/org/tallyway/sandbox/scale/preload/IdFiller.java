@@ -2,8 +2,13 @@ package org.tallyway.sandbox.scale.preload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdSizes;
@@ -11,7 +16,6 @@ import org.tallyway.log.ids.OfflineIds;
 import org.tallyway.log.store.IndexKeys;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.store.SavedMarker;
-import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.protocol.decision.Decision;
@@ -29,28 +33,47 @@ final class IdFiller implements AutoCloseable {
 
   private static final int PER_VOLUME = IdSizes.USUAL.volumeIds();
 
+  private final History history;
   private final KeyValue index;
+  private final Arena unsorted = Arena.ofShared();
   private final OfflineIds ids;
 
-  IdFiller(Path scratch, StoredObjects objects) {
+  IdFiller(Path scratch, History history) throws IOException {
+    this.history = history;
     index = RocksKeyValue.open(scratch.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE);
     ids =
         new OfflineIds(
-            index, new DiskDirectory(scratch.resolve(LaneStore.FINGERPRINTS)), objects, SECRET);
+            index,
+            new DiskDirectory(scratch.resolve(LaneStore.FINGERPRINTS)),
+            SECRET,
+            history.leaves(),
+            MappedFile.scratch(
+                scratch.resolve("unsorted"), history.leaves() * Long.BYTES, unsorted));
   }
 
   static byte[] volume(int number) {
     return OfflineIds.volume(SECRET, number, batches((long) number * PER_VOLUME, PER_VOLUME));
   }
 
-  void fill(History history, MadeObjects made) {
+  /** {@code own} gives a thread that may be held for long. */
+  CompletableFuture<?> fill(MadeObjects made, Executor cores, Executor own) {
     index.write(IndexKeys.flushed(new Batch(), History.slot(history.leaves())));
-    for (long first = 0; first < history.leaves(); first += PER_VOLUME) {
-      long number = first / PER_VOLUME;
-      ids.add(batches(first, Math.min(PER_VOLUME, history.leaves() - first)))
-          .ifPresent(
-              id -> made.add(id, Recipes.Piece.VOLUME_OF_IDS, number, List.of((int) id.size())));
-    }
+    return CompletableFuture.allOf(
+            IntStream.range(0, (int) Math.ceilDiv(history.leaves(), PER_VOLUME))
+                .mapToObj(number -> CompletableFuture.runAsync(() -> add(number, made), cores))
+                .toArray(CompletableFuture[]::new))
+        .thenRunAsync(ids::finish, own)
+        .thenRun(unsorted::close);
+  }
+
+  private void add(int number, MadeObjects made) {
+    long first = (long) number * PER_VOLUME;
+    long newer = history.leaves() / PER_VOLUME - 1 - number;
+    ids.add(
+        number,
+        batches(first, Math.min(PER_VOLUME, history.leaves() - first)),
+        (name, bytes) ->
+            made.add(name, newer, Recipes.Piece.VOLUME_OF_IDS, number, number + 1L, _ -> bytes));
   }
 
   /** A receipt that is signed again names its window's reservation. Any thread. */
@@ -61,7 +84,7 @@ final class IdFiller implements AutoCloseable {
   /** Links the index into a replica's state, and gives the marker that goes with it. */
   byte[] export(Path state, byte[] machineMarker) {
     ids.export(state.resolve(LaneStore.IDS), state.resolve(LaneStore.FINGERPRINTS));
-    return SavedMarker.founding(ids.count(), machineMarker);
+    return SavedMarker.founding(history.leaves(), machineMarker);
   }
 
   private static List<OfflineIds.Run> batches(long first, long count) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -40,7 +41,7 @@ import org.tallyway.runtime.store.KeyValue;
  */
 final class OfflineBoard {
   /** Each window takes a reservation and a seal. */
-  static final int WINDOWS_PER_BLOCK = 100;
+  private static final int WINDOWS_PER_BLOCK = 100;
 
   private static final long FIRST_UTC_MS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
 
@@ -55,16 +56,27 @@ final class OfflineBoard {
     store = new BoardStore(files, genesis);
   }
 
-  /** Reserves and seals the next windows in one block. */
+  /** Reserves and seals the next windows. */
   void confirm(List<Seal> seals) {
+    long firstMs = store.head().status().timeMs() + Block.MAX_GAP_MS;
+    IntStream.range(0, seals.size())
+        .parallel()
+        .boxed()
+        .flatMap(
+            i -> items(seals.get(i), firstMs + (long) i / WINDOWS_PER_BLOCK * Block.MAX_GAP_MS))
+        .map(item -> Bytes.wrap(item.toBytes()))
+        .toList()
+        .stream()
+        .gather(Gatherers.windowFixed(2 * WINDOWS_PER_BLOCK))
+        .forEach(this::runBlock);
+  }
+
+  private void runBlock(List<Bytes> items) {
     Status last = store.head().status();
     long timeMs = last.timeMs() + Block.MAX_GAP_MS;
     try (var packer = new ItemPacker()) {
-      seals.parallelStream()
-          .flatMap(seal -> items(seal, timeMs))
-          .map(item -> Bytes.wrap(item.toBytes()))
-          .toList()
-          .forEach(packer::add);
+      items.forEach(packer::add);
+
       var block =
           new Block(
               last.height() + 1,

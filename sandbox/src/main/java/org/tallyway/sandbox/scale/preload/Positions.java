@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import org.tallyway.archive.pack.StoredEntry;
+import org.tallyway.archive.store.Bisection;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -27,15 +29,19 @@ final class Positions implements Wire {
   static Positions of(History history, RawEntry sample) {
     var positions = new Positions();
     long position = 0;
-    int lastSpan = 0;
-    for (long decision = 0; decision < history.leaves(); decision++) {
-      int span = new StoredEntry(positions.linkFrom(decision, history), sample).span();
-      if (span != lastSpan) {
-        positions.runs.put(decision, new Run(position, span));
-      }
-      lastSpan = span;
-      position += span;
+    LongUnaryOperator spanOf =
+        decision -> new StoredEntry(positions.linkFrom(decision, history), sample).span();
+    for (long decision = 0; decision < history.leaves(); ) {
+      long first = decision;
+      int span = (int) spanOf.applyAsLong(first);
+      positions.runs.put(first, new Run(position, span));
+      long length =
+          Bisection.first(
+              history.endOfRun(first) - first, i -> spanOf.applyAsLong(first + i) != span);
+      decision += length;
+      position += length * span;
     }
+
     return positions;
   }
 

@@ -1,8 +1,7 @@
 package org.tallyway.sandbox.scale.preload;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.OfflineArchive;
 import org.tallyway.board.BoardNode;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Terms;
@@ -25,6 +25,7 @@ import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StorePlan;
 import org.tallyway.objects.StoreUrl;
 import org.tallyway.objects.StoredObjects;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.machine.StateDirectories;
@@ -48,6 +49,10 @@ import org.tallyway.sandbox.cluster.LocalNode;
 public final class Preload {
   /** The usual rate would keep the test stores busy making objects. */
   private static final Map<String, Long> SLOW_CHECKS = Map.of("store_check_kib_per_s", 16L);
+
+  /** The other cores are for the board and the counts, which each take one thread throughout. */
+  private static final int WORKERS =
+      Math.ceilDiv(Runtime.getRuntime().availableProcessors() * 7, 8);
 
   private final LocalCluster cluster;
   private final History history;
@@ -96,46 +101,85 @@ public final class Preload {
   /** Blocks until every node of this machine has its files. */
   public Built run(Path directory) throws IOException {
     requireNew(directory);
+    requireRoom(directory);
     long began = System.nanoTime();
     Path scratch = directory.resolve("preload");
     FileTrees.delete(scratch);
     Files.createDirectories(scratch.resolve(LaneStore.ARCHIVE));
-    Path seeded = Files.createDirectories(directory.resolve(SeededLog.FOLDER));
-    Accounts accounts = Accounts.of(operator);
-    var log = new SeededLog(history, accounts, AccountOrder.create(seeded, history, accounts));
-    var objects =
-        StoredObjects.localOnly(LocalFolder.withoutSyncs(scratch.resolve(LocalFolder.NAME)));
-    var made = new MadeObjects(objects.local(), keepsObjects);
+    var made =
+        new MadeObjects(LocalFolder.withoutSyncs(scratch.resolve(LocalFolder.NAME)), keepsObjects);
     Built built;
-    try (ExecutorService threads = Executors.newCachedThreadPool();
-        var ids = new IdFiller(scratch, objects);
-        KeyValue boardFiles = BoardNode.ON_DISK.open(scratch);
-        Archive archive =
-            Archive.openOnDisk(0, scratch.resolve(LaneStore.ARCHIVE), threads)
-                .keepHistoryIn(objects, threads)) {
-      var indexed = CompletableFuture.runAsync(() -> ids.fill(history, made), threads);
-      var positions = supplyAsync(() -> Positions.of(history, log.window(0).getFirst()), threads);
+    try (var ids = new IdFiller(scratch, history);
+        KeyValue boardFiles = BoardNode.ON_DISK.open(scratch)) {
       var board =
           new OfflineBoard(
               boardFiles, cluster.trust().genesis(), operator.signingKeys().getFirst());
-      new WindowFiller(history.windows(), log, archive, made).fill(board, threads, progress);
-      board.mirrorInto(archive, partyKeys(), ids::note);
-      indexed.join();
-      new Recipes(positions.join(), made.recipes()).save(seeded);
-      install(archive, ids, boardFiles, made);
-      built =
-          new Built(
-              history.leaves(),
-              archive.sealedWindows(),
-              archive.subjects(),
-              made.recipes().size(),
-              made.recipes().stream().mapToLong(recipe -> recipe.id().size()).sum(),
-              FileTrees.walk(scratch).stream().mapToLong(file -> file.toFile().length()).sum(),
-              Duration.ofNanos(System.nanoTime() - began).toSeconds());
+      WindowFiller windows = buildPacked(directory, scratch, made, ids, board);
+      try (Archive archive =
+          Archive.openOnDisk(0, scratch.resolve(LaneStore.ARCHIVE), Runnable::run)
+              .keepHistoryIn(StoredObjects.localOnly(made.folder), Runnable::run)) {
+        windows.addRecent(archive);
+        board.mirrorInto(archive, partyKeys(), ids::note);
+        install(archive, ids, boardFiles, made);
+        built =
+            new Built(
+                history.leaves(),
+                archive.sealedWindows(),
+                archive.subjects(),
+                made.recipes().size(),
+                made.recipes().stream().mapToLong(recipe -> recipe.id().size()).sum(),
+                FileTrees.walk(scratch).stream().mapToLong(file -> file.toFile().length()).sum(),
+                Duration.ofNanos(System.nanoTime() - began).toSeconds());
+      }
     }
     FileTrees.delete(scratch);
     history.save(directory);
     return built;
+  }
+
+  /** Builds the ids, and all that lies before the end of the last object. */
+  private WindowFiller buildPacked(
+      Path directory, Path scratch, MadeObjects made, IdFiller ids, OfflineBoard board)
+      throws IOException {
+    Path seeded = Files.createDirectories(directory.resolve(SeededLog.FOLDER));
+    Accounts accounts = Accounts.of(operator);
+    try (Arena arena = Arena.ofShared();
+        var archive = new OfflineArchive(0, scratch.resolve(LaneStore.ARCHIVE));
+        ExecutorService own = Executors.newCachedThreadPool();
+        ExecutorService cores = Executors.newFixedThreadPool(WORKERS)) {
+      var tags =
+          new Tags(
+              MappedFile.scratch(
+                  scratch.resolve("tags"), (long) history.subjects() * Hash.BYTES, arena));
+      var log = new SeededLog(history, accounts, AccountOrder.create(seeded, accounts, tags));
+      var positions = Positions.of(history, log.window(0).getFirst());
+      var counts =
+          new SeededCounts(history, tags, accounts.passbook(history.longServingAccount()).tag());
+      var windows = new WindowFiller(history, log, positions, made, board::confirm);
+      var counted =
+          CompletableFuture.runAsync(
+              () -> counts.fill(archive, windows.packedDecisions(), positions), own);
+      // The pool works in this order, so that the fingerprints are sorted while objects are made.
+      windows.beginRoots(counts, cores);
+      CompletableFuture<?> indexed = ids.fill(made, cores, own);
+      windows.beginObjects(cores);
+      windows.addPacked(archive, progress);
+      CompletableFuture.allOf(counted, indexed).join();
+      archive.finish();
+      new Recipes(positions, made.recipes()).save(seeded);
+      return windows;
+    }
+  }
+
+  /** A mapped file that the disk cannot hold would end the program with no explanation. */
+  private void requireRoom(Path directory) throws IOException {
+    long needed = history.leaves() * (keepsObjects ? 240 : 20) + history.subjects() * 90L;
+    if (Files.getFileStore(directory).getUsableSpace() < needed) {
+      throw new ConfigException(
+          directory,
+          "this history needs " + Math.ceilDiv(needed, 1_000_000_000) + " GB of disk",
+          "Free some, or give smaller sizes.");
+    }
   }
 
   private void requireNew(Path directory) throws IOException {

@@ -7,12 +7,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.tallyway.archive.store.Bisection;
-import org.tallyway.objects.LocalFolder;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.ObjectId;
-import org.tallyway.runtime.store.ObjectRead;
 
 /** What a test store needs in order to make a preloaded lane's objects again: 4 bytes a window. */
 record Recipes(Positions positions, List<Recipe> objects) implements Wire {
@@ -30,11 +28,6 @@ record Recipes(Positions positions, List<Recipe> objects) implements Wire {
    */
   record Recipe(ObjectId id, int lastByte, Piece piece, long firstPiece, List<Integer> ends)
       implements Wire {
-    /** For an object whose file is still there. */
-    static Recipe of(ObjectId id, LocalFolder folder, Piece piece, long first, List<Integer> ends) {
-      var last = (ObjectRead.Found<byte[]>) folder.read(id, id.size() - 1, 1);
-      return new Recipe(id, Byte.toUnsignedInt(last.value()[0]), piece, first, ends);
-    }
 
     static Recipe decode(Decoder in) {
       return new Recipe(

@@ -2,6 +2,7 @@ package org.tallyway.sandbox.scale.preload;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -12,6 +13,7 @@ import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.merkle.Frontier;
 import org.tallyway.protocol.merkle.MemoryTree;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.Leaf;
@@ -52,21 +54,29 @@ public final class SeededLog {
     return LongStream.range(first, first + History.PER_WINDOW).mapToObj(this::entry).toList();
   }
 
-  /** A window's part of the object that holds it. */
-  byte[] packed(long window, Positions positions) {
+  /** A window as its object holds it. */
+  record Packed(Frontier frontier, List<byte[]> blocks) {
+    byte[] bytes() {
+      var out = new Encoder(blocks.stream().mapToInt(block -> block.length).sum());
+      blocks.forEach(out::raw);
+      return out.toArray();
+    }
+  }
+
+  Packed packed(long window, Positions positions) {
     List<RawEntry> entries = window(window);
     var tree = new MemoryTree();
     entries.forEach(entry -> tree.add(Merkle.leaf(entry.leaf().array())));
-    var out = new Encoder();
+    List<byte[]> blocks = new ArrayList<>();
     for (int index = 0; index < entries.size(); index += Block.SLOTS) {
       long first = window * History.PER_WINDOW + index;
       var block = new BlockWriter(History.slot(first), positions.of(first));
       for (int i = 0; i < Block.SLOTS; i++) {
         block.add(new StoredEntry(positions.linkFrom(first + i, history), entries.get(index + i)));
       }
-      out.raw(block.finish(entries.size(), Windows.withVoids(entries.size(), tree)));
+      blocks.add(block.finish(entries.size(), Windows.withVoids(entries.size(), tree)));
     }
-    return out.toArray();
+    return new Packed(Frontier.of(entries.size(), tree), blocks);
   }
 
   private RawEntry entry(long number) {

@@ -159,7 +159,7 @@ public final class SeededStore implements AutoCloseable {
     }
     byte[] made =
         switch (name.kind()) {
-          case WINDOW -> log.packed(name.number(), positions);
+          case WINDOW -> log.packed(name.number(), positions).bytes();
           case VOLUME_OF_IDS -> IdFiller.volume((int) name.number());
         };
     synchronized (kept) {

@@ -1,103 +1,145 @@
 package org.tallyway.sandbox.scale.preload;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.OfflineArchive;
 import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.pack.BlockRow;
 import org.tallyway.archive.pack.PackedWindows;
-import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.archive.window.Packer;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Frontier;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.store.ObjectId;
 
 /**
- * Takes a history's windows through the archive and the board. While the archive appends one lot,
- * other threads encrypt the next, confirm the last on the board, and pack earlier ones.
+ * Makes a history's objects side by side, and gives their windows to the archive and the board in
+ * order. The windows after the last object go through a real archive, which checks their ordinals.
  */
 final class WindowFiller {
-  private static final int LOT = OfflineBoard.WINDOWS_PER_BLOCK;
-
-  /** About half a million decisions. */
-  private static final int LOTS_BETWEEN_SAVES = 10;
-
   private static final int PROGRESS_LINES = 20;
-  private static final int BLOCKS_PER_WINDOW = History.PER_WINDOW / Block.SLOTS;
 
-  private final long windows;
+  /** Each run of counts roots begins by hashing every account. */
+  private static final int RUNS_OF_ROOTS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
+
+  private record Made(ObjectId id, List<BlockRow> blocks, List<Frontier> frontiers) {}
+
+  private final History history;
   private final SeededLog log;
-  private final Archive archive;
-  private final MadeObjects made;
-  private long objectsTaken;
-  private long windowsTaken;
+  private final Positions positions;
+  private final MadeObjects objects;
+  private final Consumer<List<Seal>> board;
 
-  WindowFiller(long windows, SeededLog log, Archive archive, MadeObjects made) {
-    this.windows = windows;
+  /** The first window of each object, and then the first that is in none. */
+  private final List<Long> starts = new ArrayList<>();
+
+  private final List<CompletableFuture<List<Hash>>> roots = new ArrayList<>();
+  private final Queue<CompletableFuture<Made>> made = new ArrayDeque<>();
+
+  WindowFiller(
+      History history,
+      SeededLog log,
+      Positions positions,
+      MadeObjects objects,
+      Consumer<List<Seal>> board) {
+    this.history = history;
     this.log = log;
-    this.archive = archive;
-    this.made = made;
+    this.positions = positions;
+    this.objects = objects;
+    this.board = board;
+    for (long at = 0; at < history.windows(); at = Packer.endOfObject(at, History.PER_WINDOW)) {
+      starts.add(at);
+    }
   }
 
-  void fill(OfflineBoard board, Executor threads, Consumer<String> progress) {
-    archive.keepCountsFrom(windows);
-    CompletableFuture<?> confirmed = completedFuture(true);
-    CompletableFuture<?> packed = completedFuture(true);
-    CompletableFuture<List<List<RawEntry>>> next = encrypt(0, threads);
-    long lots = Math.ceilDiv(windows, LOT);
-    for (long done = 1; done <= lots; done++) {
-      List<List<RawEntry>> lot = next.join();
-      next = encrypt(done * LOT, threads);
-      List<CompletableFuture<Seal>> seals = lot.stream().map(this::append).toList();
-      confirmed.join();
-      confirmed =
-          CompletableFuture.runAsync(
-              () -> board.confirm(seals.stream().map(CompletableFuture::join).toList()), threads);
-      if (done % LOTS_BETWEEN_SAVES == 0 || done == lots) {
-        confirmed.join();
-        packed.join();
-        save();
-        packed = CompletableFuture.runAsync(archive::pack, threads);
+  long packedDecisions() {
+    return starts.getLast() * History.PER_WINDOW;
+  }
+
+  void beginRoots(SeededCounts counts, Executor cores) {
+    for (int run = 0; run < RUNS_OF_ROOTS; run++) {
+      long first = starts.getLast() * run / RUNS_OF_ROOTS;
+      long end = starts.getLast() * (run + 1) / RUNS_OF_ROOTS;
+      roots.add(supplyAsync(() -> counts.roots(first, end), cores));
+    }
+  }
+
+  void beginObjects(Executor cores) {
+    IntStream.range(0, starts.size() - 1)
+        .forEach(number -> made.add(supplyAsync(() -> make(number), cores)));
+  }
+
+  /** Waits for each object in turn. */
+  void addPacked(OfflineArchive archive, Consumer<String> progress) {
+    Iterator<Hash> countsRoots = roots.stream().flatMap(run -> run.join().stream()).iterator();
+    for (long window = 0, lines = 0; !made.isEmpty(); ) {
+      Made object = made.remove().join();
+      List<Seal> seals = new ArrayList<>();
+      for (Frontier frontier : object.frontiers()) {
+        seals.add(new Seal(0, window++, frontier, countsRoots.next()));
       }
-      if (done % Math.ceilDiv(lots, PROGRESS_LINES) == 0) {
-        progress.accept(100 * done / lots + "% of the leaves are written.");
+      archive.addObject(
+          object.id(), object.blocks(), seals, positions.of(window * History.PER_WINDOW));
+      board.accept(seals);
+      if (window * PROGRESS_LINES / history.windows() > lines) {
+        lines = window * PROGRESS_LINES / history.windows();
+        progress.accept(100 * lines / PROGRESS_LINES + "% of the leaves are written.");
       }
     }
-    packed.join();
-    save();
   }
 
-  private CompletableFuture<List<List<RawEntry>>> encrypt(long firstWindow, Executor threads) {
-    long end = Math.min(windows, firstWindow + LOT);
-    return supplyAsync(
-        () -> LongStream.range(firstWindow, end).parallel().mapToObj(log::window).toList(),
-        threads);
-  }
-
-  private CompletableFuture<Seal> append(List<RawEntry> window) {
-    Halt.check(
-        archive.append(window).isEmpty(), "a preloaded entry carries its tag's next ordinal");
-    return archive.closeWindow();
-  }
-
-  private void save() {
-    archive.persist(new byte[0]).join();
-    PackedWindows packed = archive.packed();
-    while (objectsTaken < packed.saved().objects()) {
-      ObjectId id = packed.object(objectsTaken++);
-      long first = windowsTaken;
-      List<Integer> ends = new ArrayList<>();
-      while (ends.isEmpty() || ends.getLast() < id.size()) {
-        BlockRow last = packed.block(++windowsTaken * BLOCKS_PER_WINDOW - 1);
-        ends.add((int) last.offset() + last.length());
-      }
-      made.add(id, Recipes.Piece.WINDOW, first, ends);
+  void addRecent(Archive archive) {
+    archive.keepCountsFrom(history.windows());
+    List<Seal> seals = new ArrayList<>();
+    for (long window = starts.getLast(); window < history.windows(); window++) {
+      Halt.check(
+          archive.append(log.window(window)).isEmpty(),
+          "a preloaded entry carries its tag's next ordinal");
+      seals.add(archive.closeWindow().join());
     }
+    board.accept(seals);
+  }
+
+  private Made make(int number) {
+    List<BlockRow> blocks = new ArrayList<>();
+    List<Frontier> frontiers = new ArrayList<>();
+    LongFunction<byte[]> pieces =
+        window -> {
+          SeededLog.Packed packed = log.packed(window, positions);
+          frontiers.add(packed.frontier());
+          long first = window * History.PER_WINDOW;
+          for (byte[] block : packed.blocks()) {
+            long offset =
+                blocks.isEmpty() ? 0 : blocks.getLast().offset() + blocks.getLast().length();
+            blocks.add(
+                BlockRow.of(History.slot(first), positions.of(first), number, offset, block));
+            first += Block.SLOTS;
+          }
+          return packed.bytes();
+        };
+    long first = starts.get(number);
+    long end = starts.get(number + 1);
+    ObjectId id =
+        objects.add(
+            PackedWindows.nameOf(0, first, end),
+            starts.size() - 2L - number,
+            Recipes.Piece.WINDOW,
+            first,
+            end,
+            pieces);
+    return new Made(id, blocks, frontiers);
   }
 }

@@ -28,6 +28,7 @@
     <module>ledger</module>
     <module>gateway</module>
     <module>watch</module>
+    <module>records</module>
     <module>migrate</module>
     <module>sandbox-bank</module>
     <module>sandbox</module>
@@ -115,6 +116,18 @@
           <exclusion>
             <groupId>*</groupId>
             <artifactId>*</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
+        <groupId>blue.strategic.parquet</groupId>
+        <artifactId>parquet-floor</artifactId>
+        <version>2.3</version>
+        <!-- It is Apache Parquet without Hadoop. Exports use only Snappy. -->
+        <exclusions>
+          <exclusion>
+            <groupId>com.github.luben</groupId>
+            <artifactId>zstd-jni</artifactId>
           </exclusion>
         </exclusions>
       </dependency>
@@ -237,6 +250,11 @@
       </dependency>
       <dependency>
         <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-records</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
         <artifactId>tallyway-watch</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -307,6 +325,8 @@
             <AWS_SECRET_ACCESS_KEY>dummy</AWS_SECRET_ACCESS_KEY>
             <AWS_REGION>us-east-1</AWS_REGION>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            <!-- A test that needs the index asks for it as it starts its cluster. -->
+            <TALLYWAY_INDEX>false</TALLYWAY_INDEX>
           </environmentVariables>
           <systemPropertyVariables>
             <tallyway.root>${maven.multiModuleProjectDirectory}</tallyway.root>

@@ -27,6 +27,14 @@
     </dependency>
     <dependency>
       <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-records</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>blue.strategic.parquet</groupId>
+      <artifactId>parquet-floor</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
       <artifactId>tallyway-testkit</artifactId>
       <scope>test</scope>
     </dependency>

@@ -157,6 +157,7 @@ public final class Joining {
     Trust trust = pinnedTrust(files);
     List<Node> nodes = ownNodes(files, trust);
     nodes.forEach(node -> certify(files, trust, authority, node));
+    IndexSetup.renewCertificate(files);
     return nodes;
   }
 

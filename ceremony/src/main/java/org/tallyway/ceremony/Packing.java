@@ -30,14 +30,7 @@ public final class Packing {
    */
   public static void pack(NodeConfig node, PartyDirectory to, UnaryOperator<Path> markerIn)
       throws IOException {
-    if (Files.exists(to.card())
-        || (Files.exists(to.trust())
-            && !Trust.read(to.trust()).genesis().equals(node.trust().genesis()))) {
-      throw new ConfigException(
-          to.root(),
-          "it is a party's own directory, or another deployment's",
-          "Give --out a new one.");
-    }
+    requireFitFor(node.trust(), to);
     node.credentials().requireBegun(node.files().credentials(node.name()), Instant.now());
     Path from = node.files().root();
     for (Path needed : needs(node)) {
@@ -59,6 +52,17 @@ public final class Packing {
     }
   }
 
+  static void requireFitFor(Trust trust, PartyDirectory to) {
+    if (Files.exists(to.card())
+        || (Files.exists(to.trust())
+            && !Trust.read(to.trust()).genesis().equals(trust.genesis()))) {
+      throw new ConfigException(
+          to.root(),
+          "it is a party's own directory, or another deployment's",
+          "Give --out a new one.");
+    }
+  }
+
   private static List<Path> needs(NodeConfig node) {
     PartyDirectory files = node.files();
     List<Path> needs = new ArrayList<>(List.of(files.node(node.name()), files.token(Token.ADMIN)));
@@ -67,6 +71,7 @@ public final class Packing {
       case LEDGER, WATCH -> needs.add(files.accountKey());
       case BANK -> needs.add(files.token(Token.SANDBOX));
       case LOG -> {
+        needs.addAll(IndexSetup.sharedWithLog(files));
         needs.addAll(List.of(files.token(Token.LOG), files.signingKeys()));
         Stream.of(files.token(Token.GATEWAY)).filter(Files::exists).forEach(needs::add);
       }

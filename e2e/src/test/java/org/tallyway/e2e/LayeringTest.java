@@ -26,7 +26,7 @@ class LayeringTest {
           List.of("runtime"),
           List.of("client", "replication", "objects", "ceremony", "csv", "spend"),
           List.of("archive", "ledgerapi"),
-          List.of("board", "log", "ledger", "gateway", "watch", "reconcile"),
+          List.of("board", "log", "ledger", "gateway", "watch", "reconcile", "records"),
           List.of("sandbox", "migrate"),
           List.of("cli"));
 

@@ -323,6 +323,7 @@ public final class NodeContext implements AutoCloseable {
                   case PUBLIC, PROBE -> _ -> true;
 
                   case GATEWAY -> acceptingOnceKnown(Token.GATEWAY);
+                  case INDEX -> acceptingOnceKnown(Token.INDEX);
                   case ADMIN -> accepting(Token.ADMIN);
                   case SANDBOX -> accepting(Token.SANDBOX);
                   default -> accepting(token);

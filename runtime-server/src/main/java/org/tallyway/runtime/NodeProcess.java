@@ -5,8 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.tallyway.runtime.config.IndexSettings;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.NodeLock;
+import org.tallyway.runtime.config.PartyDirectory;
 
 /** Gives this whole process to one node. */
 public final class NodeProcess {
@@ -21,9 +24,7 @@ public final class NodeProcess {
    * throwing what kept the node from starting.
    */
   public static void run(NodeConfig config, Function<NodeContext, RunningNode> role) {
-    System.getProperties().putIfAbsent("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
-    LogRation.install();
-    Halt.install();
+    takeOver();
     watchForSnapshots();
     HeapBacking.fillIfAsked();
     try (var _ = NodeLock.acquire(config.files(), config.name())) {
@@ -34,6 +35,22 @@ public final class NodeProcess {
       note(config.name() + " is serving " + config.self().url());
       new CompletableFuture<Void>().join();
     }
+  }
+
+  /** Runs the operator's index in the same way. */
+  public static void runIndex(PartyDirectory files, Supplier<RunningNode> start) {
+    takeOver();
+    try (var _ = NodeLock.acquire(files, IndexSettings.NAME)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(start.get()::close, "stop"));
+      note("The index is serving");
+      new CompletableFuture<Void>().join();
+    }
+  }
+
+  private static void takeOver() {
+    System.getProperties().putIfAbsent("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
+    LogRation.install();
+    Halt.install();
   }
 
   private static void watchForSnapshots() {

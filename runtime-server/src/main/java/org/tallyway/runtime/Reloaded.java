@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
 import org.tallyway.runtime.config.ConfigException;
 
 /** The content of a file, kept up to date. A change that cannot be read leaves the old in use. */
-final class Reloaded<T> implements Supplier<T> {
+public final class Reloaded<T> implements Supplier<T> {
   private static final System.Logger LOG = System.getLogger(Reloaded.class.getName());
 
   private final Path file;
@@ -24,7 +24,7 @@ final class Reloaded<T> implements Supplier<T> {
   private volatile T value;
   private volatile Optional<String> problem = Optional.empty();
 
-  Reloaded(Path file, Supplier<T> reader) {
+  public Reloaded(Path file, Supplier<T> reader) {
     this.file = file;
     this.reader = reader;
     stamp = stamp(file);
@@ -41,7 +41,7 @@ final class Reloaded<T> implements Supplier<T> {
     return problem;
   }
 
-  void onChange(Consumer<T> listener) {
+  public void onChange(Consumer<T> listener) {
     listeners.add(listener);
   }
 
@@ -49,7 +49,7 @@ final class Reloaded<T> implements Supplier<T> {
    * Reads the file again if it has changed, or could not be used: what mends it, such as a new
    * owner, need not show. It touches the disk, so call it from no loop.
    */
-  synchronized void refresh() {
+  public synchronized void refresh() {
     String now = stamp(file);
     if (now.equals(stamp) && problem.isEmpty()) {
       return;

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       InitJoinCommand.class,
       InitPackCommand.class,
       InitNodeCommand.class,
+      InitIndexCommand.class,
       InitSeatCommand.class,
       InitMergeCommand.class,
       InitSandboxCommand.class

@@ -3,10 +3,14 @@ package org.tallyway.cli.deploy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
+import org.tallyway.ceremony.IndexSetup;
 import org.tallyway.ceremony.Packing;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.replication.GroupMarker;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.IndexSettings;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.PartyDirectory;
 import picocli.CommandLine.Command;
@@ -33,16 +37,27 @@ public final class InitPackCommand extends Subcommand {
 
   @Override
   protected Exit run() throws IOException {
+    var pack = new PartyDirectory(to.toAbsolutePath().normalize());
+    Optional<PartyDirectory> index = node.ofIndex();
+    if (index.isPresent()) {
+      Address address = IndexSettings.read(index.get()).address();
+      IndexSetup.pack(index.get(), pack);
+      return packed(IndexSettings.NAME, address);
+    }
     NodeConfig config = node.config();
-    Packing.pack(config, new PartyDirectory(to.toAbsolutePath().normalize()), GroupMarker::in);
+    Packing.pack(config, pack, GroupMarker::in);
+    return packed(config.name(), config.self().httpAddress());
+  }
+
+  private Exit packed(String name, Address address) {
     report(
         Map.of("out", to.toString()),
         "Move "
             + to
             + " to "
-            + config.self().httpAddress().host()
+            + address.host()
             + ", keeping its modes, and give it to `tallyway node "
-            + config.name()
+            + name
             + "` as --dir.");
     return Exit.DONE;
   }

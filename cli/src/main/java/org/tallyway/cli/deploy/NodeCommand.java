@@ -3,6 +3,7 @@ package org.tallyway.cli.deploy;
 import java.io.IOException;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.records.IndexNode;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.runtime.NodeProcess;
 import org.tallyway.runtime.config.NodeConfig;
@@ -21,6 +22,7 @@ public final class NodeCommand extends Subcommand {
 
   @Override
   protected Exit run() throws IOException {
+    node.ofIndex().ifPresent(files -> NodeProcess.runIndex(files, () -> new IndexNode(files)));
     NodeConfig config = node.config();
     GroupMarker.fetch(config);
     NodeProcess.run(config, Roles::start);

@@ -70,6 +70,16 @@ public final class UpCommand extends Subcommand {
       description = "Give this board node's seat to a new party, while the cluster pays.")
   private @Nullable String leaver;
 
+  @Option(
+      names = "--index",
+      order = 12,
+      negatable = true,
+      defaultValue = "${env:TALLYWAY_INDEX:-true}",
+      fallbackValue = "true",
+      description =
+          "Start the index for search, totals and export. Default: yes, unless TALLYWAY_INDEX is false")
+  private boolean indexed;
+
   private record Report(
       String fingerprint, int nodes, int started, boolean suspended, String dir) {}
 
@@ -141,7 +151,12 @@ public final class UpCommand extends Subcommand {
   private int start(boolean cheating) throws IOException, InterruptedException {
     LocalCluster cluster = where.open(cheating);
     try (var network = new Network(cluster::trust)) {
-      return new Startup(cluster, network.loop(), network.http(), patience()).run();
+      Optional<Process> index = indexed ? cluster.index().start(cluster) : Optional.empty();
+      int started = new Startup(cluster, network.loop(), network.http(), patience()).run();
+      if (index.isPresent() && cluster.whole()) {
+        cluster.index().await(index.get(), cluster, network.http());
+      }
+      return started;
     }
   }
 

@@ -7,13 +7,13 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.StatementSink;
+import org.tallyway.csv.SpreadsheetText;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -23,20 +23,13 @@ import org.tallyway.runtime.text.Money;
 
 /** Writes a statement for a spreadsheet, where text must stay text and amounts be numbers. */
 final class StatementCsv implements StatementSink {
-  /** Tells a spreadsheet that the file is UTF-8. */
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
-
-  /** What a spreadsheet could take for a formula, a number, a date or a truth value. */
-  private static final Pattern NOT_PLAIN_TEXT =
-      Pattern.compile(
-          "(?is)\\P{L}.*|true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\\W*\\d.*");
 
   private final CSVPrinter out;
   private final Genesis genesis;
   private final Holds holds = new Holds();
 
   StatementCsv(Writer file, Genesis genesis) throws IOException {
-    file.write(BYTE_ORDER_MARK);
+    file.write(SpreadsheetText.BYTE_ORDER_MARK);
     out =
         new CSVPrinter(file, CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get());
     this.genesis = genesis;
@@ -67,19 +60,11 @@ final class StatementCsv implements StatementSink {
         "replaces");
   }
 
-  /** The text, behind an apostrophe if a spreadsheet would otherwise make something else of it. */
-  static String asText(@Nullable String text) {
-    if (text == null) {
-      return "";
-    }
-    return NOT_PLAIN_TEXT.matcher(text).matches() ? "'" + text : text;
-  }
-
   @Override
   public void entry(StatementEntry entry) throws IOException {
     Optional<Decision> decision = entry.decision();
     Function<Function<Decision, @Nullable String>, String> text =
-        field -> decision.isPresent() ? asText(field.apply(decision.get())) : "";
+        field -> decision.isPresent() ? SpreadsheetText.of(field.apply(decision.get())) : "";
     out.printRecord(
         entry.sealedAt().toString(),
         decision.map(its -> its.kind().code()).orElse("unreadable"),

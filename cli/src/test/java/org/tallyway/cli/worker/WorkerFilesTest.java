@@ -18,6 +18,7 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.client.saved.ItemVerifier;
 import org.tallyway.client.saved.Verified;
+import org.tallyway.csv.SpreadsheetText;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.receipt.Receipt;
@@ -46,13 +47,13 @@ class WorkerFilesTest {
   @ValueSource(
       strings = {"=1+1", "+1", "-1", "@cell", "\t=1", " =1", "00123", "1E5", "TRUE", "Mar-5"})
   void textThatASpreadsheetWouldReinterpretIsMarkedAsText(String text) {
-    assertEquals("'" + text, StatementCsv.asText(text));
+    assertEquals("'" + text, SpreadsheetText.of(text));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"week 1 trips", "DE89370400440532013000", "Émile", "marketing bonus"})
   void ordinaryTextIsExportedAsItIs(String text) {
-    assertEquals(text, StatementCsv.asText(text));
+    assertEquals(text, SpreadsheetText.of(text));
   }
 
   @Test

@@ -41,6 +41,26 @@ public final class InTurn {
    * answer.
    */
   public JsonValue ask(Function<URI, Request> request, String ifSilent) {
+    return Json.parse(askForBytes(request, ifSilent));
+  }
+
+  /**
+   * For heavy reading: begins from now on with a node that is ready and does not lead, if there is
+   * one.
+   */
+  public void startWithFollower() {
+    for (int i = 0; nodes.size() > 1 && i < nodes.size(); i++) {
+      if (health(nodes.get(i)) instanceof HttpResult.Answered(Response health)
+          && health.status() == 200
+          && !Json.parse(health.body()).bool("leader")) {
+        first = i;
+        return;
+      }
+    }
+  }
+
+  /** As {@link #ask}, for an answer in any form. */
+  public byte[] askForBytes(Function<URI, Request> request, String ifSilent) {
     Problem last = Problem.unavailable(ifSilent);
     var reasons = new LinkedHashSet<String>();
     var order = new ArrayList<>(nodes);
@@ -56,7 +76,7 @@ public final class InTurn {
           first = nodes.indexOf(node);
         }
         if (response.status() == 200) {
-          return Json.parse(response.body());
+          return response.body();
         }
         last = Problem.from(response);
         if (response.status() < 500) {
@@ -71,7 +91,10 @@ public final class InTurn {
   }
 
   private boolean isSilent(URI node) {
-    return !(http.send(Request.get(node, "/health", SIGN_OF_LIFE)).join()
-        instanceof HttpResult.Answered);
+    return !(health(node) instanceof HttpResult.Answered);
+  }
+
+  private HttpResult health(URI node) {
+    return http.send(Request.get(node, "/health", SIGN_OF_LIFE)).join();
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
@@ -42,10 +43,19 @@ public final class LogRoutes {
 
   private LogRoutes() {}
 
+  /** For a log that has no index. */
   public static void addTo(Routes routes, LogCore core, Operator operator) {
+    addTo(
+        routes,
+        core,
+        operator,
+        call -> call.respond(Problem.unavailable("This log has no index.").response()));
+  }
+
+  static void addTo(Routes routes, LogCore core, Operator operator, Consumer<Exchange> search) {
     routes.get("/v1/keys", Access.TOKEN, exchange -> exchange.respond(keys(operator)));
     routes.post(DECISIONS_PATH, Access.TOKEN, exchange -> decide(exchange, core));
-    new PayoutRoutes(core.payouts()).addTo(routes, exchange -> introducing(exchange, core));
+    new PayoutRoutes(core.payouts(), search).addTo(routes, exchange -> introducing(exchange, core));
     routes.get("/v1/lanes", Access.TOKEN, exchange -> give(Control.Order.LOOK, exchange, core));
     routes.post("/v1/pause", Access.TOKEN, exchange -> give(Control.Order.PAUSE, exchange, core));
     routes.post("/v1/resume", Access.TOKEN, exchange -> give(Control.Order.RESUME, exchange, core));

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionJson;
@@ -61,9 +62,12 @@ public final class PayoutRoutes {
           PaymentJson::write);
 
   private final Payouts payouts;
+  private final Consumer<Exchange> search;
   private final OpenBatches openBatches;
 
-  public PayoutRoutes(Payouts payouts) {
+  /** {@code search} answers what only the index can. */
+  public PayoutRoutes(Payouts payouts, Consumer<Exchange> search) {
+    this.search = search;
     this.payouts = payouts;
     openBatches = new OpenBatches(payouts);
   }
@@ -167,6 +171,12 @@ public final class PayoutRoutes {
   }
 
   private void look(Exchange call) {
+    if (Stream.of("worker", "account", "reference", "batch")
+        .anyMatch(name -> call.parameter(name) != null)) {
+      Optional.ofNullable(call.parameter("bank")).ifPresent(payouts::knownBank);
+      search.accept(call);
+      return;
+    }
     String id = call.parameter("id");
     if (id == null) {
       call.takesOnly("outcome", "needs_person", "older_than_s", "bank", "after");
@@ -195,7 +205,8 @@ public final class PayoutRoutes {
         Optional.ofNullable(call.parameter("outcome")).map(PaymentOutcome::of);
     boolean needsPerson = call.number("needs_person", 0) != 0;
     if (outcome.isEmpty() && !needsPerson) {
-      throw Problem.badRequest("Give 'id', 'outcome' or 'needs_person=1'.");
+      throw Problem.badRequest(
+          "Give 'id', 'worker', 'bank' with 'account', 'reference', 'batch', 'outcome' or 'needs_person=1'.");
     }
     return new PayoutFilter(
         outcome,

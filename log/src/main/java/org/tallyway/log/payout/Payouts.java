@@ -56,6 +56,7 @@ public final class Payouts {
   private final Questions questions;
   private final Followers.Helpers following;
   private final Resuming resuming;
+  private final LanePages pages;
   private final Attention attention;
 
   /**
@@ -97,6 +98,7 @@ public final class Payouts {
 
     var answers = new LaneAnswers(world, lane, earlier, barring, awaited);
     answers.serveOn(leaders);
+    pages = new LanePages(world, lane, leaders, barring, notes);
     new ReservationDesk(world, barring, notes, answers, leaders.loop()).serveOn(leaders);
     EarlierFollowers.serveOn(leaders, answers, world.operator());
     resuming = new Resuming(world, lane.number(), notes, questions, working);
@@ -355,6 +357,10 @@ public final class Payouts {
 
   long nowMs() {
     return world.rules().clock().millis();
+  }
+
+  public LanePages pages() {
+    return pages;
   }
 
   Resuming resuming() {

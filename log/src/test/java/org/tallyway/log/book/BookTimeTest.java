@@ -49,6 +49,23 @@ class BookTimeTest {
                 1L, new DatedChange(new Change(1, PaymentOutcome.REJECTED), 4000)));
   }
 
+  @Test
+  void aDecisionIsNotDatedIntoAClosedPeriodAndKeepsItsTimeWhenAppliedAgain() {
+    List<Handling> late =
+        List.of(
+            new Handling(
+                "bank-0", Hash.ZERO, Handling.Wish.PAYOUT, true, new Origin("engine", "")));
+    note(book, 1, 5000, 0, PaymentOutcome.PAID);
+    book.add(3, late, 4000);
+    note(book, 2, 9000, 1, PaymentOutcome.PAID);
+    book.writeOut();
+    var reopened = new Book(store);
+    reopened.add(3, late, 4000);
+    reopened.writeOut();
+
+    assertThat(StoredHandlings.unpacked(store, 3).orElseThrow().loggedAtMs()).isEqualTo(5000);
+  }
+
   private static void note(Book book, long index, long utcMs, long slot, PaymentOutcome outcome) {
     var news = new Command.TakeNotes(utcMs, List.of(new Note(slot, outcome, Note.Next.NO_CHANGE)));
     byte[] bytes = new Command.Dated(utcMs, news).toBytes();

@@ -24,6 +24,8 @@ public interface Routes {
     TOKEN,
     /** Holders of the gateways' token, on a node of another role. Nobody, while it lacks that. */
     GATEWAY,
+    /** The operator's index, and its log nodes. Nobody, on a node that lacks the index's token. */
+    INDEX,
     /** The party that runs the node, for repairs. */
     ADMIN,
     /** Holders of the sandbox token, for arming faults. */

@@ -80,6 +80,11 @@ public final class RocksKeyValue implements KeyValue {
   private volatile boolean refusesWrites;
 
   private RocksKeyValue(Path directory, Memory memory, Access access, boolean logged) {
+    this(directory, memory, access, logged, CompressionType.NO_COMPRESSION);
+  }
+
+  private RocksKeyValue(
+      Path directory, Memory memory, Access access, boolean logged, CompressionType compression) {
     this.logged = logged;
     writes.setDisableWAL(!logged);
     this.directory = directory;
@@ -88,7 +93,10 @@ public final class RocksKeyValue implements KeyValue {
       // RocksDB syncs its own directory, but not that directory's name.
       DiskAppendFile.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
       RocksManifests.check(directory);
-      Options options = options(memory).setDisableAutoCompactions(access != Access.FULL);
+      Options options =
+          options(memory)
+              .setCompressionType(compression)
+              .setDisableAutoCompactions(access != Access.FULL);
       db =
           own(
               access == Access.READ_ONLY
@@ -125,6 +133,12 @@ public final class RocksKeyValue implements KeyValue {
     }
     var damaged = new RocksKeyValue(directory, memory, Access.NO_COMPACTION, false);
     return under(damaged, () -> open(newer, memory));
+  }
+
+  /** For text. The other stores hold mostly hashes, which do not compress. */
+  public static KeyValue openCompressed(Path directory) {
+    return new RocksKeyValue(
+        directory, Memory.LARGE, Access.FULL, false, CompressionType.LZ4_COMPRESSION);
   }
 
   public static KeyValue open(Path directory) {
@@ -166,8 +180,6 @@ public final class RocksKeyValue implements KeyValue {
         // Only a torn last write may be dropped. A bad record before it is damage.
         .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
         .setTableFormatConfig(tables)
-        // Keys and values are mostly hashes, which do not compress.
-        .setCompressionType(CompressionType.NO_COMPRESSION)
         .setWriteBufferSize(memory.writeBufferBytes())
         .setTargetFileSizeBase(memory.writeBufferBytes())
         .setMaxWriteBufferNumber(3)

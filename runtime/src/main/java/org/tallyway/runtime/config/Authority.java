@@ -73,28 +73,39 @@ public record Authority(Credentials credentials) {
 
   /** The same, on a machine whose date is {@code now}. */
   public Credentials issue(Node node, Instant now) {
+    return issue(
+        new Identity(node.name(), node.role(), node.party()).subject(),
+        Stream.concat(Stream.of(node.httpAddress()), Stream.ofNullable(node.peer())),
+        now);
+  }
+
+  /** It names no role, so no node takes its holder for a peer. */
+  public Credentials issueToIndex(Address address) {
+    return issue(new X500Principal("CN=" + IndexSettings.NAME), Stream.of(address), Instant.now());
+  }
+
+  private Credentials issue(X500Principal subject, Stream<Address> addresses, Instant now) {
     X509Certificate issuer = credentials.certificate();
-    var subject = new Identity(node.name(), node.role(), node.party()).subject();
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     try {
       KeyPair keys = newKeys();
       var draft = draft(issuer.getSubjectX500Principal(), subject, keys, now, NODE_LIFE);
       draft.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
       draft.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
-      draft.addExtension(Extension.subjectAlternativeName, false, hosts(node));
+      draft.addExtension(Extension.subjectAlternativeName, false, hosts(addresses));
       draft.addExtension(
           Extension.authorityKeyIdentifier,
           false,
           new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey()));
       return new Credentials(keys.getPrivate(), List.of(sign(draft, credentials.key()), issuer));
     } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
-      throw new IllegalStateException("cannot issue a certificate for " + node.name(), e);
+      throw new IllegalStateException("cannot issue a certificate for " + subject, e);
     }
   }
 
-  private static GeneralNames hosts(Node node) {
+  private static GeneralNames hosts(Stream<Address> addresses) {
     return new GeneralNames(
-        Stream.concat(Stream.of(node.httpAddress()), Stream.ofNullable(node.peer()))
+        addresses
             .map(address -> address.host().replaceAll("[\\[\\]]", ""))
             .distinct()
             .map(

@@ -45,6 +45,10 @@ public record PartyDirectory(Path root) {
     return root.resolve("trust.json");
   }
 
+  public Path index() {
+    return root.resolve("index.json");
+  }
+
   public Path card() {
     return root.resolve("card.json");
   }

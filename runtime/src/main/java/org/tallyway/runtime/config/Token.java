@@ -10,6 +10,8 @@ public enum Token {
   GATEWAY,
   /** The sandbox bank and the crooked log's faults. */
   SANDBOX,
+  /** The calls between the operator's index and its log nodes. */
+  INDEX,
   /** Repairs and other commands that a party gives to its own nodes. */
   ADMIN;
 

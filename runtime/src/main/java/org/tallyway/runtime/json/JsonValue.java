@@ -1,5 +1,6 @@
 package org.tallyway.runtime.json;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class JsonValue {
 
   record Elements(List<JsonValue> values) {}
 
-  /** A number with a fraction or an exponent, or beyond 64 bits. No format has one. */
+  /** A number with a fraction or an exponent, or far beyond 64 bits. No format has one. */
   enum OtherNumber {
     IT
   }
@@ -129,6 +130,11 @@ public final class JsonValue {
       return number;
     }
     throw expected("a whole number in range, with no quotes, fraction or exponent");
+  }
+
+  /** The same for a sum, which may be beyond 64 bits. */
+  public BigInteger bigNumber() {
+    return content instanceof BigInteger big ? big : BigInteger.valueOf(number());
   }
 
   public long number(String field) {

@@ -62,7 +62,7 @@ final class ValueReader {
     valuesLeft--;
     return switch (in.currentToken()) {
       case VALUE_STRING -> text(name);
-      case VALUE_NUMBER_INT -> fitsLong() ? (Object) in.getLongValue() : JsonValue.OtherNumber.IT;
+      case VALUE_NUMBER_INT -> fitsLong() ? (Object) in.getLongValue() : sum();
       case VALUE_NUMBER_FLOAT -> JsonValue.OtherNumber.IT;
       case VALUE_TRUE -> true;
       case VALUE_FALSE -> false;
@@ -98,6 +98,12 @@ final class ValueReader {
       end += json[end] == '\\' ? 2 : 1;
     }
     return end - start > limits.tokenBytes();
+  }
+
+  private Object sum() throws IOException {
+    return in.getTextLength() <= 2 * MAX_NUMBER_CHARS
+        ? in.getBigIntegerValue()
+        : JsonValue.OtherNumber.IT;
   }
 
   private boolean fitsLong() throws IOException {

@@ -18,7 +18,11 @@ import org.tallyway.runtime.config.Token;
  * @param crooked whether the log nodes are the sandbox's cheating ones
  */
 public record ClusterFile(
-    int version, boolean crooked, Map<String, String> tokens, List<Entry> nodes) {
+    int version,
+    boolean crooked,
+    Map<String, String> tokens,
+    List<Entry> nodes,
+    @Nullable Index index) {
   /**
    * @param pid absent if the node was not running when the file was written
    * @param command starts the node again, in the foreground
@@ -32,6 +36,12 @@ public record ClusterFile(
       String dataDir,
       String log,
       List<String> command) {}
+
+  /**
+   * The operator's index, which is not one of the nodes. The fields are those of an {@link Entry}.
+   */
+  public record Index(
+      URI url, @Nullable Long pid, String dataDir, String log, List<String> command) {}
 
   public static Path in(Path directory) {
     return directory.resolve("cluster.json");
@@ -47,7 +57,7 @@ public record ClusterFile(
       ClusterFile old = read(directory);
       Map<String, String> tokens = new TreeMap<>(old.tokens);
       tokens.put(kind.label(), token);
-      new ClusterFile(old.version, old.crooked, tokens, old.nodes).write(directory);
+      new ClusterFile(old.version, old.crooked, tokens, old.nodes, old.index).write(directory);
     }
   }
 

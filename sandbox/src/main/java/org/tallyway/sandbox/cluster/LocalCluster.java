@@ -45,6 +45,7 @@ public final class LocalCluster {
   private final Trust trust;
   private final boolean crooked;
   private final List<LocalNode> nodes;
+  private final LocalIndex index;
 
   /**
    * @param launcher the {@code tallyway} command that starts each node
@@ -53,6 +54,7 @@ public final class LocalCluster {
   public LocalCluster(Path directory, Path launcher, boolean crooked, @Nullable String host) {
     this.directory = directory;
     this.crooked = crooked;
+    index = new LocalIndex(directory, launcher);
     trust = Trust.read(new PartyDirectory(directory).trust());
     if (!Files.isDirectory(PartyDirectory.within(directory, Rehearsal.OPERATOR).root())) {
       throw new ConfigException(
@@ -122,6 +124,10 @@ public final class LocalCluster {
         .forEach(party -> PrivateFiles.publish(party.trust(), text));
   }
 
+  public LocalIndex index() {
+    return index;
+  }
+
   public Trust trust() {
     return trust;
   }
@@ -187,7 +193,11 @@ public final class LocalCluster {
     }
     var file =
         new ClusterFile(
-            JsonFiles.VERSION, crooked, tokens, nodes.stream().map(LocalCluster::entry).toList());
+            JsonFiles.VERSION,
+            crooked,
+            tokens,
+            nodes.stream().map(LocalCluster::entry).toList(),
+            index.describe().orElse(null));
     file.write(directory);
     return file;
   }

@@ -72,14 +72,19 @@ public final class LocalNode {
   }
 
   private void launch(List<String> arguments) throws IOException {
+    started = launch(arguments, deployment, logFile());
+  }
+
+  static Process launch(List<String> arguments, Path deployment, Path logFile) throws IOException {
     PrivateFiles.createDirectory(deployment.resolve("logs"));
-    started =
+    Process started =
         new ProcessBuilder(arguments)
             .directory(deployment.toFile())
             .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(logFile().toFile()))
+            .redirectOutput(Redirect.appendTo(logFile.toFile()))
             .start();
     started.getOutputStream().close();
+    return started;
   }
 
   /** Fails, with the end of its log, if the process that {@link #start} made has ended. */

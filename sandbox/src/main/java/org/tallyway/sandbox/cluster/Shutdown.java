@@ -52,6 +52,7 @@ public final class Shutdown {
           "the board has not confirmed the log's last seals, so nothing was stopped",
           "See `tallyway status`, then run this again, or `tallyway resume`.");
     }
+    cluster.index().stop(true);
     // Gateways finish their payments while the ledger and the bank are there. The board stops
     // before the log, so that its time cannot run on over a window that was left open.
     stop(cluster, Set.of(Role.GATEWAY, Role.WATCH, Role.BOARD));
@@ -65,6 +66,7 @@ public final class Shutdown {
   public static void kill(LocalCluster cluster) throws InterruptedException {
     cluster.endLeavers();
     end(cluster.nodes(), Duration.ZERO);
+    cluster.index().stop(false);
   }
 
   /** Whether this machine runs a log or board node just now. */

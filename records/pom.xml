@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.tallyway</groupId>
+    <artifactId>tallyway</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>tallyway-records</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-runtime-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

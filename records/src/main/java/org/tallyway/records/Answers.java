@@ -1,0 +1,164 @@
+package org.tallyway.records;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.records.DatedOutcome;
+import org.tallyway.client.records.ExportPage;
+import org.tallyway.client.records.ExportRow;
+import org.tallyway.client.records.LoggedDecision;
+import org.tallyway.client.records.PeriodTotals;
+import org.tallyway.client.records.SearchPage;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.Reference;
+import org.tallyway.records.RowTable.Row;
+import org.tallyway.runtime.http.Problem;
+
+/**
+ * Answers questions from all lanes together. Calls block, and throw a {@link Problem} sooner than
+ * leave anything out.
+ */
+record Answers(Lanes lanes, Genesis genesis) {
+  /** The reason of the 503 for a period that the index has dropped. */
+  static final String NOT_KEPT = "not_kept";
+
+  SearchPage search(Term term, OptionalLong fromMs, RowKey below, int limit) {
+    return lanes.readCurrent(
+        all -> {
+          long from = requireKept(all, fromMs.orElse(keptFrom(all)));
+          List<RowKey> found =
+              all.stream()
+                  .flatMap(lane -> lane.find(term, below, from, limit + 1).stream())
+                  .sorted(Comparator.reverseOrder())
+                  .toList();
+          return found.size() > limit
+              ? page(all, found.subList(0, limit), Optional.of(found.get(limit - 1).cursor()))
+              : page(all, found, Optional.empty());
+        });
+  }
+
+  SearchPage searchReference(String text, OptionalLong fromMs, RowKey below) {
+    return lanes.readCurrent(
+        all -> {
+          Optional<RowKey> found =
+              Reference.findIn(text, genesis)
+                  .filter(named -> named.lane() < all.size())
+                  .flatMap(
+                      named -> {
+                        LaneIndex lane = all.get(named.lane());
+                        if (named.slot() < lane.progress().keptFromSlot()) {
+                          throw notKept(all);
+                        }
+                        return lane.find(named.slot());
+                      });
+          return page(
+              all,
+              found
+                  .filter(key -> key.atMs() >= fromMs.orElse(0) && key.compareTo(below) < 0)
+                  .stream()
+                  .toList(),
+              Optional.empty());
+        });
+  }
+
+  PeriodTotals totals(long fromMs, long toMs) {
+    return lanes.readClosed(
+        toMs,
+        (all, coverage) -> {
+          long from = requireKept(all, fromMs);
+          var sums = new Sums();
+          all.forEach(lane -> lane.addUp(from, coverage.until().toEpochMilli(), sums));
+          return new PeriodTotals(sums.lines(), coverage);
+        });
+  }
+
+  ExportPage export(RowKey from, long toMs, int limit) {
+    return lanes.readClosed(
+        toMs,
+        (all, coverage) -> {
+          var _ = requireKept(all, from.atMs());
+          RowKey end = RowKey.firstAt(coverage.until().toEpochMilli());
+          // The page ends where the first lane has used up its share.
+          RowKey next = end;
+          int share = Math.max(1, limit / all.size());
+          List<Row> found = new ArrayList<>();
+          for (LaneIndex lane : all) {
+            List<Row> rows = lane.rows(from, next, share + 1);
+            next = rows.size() > share ? rows.getLast().key() : next;
+            found.addAll(rows);
+          }
+          RowKey cut = next;
+          List<ExportRow> rows =
+              found.stream()
+                  .filter(row -> row.key().compareTo(cut) < 0)
+                  .sorted(Comparator.comparing(Row::key))
+                  .map(row -> exported(all.get(row.key().lane()), row))
+                  .toList();
+          return new ExportPage(rows, cut.orLater(from).cursor(), !cut.equals(end), coverage);
+        });
+  }
+
+  private ExportRow exported(LaneIndex lane, Row row) {
+    return new ExportRow(
+        lane.lane(),
+        new Reference(lane.lane(), row.slot()).format(genesis),
+        lane.decisionOfRow(row.slot()),
+        row.key().isChange(),
+        row.before(),
+        row.after());
+  }
+
+  private SearchPage page(List<LaneIndex> all, List<RowKey> found, Optional<String> next) {
+    List<OutcomeTable> outcomes = all.stream().map(LaneIndex::outcomes).toList();
+    return new SearchPage(
+        found.stream()
+            .map(
+                key ->
+                    standing(
+                        key.lane(),
+                        all.get(key.lane()).decisionOfRow(key.number()),
+                        outcomes.get(key.lane()).get(key.number())))
+            .toList(),
+        next,
+        Optional.of(keptFrom(all)).filter(time -> time > 0).map(Instant::ofEpochMilli));
+  }
+
+  private PayoutEvent standing(int lane, LoggedDecision logged, DatedOutcome lastEvent) {
+    DatedOutcome now =
+        lastEvent.equals(DatedOutcome.NONE)
+            ? DatedOutcome.loggedAt(logged.loggedAtMs())
+            : lastEvent;
+    return new PayoutEvent(
+        logged.decision().id(),
+        lane,
+        logged.slot(),
+        new Reference(lane, logged.slot()).format(genesis),
+        now.outcome(),
+        now.remarks(),
+        logged.particulars(now.atMs()));
+  }
+
+  private static long keptFrom(List<LaneIndex> all) {
+    return all.stream().mapToLong(lane -> lane.progress().keptFromMs()).max().orElse(0);
+  }
+
+  private static long requireKept(List<LaneIndex> all, long fromMs) {
+    if (fromMs < keptFrom(all)) {
+      throw notKept(all);
+    }
+    return fromMs;
+  }
+
+  private static Problem notKept(List<LaneIndex> all) {
+    return new Problem(
+        503,
+        NOT_KEPT,
+        "The index keeps nothing from before "
+            + Instant.ofEpochMilli(keptFrom(all))
+            + ". Use an earlier export, or raise keep_months and rebuild it.");
+  }
+}

@@ -1,0 +1,131 @@
+package org.tallyway.records;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.tallyway.client.records.LanePage;
+import org.tallyway.client.records.LoggedDecision;
+import org.tallyway.client.records.Query;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+
+/** Reads the lanes over HTTP, each from a follower while it has one. */
+final class HttpLanes {
+  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Old history may have to come from an object store. */
+  private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long STAY_WITH_LEADER_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long TRUST_AGE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final HttpClient http;
+  private final Supplier<String> token;
+  private volatile Trust trust;
+
+  HttpLanes(Trust first, Loop loop, Supplier<String> token) {
+    this.token = token;
+    trust = first;
+    http = HttpClient.open(loop, HttpClient.Settings.forNodes(() -> trust));
+  }
+
+  LaneSource source(int lane) {
+    return new Source(lane);
+  }
+
+  private final class Source implements LaneSource {
+    private final int lane;
+    private final AtomicInteger turn = new AtomicInteger();
+    private final AtomicInteger timeouts = new AtomicInteger();
+    private long leftLeaderNanos = System.nanoTime() - STAY_WITH_LEADER_NANOS;
+    private long trustNanos = System.nanoTime() - TRUST_AGE_NANOS;
+
+    Source(int lane) {
+      this.lane = lane;
+    }
+
+    @Override
+    public LanePage page(LanePage.Place from, boolean advance) {
+      Query query =
+          new Query(LanePage.PATH)
+              .with("lane", lane)
+              .with("slot", from.slot())
+              .with("events", from.events())
+              .with("advance", advance ? 1 : 0);
+      LanePage page = get(query, LanePage::decode);
+      long now = System.nanoTime();
+      // Log nodes follow the board's amendments, which add lanes and replace replicas.
+      if (lane == 0 && (page.lanes() > trust.lanes() || now - trustNanos >= TRUST_AGE_NANOS)) {
+        Trust newer =
+            JsonFiles.parse(
+                "the log's trust file",
+                get(new Query(LanePage.TRUST_PATH)),
+                Trust.class,
+                "Run one release on the log and its index.");
+        trust = newer.lanes() >= trust.lanes() ? newer : trust;
+        trustNanos = now;
+      }
+      if (page.fromLeader() && now - leftLeaderNanos >= STAY_WITH_LEADER_NANOS) {
+        leftLeaderNanos = now;
+        turn.incrementAndGet();
+      }
+      return page;
+    }
+
+    @Override
+    public List<LoggedDecision> decisions(long slot) {
+      return get(
+          new Query(LanePage.DECISIONS_PATH).with("lane", lane).with("slot", slot),
+          in -> in.list(in.remaining(), LoggedDecision::decode));
+    }
+
+    private <T> T get(Query query, Function<Decoder, T> read) {
+      try {
+        return Decoder.parse(get(query), read);
+      } catch (InvalidException garbled) {
+        throw Problem.unavailable(
+            "Its answer cannot be read. Run one release on the log and its index.");
+      }
+    }
+
+    private byte[] get(Query query) {
+      List<Node> replicas = trust.group(Role.LOG, lane);
+      if (replicas.isEmpty()) {
+        throw Problem.unavailable("Its nodes are not known yet.");
+      }
+      Node node = replicas.get(Math.floorMod(turn.get(), replicas.size()));
+      Duration timeout =
+          Collections.min(
+              List.of(
+                  FIRST_TIMEOUT.multipliedBy(1L + timeouts.get() / replicas.size()),
+                  LONGEST_TIMEOUT));
+      HttpResult result =
+          http.send(Request.get(node.url(), query.text(), timeout).withToken(token.get())).join();
+      if (result instanceof HttpResult.Answered(Response response) && response.status() == 200) {
+        timeouts.set(0);
+        return response.body();
+      }
+      turn.incrementAndGet();
+      if (result instanceof HttpResult.Unknown) {
+        timeouts.incrementAndGet();
+      }
+      throw Problem.unavailable(
+          result instanceof HttpResult.Answered(Response response)
+              ? node.name() + " says: " + Problem.from(response).detail()
+              : node.name() + " does not answer.");
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package org.tallyway.records;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
+import org.tallyway.client.records.LanePage;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.http.Problem;
+
+/** Keeps one lane's index up with the lane, on a thread of its own. Any thread may wait for it. */
+final class LaneFollower {
+  private static final Duration BUSY_PAUSE = Duration.ofMillis(100);
+  private static final Duration IDLE_PAUSE = Duration.ofSeconds(2);
+  private static final System.Logger LOG = System.getLogger(LaneFollower.class.getName());
+
+  /**
+   * What all lanes share.
+   *
+   * @param keptFromMs the start of the oldest day that should be kept now
+   * @param alone held while anything is taken out of the index
+   * @param lanes told how many there are, before any page counts as read
+   */
+  record Shared(LongSupplier keptFromMs, Lock alone, IntConsumer lanes) {}
+
+  private final LaneIndex index;
+  private final LaneSource source;
+  private final Shared shared;
+  private long checkedFromMs;
+
+  /**
+   * When the last read began that reached the lane's end, and the last that also moved its time.
+   */
+  private OptionalLong currentAtNanos = OptionalLong.empty();
+
+  private OptionalLong advancedAtNanos = OptionalLong.empty();
+  private boolean wanted;
+  private boolean advanceWanted;
+  private volatile String obstacle = "";
+
+  LaneFollower(LaneIndex index, LaneSource source, Shared shared) {
+    this.index = index;
+    this.source = source;
+    this.shared = shared;
+  }
+
+  LaneIndex index() {
+    return index;
+  }
+
+  /** Returns once its thread is interrupted. */
+  void run() {
+    try {
+      for (Duration pause = BUSY_PAUSE; !Thread.interrupted(); ) {
+        Optional<LanePage> page = tryStep().filter(read -> !read.isEmpty());
+        pause =
+            page.isPresent()
+                ? BUSY_PAUSE
+                : Collections.min(List.of(pause.multipliedBy(2), IDLE_PAUSE));
+        if (page.isEmpty() || page.get().closedBeforeMs().isPresent()) {
+          rest(pause);
+        }
+      }
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Whether it has all that the lane had at that moment. */
+  synchronized boolean isCurrentAsOf(long nanos) {
+    return isSince(currentAtNanos, nanos);
+  }
+
+  /** The same, after waiting for it until the deadline. */
+  synchronized boolean awaitCurrent(long asOfNanos, long deadlineNanos) {
+    return await(() -> isSince(currentAtNanos, asOfNanos), false, deadlineNanos);
+  }
+
+  /** The same, and the lane has moved its time on since that moment. */
+  synchronized boolean awaitAdvance(long asOfNanos, long deadlineNanos) {
+    return await(() -> isSince(advancedAtNanos, asOfNanos), true, deadlineNanos);
+  }
+
+  /** Ends its pause. */
+  synchronized void hurry(boolean advance) {
+    advanceWanted |= advance;
+    if (!wanted) {
+      wanted = true;
+      notifyAll();
+    }
+  }
+
+  /** A sentence for a person, on why it is not current. */
+  String whyBehind() {
+    String why = obstacle;
+    return why.isEmpty()
+        ? "The index is catching up with lane "
+            + index.lane()
+            + ", and has reached window "
+            + Windows.windowOf(index.progress().place().slot())
+            + "."
+        : "The index cannot read lane " + index.lane() + ". " + why;
+  }
+
+  private Optional<LanePage> tryStep() throws InterruptedException {
+    try {
+      LanePage page = step();
+      obstacle = "";
+      return Optional.of(page);
+    } catch (Problem unreadable) {
+      obstacle = unreadable.detail();
+      // Those who wait would otherwise have it ask without a break.
+      Thread.sleep(BUSY_PAUSE);
+      return Optional.empty();
+    } finally {
+      synchronized (this) {
+        notifyAll();
+      }
+    }
+  }
+
+  private LanePage step() {
+    boolean advance;
+    long began;
+    synchronized (this) {
+      advance = advanceWanted;
+      advanceWanted = false;
+      wanted = false;
+      began = System.nanoTime();
+    }
+    dropOld(shared.keptFromMs().getAsLong());
+    LanePage page = source.page(index.progress().place(), advance);
+    shared.lanes().accept(page.lanes());
+    if (!index.isContinuedBy(page)) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "Lane {0} has gone back, so it is indexed again",
+          index.lane());
+      alone(this::beginAgain);
+      return page;
+    }
+    index.take(page);
+    if (page.closedBeforeMs().isPresent()) {
+      reached(began, advance);
+    }
+    return page;
+  }
+
+  private void dropOld(long keptFromMs) {
+    if (index.progress().equals(LaneIndex.Progress.NEW)) {
+      index.beginAt(keptFromMs);
+    } else if (keptFromMs != checkedFromMs) {
+      if (index.hasRowsBefore(keptFromMs)) {
+        alone(() -> index.dropBefore(keptFromMs));
+      }
+      checkedFromMs = keptFromMs;
+    }
+  }
+
+  private synchronized void beginAgain() {
+    currentAtNanos = OptionalLong.empty();
+    advancedAtNanos = OptionalLong.empty();
+    index.clear();
+  }
+
+  private synchronized void reached(long nanos, boolean advanced) {
+    currentAtNanos = OptionalLong.of(nanos);
+    advancedAtNanos = advanced ? currentAtNanos : advancedAtNanos;
+  }
+
+  private void alone(Runnable change) {
+    shared.alone().lock();
+    try {
+      change.run();
+    } finally {
+      shared.alone().unlock();
+    }
+  }
+
+  private synchronized void rest(Duration pause) throws InterruptedException {
+    long end = System.nanoTime() + pause.toNanos();
+    while (!wanted && end - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
+    }
+  }
+
+  private boolean await(BooleanSupplier done, boolean advance, long deadlineNanos) {
+    try {
+      while (!done.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
+        hurry(advance);
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    }
+    return done.getAsBoolean();
+  }
+
+  private static boolean isSince(OptionalLong moment, long nanos) {
+    return moment.isPresent() && moment.getAsLong() - nanos >= 0;
+  }
+}

@@ -1,0 +1,282 @@
+package org.tallyway.records;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.tallyway.client.records.DatedOutcome;
+import org.tallyway.client.records.LanePage;
+import org.tallyway.client.records.LoggedDecision;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.records.RowTable.Row;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * All that the index holds of one lane. One thread changes it, and any may read. Each page is
+ * written together with the place after it, so after a crash the rest is simply read again.
+ */
+final class LaneIndex {
+  /** Leaders' clocks differ, so times rise with slots only roughly. */
+  private static final long CLOCK_SLACK_MS = Duration.ofDays(1).toMillis();
+
+  /**
+   * @param closedBeforeMs it has every row before this time
+   * @param keptFromMs 0 unless rows before it were dropped, or passed over
+   * @param keptFromSlot the same for decisions
+   */
+  record Progress(LanePage.Place place, long closedBeforeMs, long keptFromMs, long keptFromSlot)
+      implements Wire {
+    static final Progress NEW = new Progress(new LanePage.Place(0, 0, Hash.ZERO), 0, 0, 0);
+
+    static Progress decode(Decoder in) {
+      return new Progress(LanePage.Place.decode(in), in.number(), in.number(), in.number());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.put(place).number(closedBeforeMs).number(keptFromMs).number(keptFromSlot);
+    }
+  }
+
+  private final KeyValue store;
+  private final int lane;
+  private final LaneSource source;
+  private final RowTable rows;
+  private final SumTable sums;
+  private final TermTable terms;
+  private volatile DecisionTable decisions;
+  private volatile List<LoggedDecision> lastFetched = List.of();
+  private volatile Progress progress;
+
+  LaneIndex(KeyValue store, int lane, LaneSource source) {
+    this.store = store;
+    this.lane = lane;
+    this.source = source;
+    rows = new RowTable(store, lane);
+    sums = new SumTable(store, lane);
+    terms = new TermTable(store, lane);
+    decisions = new DecisionTable(store, lane);
+    byte[] stored = store.get(Table.PROGRESS.key(lane, 0));
+    progress = stored == null ? Progress.NEW : Decoder.parse(stored, Progress::decode);
+  }
+
+  int lane() {
+    return lane;
+  }
+
+  Progress progress() {
+    return progress;
+  }
+
+  /** Has an empty index pass over the decisions that it would not keep. */
+  void beginAt(long keptFromMs) {
+    long low = 0;
+    for (long high = Decoder.MAX_NUMBER, probe = 0; low < high; probe = (low + high) / 2) {
+      List<LoggedDecision> next = source.decisions(probe);
+      if (!next.isEmpty() && next.getFirst().loggedAtMs() < keptFromMs - CLOCK_SLACK_MS) {
+        low = next.getFirst().slot() + 1;
+      } else {
+        high = probe;
+      }
+    }
+    if (low > 0) {
+      write(new Batch(), new Progress(new LanePage.Place(low, 0, Hash.ZERO), 0, keptFromMs, low));
+    }
+  }
+
+  /** False if the lane no longer has the history that this index was built from. */
+  boolean isContinuedBy(LanePage page) {
+    Hash check = progress.place().check();
+    return check.equals(Hash.ZERO) || check.equals(page.startCheck());
+  }
+
+  void take(LanePage page) {
+    Progress old = progress;
+    var after =
+        new Progress(
+            page.end(),
+            Math.max(old.closedBeforeMs(), page.closedBeforeMs().orElse(0L)),
+            old.keptFromMs(),
+            old.keptFromSlot());
+    if (!after.equals(old)) {
+      var update = new Update();
+      page.decisions().forEach(update::addDecision);
+      long number = old.place().events();
+      for (LanePage.Change change : page.changes()) {
+        update.addChange(number++, change);
+      }
+      var batch = new Batch();
+      decisions.add(batch, page.decisions());
+      terms.add(batch, page.decisions());
+      rows.add(batch, update.added);
+      sums.add(batch, update.bySecond);
+      update.outcomes.writeTo(batch);
+      write(batch, after);
+    }
+  }
+
+  /** The rows of one page, and what they change. */
+  private final class Update {
+    final Map<Long, LoggedDecision> fresh = new HashMap<>();
+    final OutcomeTable outcomes = outcomes();
+    final List<Row> added = new ArrayList<>();
+    final Map<Long, Sums> bySecond = new HashMap<>();
+
+    void addDecision(LoggedDecision logged) {
+      fresh.put(logged.slot(), logged);
+      add(logged, keyOf(logged), DatedOutcome.NONE, DatedOutcome.loggedAt(logged.loggedAtMs()));
+    }
+
+    void addChange(long number, LanePage.Change change) {
+      long slot = change.slot();
+      DatedOutcome after = change.after();
+      DatedOutcome last = outcomes.get(slot);
+      outcomes.set(slot, after);
+      boolean dropped = slot < progress.keptFromSlot();
+      if (dropped && after.atMs() < progress.keptFromMs()) {
+        return;
+      }
+      Optional<LoggedDecision> held =
+          Optional.ofNullable(fresh.get(slot)).or(() -> decisions.get(slot));
+      // A decision of release 0.1.0 has no row of its own, so it was never counted as not sent.
+      DatedOutcome before =
+          last.equals(DatedOutcome.NONE) && (dropped || held.isPresent())
+              ? DatedOutcome.loggedAt(0)
+              : at(0, last);
+      held.or(() -> fetch(slot))
+          .ifPresent(
+              logged -> {
+                long atMs = after.atMs() == 0 ? logged.loggedAtMs() : after.atMs();
+                add(logged, new RowKey(atMs, lane, true, number), before, at(atMs, after));
+              });
+    }
+
+    private void add(LoggedDecision logged, RowKey key, DatedOutcome before, DatedOutcome after) {
+      added.add(new Row(key, logged.slot(), before, after));
+      bySecond
+          .computeIfAbsent(SumTable.secondOf(key.atMs()), _ -> new Sums())
+          .addRow(logged.decision(), before, after);
+    }
+
+    private static DatedOutcome at(long utcMs, DatedOutcome state) {
+      return new DatedOutcome(state.outcome(), state.remarks(), utcMs);
+    }
+  }
+
+  boolean hasRowsBefore(long utcMs) {
+    return rows.first(0, utcMs, _ -> true).isPresent();
+  }
+
+  /** The time must be the start of a day. Nobody may read meanwhile. */
+  void dropBefore(long utcMs) {
+    long slot =
+        rows.first(utcMs, Decoder.MAX_NUMBER, row -> !row.key().isChange())
+            .map(Row::slot)
+            .orElse(progress.place().slot());
+    var batch = new Batch();
+    decisions.dropBelow(batch, slot);
+    terms.dropBefore(batch, utcMs);
+    rows.dropBefore(batch, utcMs);
+    sums.dropBefore(batch, utcMs);
+    write(
+        batch,
+        new Progress(
+            progress.place(),
+            progress.closedBeforeMs(),
+            Math.max(utcMs, progress.keptFromMs()),
+            Math.max(slot, progress.keptFromSlot())));
+  }
+
+  /** Nobody may read meanwhile. */
+  void clear() {
+    var batch = new Batch();
+    Table.dropLane(batch, lane);
+    write(batch, Progress.NEW);
+    decisions = new DecisionTable(store, lane);
+    lastFetched = List.of();
+  }
+
+  void addUp(long fromMs, long toMs, Sums total) {
+    sums.addUp(
+        fromMs,
+        toMs,
+        total,
+        (from, to) ->
+            rows.scan(
+                RowKey.firstAt(from),
+                RowKey.firstAt(to),
+                row -> {
+                  total.addRow(decisionOfRow(row.slot()).decision(), row.before(), row.after());
+                  return true;
+                }));
+  }
+
+  List<Row> rows(RowKey from, RowKey to, int limit) {
+    List<Row> found = new ArrayList<>();
+    rows.scan(from, to, row -> found.add(row) && found.size() < limit);
+    return found;
+  }
+
+  /** The newest decisions with a term, from below a key back to a time. */
+  List<RowKey> find(Term term, RowKey below, long fromMs, int limit) {
+    List<RowKey> found = new ArrayList<>();
+    terms.scanBack(
+        term,
+        below,
+        fromMs,
+        key -> {
+          if (Term.allOf(decisionOfRow(key.number())).contains(term)) {
+            found.add(key);
+          }
+          return found.size() < limit;
+        });
+    return found;
+  }
+
+  Optional<RowKey> find(long slot) {
+    return decisions.get(slot).map(this::keyOf);
+  }
+
+  /** A recent change may be to a decision that only the log still has. */
+  LoggedDecision decisionOfRow(long slot) {
+    return decisions
+        .get(slot)
+        .or(() -> fetch(slot))
+        .orElseThrow(
+            () -> Problem.unavailable("Lane " + lane + " no longer has slot " + slot + "."));
+  }
+
+  OutcomeTable outcomes() {
+    return new OutcomeTable(store, lane);
+  }
+
+  private RowKey keyOf(LoggedDecision logged) {
+    return new RowKey(logged.loggedAtMs(), lane, false, logged.slot());
+  }
+
+  private Optional<LoggedDecision> fetch(long slot) {
+    return among(lastFetched, slot)
+        .or(
+            () -> {
+              List<LoggedDecision> fetched = source.decisions(slot);
+              lastFetched = fetched;
+              return among(fetched, slot);
+            });
+  }
+
+  private static Optional<LoggedDecision> among(List<LoggedDecision> some, long slot) {
+    return some.stream().filter(logged -> logged.slot() == slot).findFirst();
+  }
+
+  private void write(Batch batch, Progress after) {
+    store.write(batch.put(Table.PROGRESS.key(lane, 0), after.toBytes()));
+    progress = after;
+  }
+}

@@ -1,0 +1,178 @@
+package org.tallyway.records;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.tallyway.client.records.Coverage;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+
+/** Follows every lane, and lets a question be answered only when each has got far enough for it. */
+final class Lanes implements AutoCloseable {
+  private static final long MOST_LAG_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * An idle lane is seldom read, so a search gives it a moment to show what has just been logged.
+   */
+  private static final long FRESH_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final long MOMENT_NANOS = Duration.ofMillis(30).toNanos();
+
+  /** Long enough to leave a replica that is frozen for another. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long BETWEEN_ADVANCES_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final KeyValue store;
+  private final IntFunction<LaneSource> sources;
+  private final ExecutorService threads;
+  private final ReentrantReadWriteLock contents = new ReentrantReadWriteLock();
+  private final LaneFollower.Shared shared;
+  private final List<LaneFollower> followers = new CopyOnWriteArrayList<>();
+
+  /**
+   * @param keptFromMs the start of the oldest day that should be kept now
+   */
+  Lanes(
+      KeyValue store,
+      IntFunction<LaneSource> sources,
+      LongSupplier keptFromMs,
+      ThreadFactory factory) {
+    this.store = store;
+    this.sources = sources;
+    threads = Executors.newThreadPerTaskExecutor(factory);
+    shared = new LaneFollower.Shared(keptFromMs, contents.writeLock(), this::follow);
+    int known = 1;
+    while (store.get(Table.KNOWN.key(known, 0)) != null) {
+      known++;
+    }
+    follow(known);
+  }
+
+  private synchronized void follow(int lanes) {
+    for (int lane = followers.size(); lane < lanes && !threads.isShutdown(); lane++) {
+      store.write(new Batch().put(Table.KNOWN.key(lane, 0), new byte[0]));
+      LaneSource source = sources.apply(lane);
+      var follower = new LaneFollower(new LaneIndex(store, lane, source), source, shared);
+      followers.add(follower);
+      threads.execute(follower::run);
+    }
+  }
+
+  /** Why a search would be refused now, if it would. */
+  Optional<String> obstacle() {
+    long oldest = System.nanoTime() - MOST_LAG_NANOS;
+    // By number, since a lane that is current may just have named another.
+    for (int lane = 0; lane < followers.size(); lane++) {
+      if (!followers.get(lane).isCurrentAsOf(oldest)) {
+        return Optional.of(followers.get(lane).whyBehind());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Reads an index that is at most 5 s behind, or throws the 503. */
+  <T> T readCurrent(Function<List<LaneIndex>, T> read) {
+    long now = System.nanoTime();
+    followers.stream()
+        .filter(each -> !each.isCurrentAsOf(now - FRESH_NANOS))
+        .forEach(each -> each.hurry(false));
+    for (int lane = 0; lane < followers.size(); lane++) {
+      var _ =
+          followers
+              .get(lane)
+              .awaitCurrent(
+                  now - FRESH_NANOS, now + (obstacle().isEmpty() ? MOMENT_NANOS : PATIENCE_NANOS));
+    }
+    return reading(
+        () -> {
+          obstacle()
+              .ifPresent(
+                  why -> {
+                    throw Problem.unavailable(why);
+                  });
+          return read.apply(indexes());
+        });
+  }
+
+  /** Reads once no lane can add a row before a time, or before the present if that is earlier. */
+  <T> T readClosed(long toMs, BiFunction<List<LaneIndex>, Coverage, T> read) {
+    boolean hasEnded = toMs <= System.currentTimeMillis();
+    long deadline = System.nanoTime() + PATIENCE_NANOS;
+    long reached = advance(toMs, deadline);
+    // A lane's clock may be a little behind this one.
+    while (hasEnded && reached < toMs) {
+      LockSupport.parkNanos(BETWEEN_ADVANCES_NANOS);
+      reached = advance(toMs, deadline);
+    }
+    long untilMs = reached;
+    return reading(
+        () -> {
+          for (LaneFollower each : followers) {
+            if (closedBefore(each) < untilMs) {
+              throw Problem.unavailable(each.whyBehind());
+            }
+          }
+          return read.apply(
+              indexes(), new Coverage(Instant.ofEpochMilli(untilMs), untilMs == toMs));
+        });
+  }
+
+  /**
+   * Has the lanes that are short of a time move theirs on, and says how much of it all have
+   * reached.
+   */
+  private long advance(long toMs, long deadlineNanos) {
+    long now = System.nanoTime();
+    followers.stream().filter(each -> closedBefore(each) < toMs).forEach(each -> each.hurry(true));
+    long reached = toMs;
+    for (int lane = 0; lane < followers.size(); lane++) {
+      LaneFollower each = followers.get(lane);
+      // A lane that has no time is being indexed again, or has yet to compare its clocks.
+      if (closedBefore(each) < toMs
+          && !(each.awaitAdvance(now, deadlineNanos) && closedBefore(each) > 0)) {
+        throw Problem.unavailable(each.whyBehind());
+      }
+      reached = Math.min(reached, closedBefore(each));
+    }
+    return reached;
+  }
+
+  private static long closedBefore(LaneFollower follower) {
+    return follower.index().progress().closedBeforeMs();
+  }
+
+  private List<LaneIndex> indexes() {
+    return followers.stream().map(LaneFollower::index).toList();
+  }
+
+  private <T> T reading(Supplier<T> read) {
+    contents.readLock().lock();
+    try {
+      return read.get();
+    } finally {
+      contents.readLock().unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      threads.shutdownNow();
+    }
+    threads.close();
+  }
+}

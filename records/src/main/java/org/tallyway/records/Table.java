@@ -1,0 +1,36 @@
+package org.tallyway.records;
+
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.store.Batch;
+
+/** The kinds of record in the store. Every key begins with its lane, so a lane can be dropped. */
+enum Table {
+  /** Empty, and present for each lane that the index has heard of. It sorts before the others. */
+  KNOWN('A'),
+  PROGRESS('P'),
+  DECISIONS('D'),
+  OUTCOMES('O'),
+  ROWS('R'),
+  SUMS('S'),
+  TERMS('T');
+
+  private static final int LONGEST_KEY = 26;
+
+  private final char prefix;
+
+  Table(char prefix) {
+    this.prefix = prefix;
+  }
+
+  Encoder key(int lane) {
+    return new Encoder(LONGEST_KEY).u8(lane).u8(prefix);
+  }
+
+  byte[] key(int lane, long number) {
+    return key(lane).i64(number).toArray();
+  }
+
+  static void dropLane(Batch batch, int lane) {
+    batch.deleteRange(KNOWN.key(lane, 1), new byte[] {(byte) (lane + 1)});
+  }
+}

@@ -51,8 +51,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     get:
       tags: [log]
-      summary: One decision by its id, or a list of those that are not finished
-      description: With `id`, the answer is that decision, or 404 if it has no slot. Otherwise give `outcome` or `needs_person`. A parameter that does not apply is a 400.
+      summary: One decision by its id, a search, or a list of those that are not finished
+      description: With `id`, the answer is that decision, or 404 if it has no slot. For a list, give `outcome` or `needs_person`. For a search, give `worker`, `account`, `reference` or `batch`. A parameter that does not apply is a 400.
       security: [log: []]
       parameters:
         - $ref: "#/components/parameters/PayoutId"
@@ -60,9 +60,16 @@ paths:
         - $ref: "#/components/parameters/OlderThan"
         - $ref: "#/components/parameters/NeedsPerson"
         - $ref: "#/components/parameters/PayoutBank"
+        - {name: worker, in: query, schema: {type: string}}
+        - {name: account, in: query, description: With `bank`., schema: {type: string}}
+        - {name: reference, in: query, schema: {type: string}}
+        - {name: batch, in: query, schema: {type: string}}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: limit, in: query, description: Of a search's page., schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - $ref: "#/components/parameters/Cursor"
       responses:
-        "200": {description: OK, content: {application/json: {schema: {anyOf: [{$ref: "#/components/schemas/Payout"}, {type: object, required: [payouts, next], properties: {payouts: {type: array, items: {$ref: "#/components/schemas/Payout"}}, next: {type: [string, "null"]}}}]}}}}
+        "200": {description: OK, content: {application/json: {schema: {anyOf: [{$ref: "#/components/schemas/Payout"}, {type: object, required: [payouts, next], properties: {payouts: {type: array, items: {$ref: "#/components/schemas/Payout"}}, next: {type: [string, "null"]}}}, {$ref: "#/components/schemas/SearchPage"}]}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/payouts/resume:
     post:
@@ -112,6 +119,63 @@ paths:
         - $ref: "#/components/parameters/EventWait"
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [events, next], properties: {events: {type: array, items: {$ref: "#/components/schemas/PayoutEvent"}}, next: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/totals:
+    get:
+      tags: [log]
+      summary: A period's totals by bank, currency, kind and outcome
+      description: records.md says what counts. The answer is 503 sooner than short.
+      security: [log: []]
+      parameters:
+        - {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/Time"}, example: "2027-01-01T00:00:00Z"}
+        - {name: to, in: query, required: true, schema: {$ref: "#/components/schemas/Time"}, example: "2027-02-01T00:00:00Z"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Totals"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/export:
+    get:
+      tags: [log]
+      summary: A row for each decision and each later change, oldest first
+      description: Give `from` or `after`. While `more` is true, ask again with `next` as `after`, and the first answer's `until` as `to`.
+      security: [log: []]
+      parameters:
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Time"}, example: "2027-01-01T00:00:00Z"}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ExportPage"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/index/page:
+    get:
+      tags: [log]
+      summary: "For the operator's index: the next decisions and events of this lane"
+      security: [index: []]
+      parameters:
+        - $ref: "#/components/parameters/QueryLane"
+        - $ref: "#/components/parameters/QuerySlot"
+        - {name: events, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: advance, in: query, schema: {enum: [0, 1]}}
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/index/decisions:
+    get:
+      tags: [log]
+      summary: "For the operator's index: a few decisions from a slot on"
+      security: [index: []]
+      parameters:
+        - $ref: "#/components/parameters/QueryLane"
+        - $ref: "#/components/parameters/QuerySlot"
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/index/trust:
+    get:
+      tags: [log]
+      summary: "For the operator's index: the amended trust file"
+      security: [index: []]
+      responses:
+        "200": {description: OK, content: {application/json: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/decisions:
     post:
@@ -1206,6 +1270,7 @@ paths:
 components:
   securitySchemes:
     log: {type: http, scheme: bearer, description: "The operator's keys/log.token."}
+    index: {type: http, scheme: bearer, description: "The operator's keys/index.token."}
     gateway: {type: http, scheme: bearer, description: "The payment side's keys/gateway.token."}
     admin: {type: http, scheme: bearer, description: keys/admin.token of the party that runs the node.}
     sandbox: {type: http, scheme: bearer, description: keys/sandbox.token.}
@@ -1363,6 +1428,40 @@ components:
         id: {type: string}
         reference: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
+    Time: {type: string, description: "An RFC 3339 time, or a date, which means its first moment in UTC."}
+    SearchPage:
+      type: object
+      required: [payouts, next]
+      properties:
+        payouts: {type: array, items: {$ref: "#/components/schemas/PayoutEvent"}}
+        next: {type: [string, "null"]}
+        kept_from: {$ref: "#/components/schemas/Time"}
+    Totals:
+      type: object
+      required: [totals, until, closed]
+      properties:
+        totals: {type: array, items: {$ref: "#/components/schemas/Total"}}
+        until: {$ref: "#/components/schemas/Time"}
+        closed: {type: boolean}
+    Total:
+      type: object
+      required: [bank, currency, kind, outcome, count, amount_minor]
+      properties:
+        bank: {type: string}
+        currency: {type: string}
+        kind: {$ref: "#/components/schemas/Kind"}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        count: {type: integer}
+        amount_minor: {type: integer}
+    ExportPage:
+      type: object
+      required: [rows, next, more, until, closed]
+      properties:
+        rows: {type: array, items: {type: object, description: records.md lists the columns.}}
+        next: {type: string}
+        more: {type: boolean}
+        until: {$ref: "#/components/schemas/Time"}
+        closed: {type: boolean}
     DecisionResults:
       type: object
       required: [results]

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.extension.ParameterResolver;
 
     private static Cluster start() {
       try {
-        return Cluster.up("--gateways", "2");
+        return Cluster.up("--gateways", "2", "--index");
       } catch (IOException | InterruptedException e) {
         throw new IllegalStateException("the shared cluster did not start", e);
       }

@@ -245,7 +245,7 @@ public final class LogNode {
         () -> health(lane),
         server -> {
           Routes routes = parts.routes(server, core);
-          LogRoutes.addTo(routes, core, operator);
+          LogRoutes.addTo(routes, core, operator, IndexLink.addTo(routes, context, core));
           LogRoutes.addTrust(routes, context::trust);
           new LockedKeyRoute(lane, readers).addTo(routes);
           proofs.addTo(routes);

@@ -19,6 +19,7 @@ import org.tallyway.log.state.Draft;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
@@ -97,6 +98,38 @@ class PlainPathTest {
             result ->
                 result instanceof PayoutResult.NotLogged(DecisionResult.Refused refused)
                     && refused.reason() == DecisionResult.Refusal.ID_CONFLICT);
+  }
+
+  private static Decision hold(String id) {
+    return new Decision(id, "w", Kind.HOLD, 100, "EUR", Rig.BANK, "A1", null, null, null);
+  }
+
+  @Test
+  void holdsStayOutOfTheFrameAndArePresentedOnceAfterTheirWindow() {
+    start(hold("h"), Rig.decision("a"), hold("i"));
+    rig.run(0.02);
+    start(hold("alone"));
+    rig.run(1.2);
+
+    assertThat(rig.gateway.frames).containsExactly(1);
+    assertThat(results)
+        .extracting(result -> ((PayoutResult.Logged) result).outcome().code())
+        .containsExactly("paid", "not_sent", "not_sent", "not_sent");
+
+    rig.run(0.6);
+    assertThat(rig.gateway.paidSlots).hasSize(4);
+    assertThat(rig.gateway.presented).isEqualTo(4);
+  }
+
+  @Test
+  void aHoldThatWaitsWhenItsNodeCrashesIsSentFromTheBook() {
+    start(hold("h"));
+    rig.run(0.5);
+    rig.node(0).crash();
+    rig.node(1).lead();
+    rig.run(60);
+
+    assertThat(rig.gateway.paidSlots).hasSize(1);
   }
 
   /** Padding reads as a second result for the first slot. */

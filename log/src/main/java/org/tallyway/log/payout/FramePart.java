@@ -7,6 +7,7 @@ import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.receipt.Receipt;
@@ -38,6 +39,7 @@ final class FramePart {
   /** The positions whose results this part still owes. */
   private final BitSet untold = new BitSet();
 
+  private final BitSet awaitingAudit = new BitSet();
   private int size;
   private Loop.Timer deadline = () -> {};
 
@@ -65,10 +67,11 @@ final class FramePart {
   }
 
   /** Adds the payout at the next position. */
-  void add(int place, String id, KeyedBody body) {
+  void add(int place, Decision decision, KeyedBody body) {
+    awaitingAudit.set(end(), !decision.kind().paysWorker());
     untold.set(end());
     places[size] = place;
-    ids[size] = id;
+    ids[size] = decision.id();
     bodies[size++] = body;
   }
 
@@ -78,6 +81,11 @@ final class FramePart {
 
   int end() {
     return first + size;
+  }
+
+  /** The positions that no gateway pays before their window is vouched for. */
+  BitSet awaitingAudit() {
+    return awaitingAudit;
   }
 
   long began() {

@@ -1,11 +1,9 @@
 package org.tallyway.log.payout;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import org.tallyway.client.Patience;
 import org.tallyway.log.issue.BulkAllowance;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
@@ -27,6 +25,7 @@ final class Frames {
   private final PayoutWorld world;
   private final Courier courier;
   private final BulkAllowance allowance;
+  private final AuditWait auditWait;
   private volatile long progressAt;
 
   /** While nothing at all moves, frames hold no room. */
@@ -36,6 +35,7 @@ final class Frames {
     this.world = world;
     this.courier = courier;
     this.allowance = allowance;
+    auditWait = new AuditWait(courier, world.inHandLimit() / 4);
     progressAt = world.loop().nanoTime();
   }
 
@@ -49,32 +49,48 @@ final class Frames {
 
   /** Call it on the loop, for a batch that this node can sign, with its parts in order. */
   void send(Loop loop, LeafBatch batch, List<FramePart> parts) {
-    Signed<BatchHeader> header = batch.header(world.operator()).orElseThrow();
-    var frame = new BatchFrame.Writer(header);
-    var positions = new BitSet(batch.size());
+    var toPay = new BitSet(batch.size());
+    var early = new BitSet(batch.size());
     long now = loop.nanoTime();
     long longestWait = 0;
-    int position = 0;
     for (FramePart part : parts) {
-      for (; position < part.first(); position++) {
-        frame.skip(batch.leaf(position).hash());
-      }
-      for (; position < part.end(); position++) {
-        frame.pay(batch.leaf(position), part.body(position));
-      }
-      positions.set(part.first(), part.end());
+      toPay.set(part.first(), part.end());
+      early.or(part.awaitingAudit());
       longestWait = Math.max(longestWait, now - part.began());
       part.startWaiting(loop);
     }
-    for (; position < batch.size(); position++) {
-      frame.skip(batch.leaf(position).hash());
+    var urgency = parts.getFirst().isInstant() ? Courier.Urgency.INSTANT : Courier.Urgency.BULK;
+    Duration timeLeft = world.rules().maxAge().minusNanos(longestWait);
+    if (!auditWait.hasRoom()) {
+      early.clear();
     }
-    courier.carry(
-        loop,
-        new Courier.Frame(header.message(), Bytes.wrap(frame.toBytes()), positions),
-        parts.getFirst().isInstant() ? Courier.Urgency.INSTANT : Courier.Urgency.BULK,
-        world.rules().maxAge().minusNanos(longestWait),
-        new Trip(loop, parts));
+    toPay.andNot(early);
+    if (toPay.isEmpty()) {
+      parts.forEach(part -> part.leaveDoor(true));
+    } else {
+      var trip = new Trip(loop, parts, toPay.cardinality());
+      courier.carry(loop, frameOf(batch, parts, toPay), urgency, timeLeft, trip);
+    }
+    if (!early.isEmpty()) {
+      auditWait.keep(loop, parts, early, urgency, Patience.deadline(now, timeLeft));
+    }
+  }
+
+  private Courier.Frame frameOf(LeafBatch batch, List<FramePart> parts, BitSet toPay) {
+    Signed<BatchHeader> header = batch.header(world.operator()).orElseThrow();
+    var frame = new BatchFrame.Writer(header);
+    int part = 0;
+    for (int position = 0; position < batch.size(); position++) {
+      if (toPay.get(position)) {
+        while (parts.get(part).end() <= position) {
+          part++;
+        }
+        frame.pay(batch.leaf(position), parts.get(part).body(position));
+      } else {
+        frame.skip(batch.leaf(position).hash());
+      }
+    }
+    return new Courier.Frame(header.message(), Bytes.wrap(frame.toBytes()), toPay);
   }
 
   private final class Trip implements Courier.FrameListener {
@@ -87,10 +103,10 @@ final class Frames {
     /** The payouts that have not gone on by themselves. With none, the frame may have failed. */
     private int kept;
 
-    Trip(Loop loop, List<FramePart> parts) {
+    Trip(Loop loop, List<FramePart> parts, int payouts) {
       this.loop = loop;
       this.parts = parts;
-      parts.forEach(part -> kept += part.end() - part.first());
+      kept = payouts;
       sentAt = loop.nanoTime();
       hold =
           loop.schedule(
@@ -112,14 +128,9 @@ final class Frames {
     @Override
     public Courier.Rest leftOver(BitSet positions) {
       kept -= positions.cardinality();
-      List<Courier.Load> loads = new ArrayList<>();
-      NavigableMap<Integer, PayoutOrder> orders = new TreeMap<>();
-      for (FramePart part : parts) {
-        if (!positions.get(part.first(), part.end()).isEmpty()) {
-          orders.put(loads.size(), part.handOn(positions, loop, loads));
-        }
-      }
-      return new Courier.Rest(loads, new Orders(orders));
+      var orders = new JoinedOrders();
+      orders.takeOver(parts, positions, loop);
+      return new Courier.Rest(orders.loads(), orders);
     }
 
     @Override
@@ -146,26 +157,6 @@ final class Frames {
     private void leaveDoor(boolean taken) {
       holding = false;
       parts.forEach(part -> part.leaveDoor(taken));
-    }
-  }
-
-  /** Several calls' orders on one trip, by the index of the first load of each. */
-  private record Orders(NavigableMap<Integer, PayoutOrder> byFirst) implements Courier.Listener {
-    @Override
-    public void ended(int index, Delivered delivered) {
-      var order = byFirst.floorEntry(index);
-      order.getValue().ended(index - order.getKey(), delivered);
-    }
-
-    @Override
-    public void delayed(int index, PaymentOutcome soFar) {
-      var order = byFirst.floorEntry(index);
-      order.getValue().delayed(index - order.getKey(), soFar);
-    }
-
-    @Override
-    public void taken() {
-      byFirst.values().forEach(PayoutOrder::taken);
     }
   }
 }

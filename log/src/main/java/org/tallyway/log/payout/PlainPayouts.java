@@ -214,7 +214,7 @@ final class PlainPayouts {
                     frames.operator(), call, room, began, batch, position, fates.size() - row);
             batches.computeIfAbsent(batch, _ -> new ArrayList<>()).add(part);
           }
-          part.add(offset + place, decisions.get(place).id(), bodies.get(row));
+          part.add(offset + place, decisions.get(place), bodies.get(row));
         } else {
           passed.set(place);
           unsigned |= fates.get(row) instanceof Fate.Placed;

@@ -198,7 +198,7 @@ public final class BoardCore implements Member {
   @Override
   public void leadershipGained() {
     proposer.lead();
-    censorshipGuard.review();
+    censorshipGuard.leadershipGained();
   }
 
   @Override

@@ -90,6 +90,7 @@ public final class Assembly implements Ordering {
   private OptionalLong servesFromHeight = OptionalLong.empty();
   private long serial;
   private long blocksUnderGrievance;
+  private long ticksSinceBlock;
   private boolean settling;
   private boolean stopping;
   private boolean stopped;
@@ -410,13 +411,28 @@ public final class Assembly implements Ordering {
         .tick(Math.max(stanceSender.syncTicks(), chair == null ? 0 : chair.carryTicks()));
     keeper.tick();
     catchUp.tick();
-    stanceSender.tick();
     barrier.tick();
     keeper.branches().ifPresent(all -> upgrades.tick(all.store().head().level()));
     if (chair != null) {
       chair.tick();
     }
-    changed();
+    ticksSinceBlock++;
+    boolean calm = isCalm();
+    stanceSender.tick(calm);
+    if (!calm) {
+      changed();
+    }
+  }
+
+  /** Whether this is a follower that has nothing to do until the next block, which is near. */
+  private boolean isCalm() {
+    return serving
+        && voting.leader() != assemblyWorld.party()
+        && ticksSinceBlock <= StanceSender.CALM_TICKS
+        && voting.highestBacked() <= decided.height()
+        && examiner.wanted(decided).isEmpty()
+        && termEndVote.allAreContent()
+        && !votesToEndTerm();
   }
 
   private void reviewSeats() {
@@ -478,6 +494,7 @@ public final class Assembly implements Ordering {
         block -> {
           termEndVote.watchdog().advanced(head.status().timeMs() - beforeMs);
           blocksUnderGrievance = member.grievance().isPresent() ? blocksUnderGrievance + 1 : 0;
+          ticksSinceBlock = 0;
           member.applied(head, block);
           changed();
         });

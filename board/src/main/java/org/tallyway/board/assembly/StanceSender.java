@@ -12,6 +12,10 @@ import org.tallyway.runtime.rpc.RpcPeer;
 /** Sends this node's stance to every party, but only once the journal holds what it rests on. */
 final class StanceSender {
   private static final int TICKS_PER_HEARTBEAT = 2;
+
+  /** Longer than the gap between idle blocks, and well short of the silence that others allow. */
+  static final int CALM_TICKS = 6;
+
   private static final int TICKS_TO_FORGET_ONE = 6;
 
   private final Journal journal;
@@ -21,6 +25,7 @@ final class StanceSender {
   private final Runnable changed;
   private @Nullable Stance sent;
   private boolean syncing;
+  private int ticksPerHeartbeat = TICKS_PER_HEARTBEAT;
   private int quietTicks;
   private int syncingTicks;
   private double slowestSyncTicks;
@@ -58,11 +63,16 @@ final class StanceSender {
         });
   }
 
-  /** A slow disk holds up what is new, and does not make this node look gone. */
-  void tick() {
+  /**
+   * A slow disk holds up what is new, and does not make this node look gone.
+   *
+   * @param calm whether its word on the next block can serve as its heartbeat
+   */
+  void tick(boolean calm) {
+    ticksPerHeartbeat = calm && !syncing ? CALM_TICKS : TICKS_PER_HEARTBEAT;
     syncingTicks += syncing ? 1 : 0;
     slowestSyncTicks = Math.max(syncingTicks, slowestSyncTicks - 1.0 / TICKS_TO_FORGET_ONE);
-    if (++quietTicks > TICKS_PER_HEARTBEAT && sent != null) {
+    if (++quietTicks > ticksPerHeartbeat && sent != null) {
       send(sent);
     }
   }
@@ -78,7 +88,7 @@ final class StanceSender {
   }
 
   private void sendIfDue(Stance stance) {
-    if (sent == null || quietTicks >= TICKS_PER_HEARTBEAT || !saysTheSame(stance, sent)) {
+    if (sent == null || quietTicks >= ticksPerHeartbeat || !saysTheSame(stance, sent)) {
       send(stance);
     }
   }

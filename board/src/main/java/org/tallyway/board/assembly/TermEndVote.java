@@ -91,6 +91,20 @@ final class TermEndVote {
         .toList();
   }
 
+  /** Whether all seven are in touch and fit, and none votes against the leader. */
+  boolean allAreContent() {
+    for (int party = 0; party < Genesis.PARTIES; party++) {
+      Stance stance = roll.stances().get(party);
+      if (stance == null
+          || stance.footing() != Stance.Footing.FIT
+          || stance.vote().isPresent()
+          || watchdog.isTooLong(roll.silentTicks(party))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** With fewer than four admitted, no leader can do anything, and a roll call needs a new term. */
   boolean wantsAnotherLeader() {
     return accused || hasGone() || hasTimedOut() || watchdog.drifts() || lacksQuorum();

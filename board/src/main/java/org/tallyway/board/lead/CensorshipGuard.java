@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.board.assembly.chain.AssemblyWorld;
@@ -72,6 +73,9 @@ public final class CensorshipGuard {
   /** Only the worker touches these. */
   private final Map<WriteKind, GuardedItems> causes = new EnumMap<>(WriteKind.class);
 
+  /** Whether any item may be in {@link #forwarded} or {@link #causes}. */
+  private final AtomicBoolean hasItems = new AtomicBoolean();
+
   private Findings findings = Findings.NONE;
   private long terms;
   private long reviewedTerms = -1;
@@ -79,6 +83,7 @@ public final class CensorshipGuard {
   private int termsSinceBlock;
   private long emptyBlocks;
   private boolean reviewing;
+  private boolean owesRound;
   private final Loop.Timer rounds;
 
   /**
@@ -118,6 +123,7 @@ public final class CensorshipGuard {
   /** Remembers the valid items that there is room for. Any thread. */
   public void noteForwarded(BoardStore current, WriteKind kind, List<Bytes> items) {
     forwarded.admit(current, kind, items);
+    hasItems.set(true);
   }
 
   public void applied(Block block) {
@@ -154,14 +160,30 @@ public final class CensorshipGuard {
     rounds.cancel();
   }
 
-  /** Begins a round, unless one is running. */
-  public void review() {
+  /**
+   * A new leader's first block must hold what is insisted on, and a running round may miss that.
+   */
+  public void leadershipGained() {
+    owesRound = reviewing;
+    review();
+  }
+
+  /** Begins a round, unless one is running or there is nothing to see through. */
+  private void review() {
     BoardStore current = store.get();
     if (reviewing || current == null) {
       return;
     }
-    reviewing = true;
     boolean isNewTerm = reviewedTerms != terms;
+    reviewing =
+        hasItems.getAndSet(false)
+            || isNewTerm
+            || !heard.isEmpty()
+            || !findings.equals(Findings.NONE)
+            || current.head().status().openDemands() > 0;
+    if (!reviewing) {
+      return;
+    }
     reviewedTerms = terms;
     if (isNewTerm) {
       termBeganAtMs = current.head().status().timeMs();
@@ -190,6 +212,10 @@ public final class CensorshipGuard {
     found
         .toPress()
         .forEach(lot -> peers.forEach(peer -> peer.send(OmittedItems.METHOD, lot.toBytes())));
+    if (owesRound) {
+      owesRound = false;
+      review();
+    }
   }
 
   private Findings examine(Round round) {
@@ -208,6 +234,10 @@ public final class CensorshipGuard {
       return Findings.NONE;
     } catch (MissingRecordException | IllegalStateException prunedOrReplacedMeanwhile) {
       return Findings.NONE;
+    } finally {
+      if (causes.values().stream().anyMatch(GuardedItems::hasItems)) {
+        hasItems.set(true);
+      }
     }
   }
 

@@ -103,6 +103,10 @@ final class GuardedItems {
         : Optional.empty();
   }
 
+  boolean hasItems() {
+    return !own.isEmpty() || !lots.isEmpty() || forwarded.peek().isPresent();
+  }
+
   List<Stake> stakes() {
     return stakes;
   }

@@ -37,11 +37,14 @@ public final class SharedCalendar {
   }
 
   private final Loop loop;
+  private final Collection<RpcPeer> peers;
   private final Map<Integer, Reading> readings = new HashMap<>();
   private final Loop.Timer rounds;
   private int termsSinceBlock;
+  private boolean toldLately;
 
   public SharedCalendar(AssemblyWorld world, Collection<RpcPeer> peers) {
+    this.peers = peers;
     loop = world.loop();
     world.serve(
         METHOD,
@@ -49,13 +52,7 @@ public final class SharedCalendar {
           long utcMs = Math.min(Decoder.parse(request.body(), Decoder::number), Block.MAX_UTC_MS);
           readings.put(party, new Reading(utcMs, loop.nanoTime()));
         });
-    rounds =
-        loop.every(
-            PERIOD,
-            () -> {
-              Wire reading = out -> out.number(ownMs());
-              peers.forEach(peer -> peer.send(METHOD, reading.toBytes()));
-            });
+    rounds = loop.every(PERIOD, this::tellIfQuiet);
   }
 
   /** The date for a block that this node makes now. */
@@ -85,8 +82,19 @@ public final class SharedCalendar {
     termsSinceBlock++;
   }
 
+  /** A reading that leaves now shares a packet, and a wake-up, with the vote on the block. */
   public void applied() {
     termsSinceBlock = 0;
+    tellIfQuiet();
+    toldLately = true;
+  }
+
+  private void tellIfQuiet() {
+    if (!toldLately) {
+      Wire reading = out -> out.number(ownMs());
+      peers.forEach(peer -> peer.send(METHOD, reading.toBytes()));
+    }
+    toldLately = false;
   }
 
   public void stop() {

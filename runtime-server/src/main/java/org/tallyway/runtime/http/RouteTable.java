@@ -97,15 +97,18 @@ public final class RouteTable implements Routes {
       return fixed;
     }
     List<String> segments = split(path);
-    List<Route> atPath = all.stream().filter(route -> route.matches(segments)).toList();
-    if (atPath.isEmpty()) {
-      throw Problem.notFound("This node serves nothing at that path.");
+    Route atPath = null;
+    for (Route route : all) {
+      if (route.matches(segments)) {
+        if (route.method().equals(method)) {
+          return route;
+        }
+        atPath = atPath == null ? route : atPath;
+      }
     }
-    return atPath.stream()
-        .filter(route -> route.method().equals(method))
-        .findFirst()
-        .orElseThrow(
-            () -> new Problem(405, "wrong_method", "Use " + atPath.getFirst().method() + "."));
+    throw atPath == null
+        ? Problem.notFound("This node serves nothing at that path.")
+        : new Problem(405, "wrong_method", "Use " + atPath.method() + ".");
   }
 
   @Override

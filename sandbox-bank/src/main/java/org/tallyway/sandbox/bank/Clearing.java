@@ -13,15 +13,19 @@ import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.runtime.http.ResultSink;
 
 /**
- * Holds each transfer for a delay of its own before the books take it. Meanwhile the bank has it,
- * and says that it is pending. Any loop may use it.
+ * Holds each transfer for a delay of its own. Meanwhile the bank has it, and says that it is
+ * pending. The books take it shortly before the end, with others: a sync for each would slow the
+ * nodes that share the disk. Any loop may use it.
  */
 final class Clearing {
   private static final int BATCH_LIMIT = 1000;
   private static final int BATCHES_IN_FLIGHT = 8;
   private static final Duration BUSY_PAUSE = Duration.ofMillis(1);
 
-  private record Due(Books.HandOver transfer, ResultSink<Verdict> sink, int index) {}
+  /** The books take transfers this far apart, and between once and twice this long early. */
+  private static final long ENTRY_NANOS = Duration.ofMillis(10).toNanos();
+
+  private record Due(Books.HandOver transfer, long atNanos, ResultSink<Verdict> sink, int index) {}
 
   private final Books books;
   private final Map<Loop, Conveyor<Due>> conveyors = new ConcurrentHashMap<>();
@@ -49,9 +53,12 @@ final class Clearing {
     }
     Conveyor<Due> toBooks = conveyors.computeIfAbsent(loop, this::conveyorOn);
     for (int i = 0; i < transfers.size(); i++) {
-      var due = new Due(transfers.get(i), sink, i);
+      long now = loop.nanoTime();
+      long at = now + delays.of(transfers.get(i).instruction().id()).toNanos();
+      var due = new Due(transfers.get(i), at, sink, i);
       held.add(due.transfer().attempt());
-      loop.schedule(delays.of(due.transfer().instruction().id()), () -> toBooks.add(due));
+      long entryAt = at - ENTRY_NANOS - Math.floorMod(at, ENTRY_NANOS);
+      loop.schedule(Duration.ofNanos(Math.max(0, entryAt - now)), () -> toBooks.add(due));
     }
     return true;
   }
@@ -75,9 +82,7 @@ final class Clearing {
         verdicts -> {
           returned.run();
           for (int i = 0; i < batch.size(); i++) {
-            Due due = batch.get(i);
-            held.remove(due.transfer().attempt());
-            due.sink().put(due.index(), verdicts.get(i));
+            answerWhenDue(loop, batch.get(i), verdicts.get(i));
           }
         };
     if (!books.handOver(
@@ -85,6 +90,15 @@ final class Clearing {
         verdicts -> loop.execute(() -> answer.accept(verdicts)))) {
       loop.schedule(BUSY_PAUSE, () -> enter(loop, batch, returned));
     }
+  }
+
+  private void answerWhenDue(Loop loop, Due due, Verdict verdict) {
+    loop.schedule(
+        Duration.ofNanos(Math.max(0, due.atNanos() - loop.nanoTime())),
+        () -> {
+          held.remove(due.transfer().attempt());
+          due.sink().put(due.index(), verdict);
+        });
   }
 
   /** As {@link Books#enquire}, except that what is held is pending, and cannot be fenced. */

@@ -19,6 +19,7 @@ import io.netty.util.Timer;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,12 @@ public final class EventLoop implements Loop {
   private static final int LEAST_READ_BYTES = 8 << 10;
   private static final int MOST_READ_BYTES = 64 << 10;
   private static final int READS_IN_TURN = 16;
+
+  /** A replica's tick, of which nearly every period is a multiple. */
+  private static final long GRID_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** Nodes on one machine must not tick together, or they would all bid for the lead at once. */
+  private static final long GRID_OFFSET_NANOS = new SplittableRandom().nextLong(GRID_NANOS);
 
   private final io.netty.channel.EventLoop thread;
   private final EventLoops source;
@@ -131,6 +138,20 @@ public final class EventLoop implements Loop {
     } catch (RejectedExecutionException stopped) {
       return () -> {};
     }
+  }
+
+  /** Each run moves to the nearest point of a grid, so that the loop's timers share wake-ups. */
+  @Override
+  public Timer every(Duration period, Runnable task) {
+    long nanos = period.toNanos();
+    return new RepeatingTimer(
+        this, () -> Duration.ofNanos(pauseOnGrid(nanoTime() + GRID_OFFSET_NANOS, nanos)), task);
+  }
+
+  static long pauseOnGrid(long now, long period) {
+    return period % GRID_NANOS == 0
+        ? period + GRID_NANOS / 2 - Math.floorMod(now + GRID_NANOS / 2, GRID_NANOS)
+        : period;
   }
 
   /**

@@ -45,7 +45,7 @@ public interface Loop extends Executor {
     }
   }
 
-  /** Runs a task again and again, each time one period after the last run. */
+  /** Runs a task again and again, each time about one period after the last run. */
   default Timer every(Duration period, Runnable task) {
     return new RepeatingTimer(this, () -> period, task);
   }

@@ -64,6 +64,9 @@ final class Barriers {
 
   /** Asks again, since the leader may have changed, and gives up on those that waited too long. */
   void tick() {
+    if (waiting.isEmpty()) {
+      return;
+    }
     end(barrier -> ++barrier.ticks > PATIENCE_TICKS, false);
     waiting.entrySet().stream()
         .filter(entry -> entry.getValue().index == Long.MAX_VALUE && entry.getValue().ticks > 1)

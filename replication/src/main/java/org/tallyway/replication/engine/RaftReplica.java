@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ import org.tallyway.replication.wire.Message;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.store.BackupSnapshot;
@@ -69,6 +71,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private final Placement placement;
   private final CompletableFuture<Void> filesClosed = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final List<Loop.Timer> timers = new ArrayList<>();
   private @Nullable Leadership leadership;
   private @Nullable HandOver handOver;
   private boolean stopping;
@@ -138,12 +141,17 @@ public final class RaftReplica<R> implements Replica<R> {
     new Donor(seat, world, new StateDirectories(seat.dataDir()), applier, this::sharesHistory)
         .start();
     ReplicaGauges.register(world.metrics(), log, applier, restartRollCall, standing);
-    tick();
+    repeat(world.tuning().tick(), this::tick);
     // The board's parties do not trust each other's readings.
     if (seat.role() != Role.BOARD && !seat.isPractice()) {
       placement.listen();
-      reviewPlacement();
+      repeat(Placement.PERIOD, this::reviewPlacement);
     }
+  }
+
+  private void repeat(Duration period, Runnable task) {
+    timers.add(world.loop().every(period, task));
+    task.run();
   }
 
   BackupSnapshot.Maker snapshots() {
@@ -336,6 +344,7 @@ public final class RaftReplica<R> implements Replica<R> {
 
   private void shutDown() {
     stopped = true;
+    timers.forEach(Loop.Timer::cancel);
     voter.stop();
     endLeadership();
     standing.setServing(false);
@@ -423,22 +432,15 @@ public final class RaftReplica<R> implements Replica<R> {
   }
 
   private void reviewPlacement() {
-    if (!stopped) {
-      world.loop().schedule(Placement.PERIOD, this::reviewPlacement);
-      List<String> successors = leadership == null ? List.of() : leadership.promptSuccessors();
-      Optional<String> better = placement.review(leadership != null, successors);
-      if (better.isPresent() && handOver == null) {
-        handOver = HandOver.atOnce(better.get());
-        settle();
-      }
+    List<String> successors = leadership == null ? List.of() : leadership.promptSuccessors();
+    Optional<String> better = placement.review(leadership != null, successors);
+    if (better.isPresent() && handOver == null) {
+      handOver = HandOver.atOnce(better.get());
+      settle();
     }
   }
 
   private void tick() {
-    if (stopped) {
-      return;
-    }
-    world.loop().schedule(world.tuning().tick(), this::tick);
     restartRollCall.tick();
     voter.tick();
     mending.tick();

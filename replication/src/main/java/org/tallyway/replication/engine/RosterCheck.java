@@ -128,7 +128,8 @@ final class RosterCheck {
     }
     List<String> voters = log.outline().members().voters();
     return isBefore(log.ballot().term(), newestChange(), recorded.get())
-        || 2 * restarted.stream().filter(voters::contains).count() >= voters.size();
+        || (!restarted.isEmpty()
+            && 2 * restarted.stream().filter(voters::contains).count() >= voters.size());
   }
 
   /** Whether the board has this leader's last change, so that it is finished. */
@@ -158,7 +159,7 @@ final class RosterCheck {
   }
 
   long newestChange() {
-    return log.outline().anchorAt(log.last().index()).membersIndex();
+    return log.outline().membersIndex();
   }
 
   /** A group that has been forced since has given that change up, and may use its index again. */

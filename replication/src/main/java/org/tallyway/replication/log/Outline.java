@@ -27,11 +27,13 @@ public final class Outline {
   private Anchor base;
   private Position last;
   private volatile Members members;
+  private long membersIndex;
 
   Outline(Anchor base) {
     this.base = base;
     last = base.position();
     members = base.members();
+    membersIndex = base.membersIndex();
     base.eras().eras().forEach(era -> eras.put(era.first(), era));
   }
 
@@ -47,6 +49,11 @@ public final class Outline {
   /** The members in force: the newest in the log, committed or not. */
   public Members members() {
     return members;
+  }
+
+  /** The entry that named the members in force. */
+  public long membersIndex() {
+    return membersIndex;
   }
 
   /** The position of an index from the base to the end. */
@@ -116,7 +123,12 @@ public final class Outline {
         return Optional.of(mark);
       }
     }
-    return base.joins().stream().filter(join -> isJoinOf(node, join)).findFirst();
+    for (Entry join : base.joins()) {
+      if (isJoinOf(node, join)) {
+        return Optional.of(join);
+      }
+    }
+    return Optional.empty();
   }
 
   private static boolean isJoinOf(String node, Entry entry) {
@@ -132,6 +144,7 @@ public final class Outline {
     }
     if (entry.payload() instanceof Payload.Reconfigure(Members next)) {
       members = next;
+      membersIndex = entry.index();
     }
     if (entry.payload() instanceof Payload.NewTerm(int era) && era != last.era()) {
       eras.put(entry.index(), new Eras.Era(entry.index(), era));
@@ -143,7 +156,9 @@ public final class Outline {
     marks.tailMap(index, false).clear();
     eras.tailMap(index, false).clear();
     last = at(index);
-    members = anchorAt(index).members();
+    Anchor end = anchorAt(index);
+    members = end.members();
+    membersIndex = end.membersIndex();
   }
 
   void forgetThrough(long index) {

@@ -26,7 +26,7 @@ public record Members(List<String> voters, List<String> learners) implements Wir
   }
 
   public List<String> all() {
-    return Stream.concat(voters.stream(), learners.stream()).toList();
+    return learners.isEmpty() ? voters : Stream.concat(voters.stream(), learners.stream()).toList();
   }
 
   public boolean contains(String node) {

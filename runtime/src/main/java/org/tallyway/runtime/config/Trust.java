@@ -150,7 +150,7 @@ public record Trust(
 
   /** The members of one lane's or one shard's group. The board is group 0. */
   public List<Node> group(Role role, int group) {
-    return nodes(role).stream().filter(node -> node.group() == group).toList();
+    return nodes.stream().filter(node -> node.role() == role && node.group() == group).toList();
   }
 
   public Optional<Node> node(String name) {

@@ -43,6 +43,7 @@ paths:
                 wait_ms: {type: integer, minimum: 0, maximum: 60000, default: 10000, description: How long to wait for final outcomes.}
                 priority: {enum: [instant, bulk], description: "By default, a list of over 100 is bulk."}
                 receipts: {type: boolean, default: true, description: "False leaves the receipts out of the answer. A look-up still gives each."}
+                batch: {type: string, description: "None is sent until this batch is approved."}
             example:
               decisions:
                 - {id: wk01-000016, worker: w-48211, kind: pay, amount_minor: 12550, currency: EUR, bank: bank-3, account: DE89370400440532013000}
@@ -71,6 +72,52 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {anyOf: [{$ref: "#/components/schemas/Payout"}, {type: object, required: [payouts, next], properties: {payouts: {type: array, items: {$ref: "#/components/schemas/Payout"}}, next: {type: [string, "null"]}}}, {$ref: "#/components/schemas/SearchPage"}]}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/batches/{batch}:
+    get:
+      tags: [log]
+      summary: A batch's state, count, totals and progress
+      security: [log: []]
+      parameters:
+        - $ref: "#/components/parameters/BatchName"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/NamedBatch"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batches/{batch}/approve:
+    post:
+      tags: [log]
+      summary: Close a batch, and have it paid
+      description: Needs `approve`. A 409 unless the count and totals are those logged, and a 403 for a caller who sent any of it. It is safe to repeat.
+      security: [log: []]
+      parameters:
+        - $ref: "#/components/parameters/BatchName"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [count, totals], properties: {count: {$ref: "#/components/schemas/Count"}, totals: {$ref: "#/components/schemas/CountsByName"}, reason: {type: string}}}
+            example: {count: 1, totals: {EUR: 12550}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/NamedBatch"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batches/{batch}/cancel:
+    post:
+      tags: [log]
+      summary: Cancel all of a batch that has not left for a bank
+      description: Needs `cancel`. It is safe to repeat.
+      security: [log: []]
+      parameters:
+        - $ref: "#/components/parameters/BatchName"
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {reason: {type: string}}}
+            example: {reason: wrong rates}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/NamedBatch"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/payouts/resume:
     post:
       tags: [log]
@@ -1279,6 +1326,7 @@ components:
       description: The whole request is refused, and did nothing, except that a board write which gets 429 may still be confirmed. api.md lists the codes.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   parameters:
+    BatchName: {name: batch, in: path, required: true, schema: {type: string}, example: week-01}
     AfterChange: {name: after, in: query, description: "The last answer's `next`. Leave it out to start at the beginning.", schema: {type: string}}
     Priority: {name: Tallyway-Priority, in: header, schema: {enum: [instant, bulk]}, description: "By default, a list of over 100 is bulk."}
     RoundTrips: {name: Tallyway-Round-Trips, in: header, schema: {type: string}, description: "The caller's round trip to each log node in milliseconds, as log-0-a=0,log-0-b=30. It helps a lane to choose its leader."}
@@ -1362,9 +1410,27 @@ components:
         payee_name: {type: [string, "null"], maxLength: 140, description: "Up to 140 bytes."}
         ref: {type: [string, "null"], maxLength: 128, description: "The id of the decision that this one follows. A hold or claw-back waits until that is executed, and so does a payment that names a hold. See payouts.md."}
     Outcome: {enum: [paid, at_bank, not_sent, in_doubt, cancelled, rejected, returned, unknown]}
+    CountsByName: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+
+    NamedBatch:
+      description: brakes.md explains each field. Only a cancelled batch has the last three.
+      type: object
+      required: [name, state, count, totals, outcomes, uncleared, over_limit]
+      properties:
+        name: {type: string}
+        state: {enum: [open, approved, cancelled]}
+        count: {$ref: "#/components/schemas/Count"}
+        totals: {$ref: "#/components/schemas/CountsByName"}
+        outcomes: {$ref: "#/components/schemas/CountsByName"}
+        uncleared: {$ref: "#/components/schemas/Count"}
+        over_limit: {$ref: "#/components/schemas/Count"}
+        cancelled: {$ref: "#/components/schemas/Count"}
+        already_left: {$ref: "#/components/schemas/Count"}
+        unconfirmed: {$ref: "#/components/schemas/Count"}
+
     WaitReason:
       description: Why a payout needs a person.
-      enum: [too_old, awaiting_ref, refused, invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, in_doubt, long_at_bank, ref_returned, return_disputed, unknown]
+      enum: [too_old, awaiting_ref, refused, invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, in_doubt, long_at_bank, ref_returned, return_disputed, over_limit, unknown]
     PayoutBankCode: {type: string, description: "The bank's own code for a rejection or a return."}
     PayoutReturnedMinor: {type: integer, minimum: 1, description: "The part that came back, while the outcome stays `paid`."}
     PayoutResult:
@@ -1379,7 +1445,7 @@ components:
         reference: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
         window: {$ref: "#/components/schemas/Count"}
-        receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/PublicPart"}], description: "Only the public part while a payout with a `ref` is not sent."}
+        receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/PublicPart"}], description: "Only the public part while a payout is not cleared, or has a `ref` and is not sent."}
         second_receipt: {$ref: "#/components/schemas/Receipt", description: "From the crooked log only."}
         needs_person: {type: boolean}
         spendable: {type: boolean, description: "Issue a payment anew only when this is false."}
@@ -1472,13 +1538,14 @@ components:
       type: object
       required: [status]
       properties:
-        status: {enum: [issued, refused, retry, unknown]}
+        status: {enum: [issued, pending, refused, retry, unknown]}
         id: {type: string}
         lane: {$ref: "#/components/schemas/Count"}
         slot: {$ref: "#/components/schemas/Count"}
         window: {$ref: "#/components/schemas/Count"}
-        receipt: {$ref: "#/components/schemas/Receipt"}
-        reason: {enum: [invalid, id_conflict, over_ref, no_window, suspended, overloaded, no_leader, disk_low, awaiting_ref, leader_changed, key_missing]}
+        receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/PublicPart"}], description: "Only the public part while it is `pending`."}
+        needs_person: {type: boolean}
+        reason: {enum: [invalid, id_conflict, batch_closed, over_limit, in_batch, over_ref, no_window, suspended, overloaded, no_leader, disk_low, awaiting_ref, leader_changed, key_missing]}
         detail: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
         second_receipt: {$ref: "#/components/schemas/Receipt", description: "From the crooked log only."}

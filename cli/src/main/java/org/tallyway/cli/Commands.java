@@ -7,6 +7,8 @@ import org.tallyway.cli.amend.AmendCommand;
 import org.tallyway.cli.board.BoardCommand;
 import org.tallyway.cli.board.BondCommand;
 import org.tallyway.cli.board.KeyCommand;
+import org.tallyway.cli.brakes.BatchCommand;
+import org.tallyway.cli.brakes.LimitsCommand;
 import org.tallyway.cli.deploy.BackupCommand;
 import org.tallyway.cli.deploy.InitCommand;
 import org.tallyway.cli.deploy.NodeCommand;
@@ -74,6 +76,7 @@ final class Commands {
     add(Section.TRY, "status", StatusCommand.class);
     // Decide and pay
     add(Section.PAY, "payout", PayoutCommand.class);
+    add(Section.PAY, "batch", BatchCommand.class);
     add(Section.PAY, "decide", DecideCommand.class);
     add(Section.PAY, "pay", PayCommand.class);
     add(Section.PAY, "cancel", CancelCommand.class);
@@ -94,6 +97,7 @@ final class Commands {
     add(Section.CHECK, "slash", SlashCommand.class);
     add(Section.CHECK, "watch", WatchCommand.class);
     // Run a real deployment
+    add(Section.OPERATE, "limits", LimitsCommand.class);
     add(Section.OPERATE, "pause", PauseCommand.class);
     add(Section.OPERATE, "resume", ResumeCommand.class);
     add(Section.OPERATE, "init", InitCommand.class);

@@ -105,6 +105,10 @@ class OpenApiTest {
               if (operation.path().equals("/v1/objects")) {
                 return reply.status() == 404 && reply.json().text("reason").equals("no_copy");
               }
+              if (operation.path().startsWith("/v1/batches/{")) {
+                // BatchesAndLimitsTest has a batch.
+                return reply.status() == 404 && reply.json().text("reason").equals("no_such_batch");
+              }
               assertThat(reply.status()).as("%s: %s", operation, reply).isIn(200, 503);
               if (operation.equals(new OpenApi.Operation("POST", "/v1/object-stores"))) {
                 // Only a leader answers 200. ObjectStoresTest makes real changes.

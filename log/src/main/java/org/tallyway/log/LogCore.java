@@ -23,6 +23,7 @@ import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.brakes.Batches;
 import org.tallyway.log.issue.BulkAllowance;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.Intake;
@@ -114,6 +115,7 @@ public final class LogCore {
   private final SafeStop safeStop;
   private final Function<Urgency, Decisions> decisions;
   private final Payouts payouts;
+  private final Batches batches;
   private final TermsExchange terms;
   private final Control control;
   private final Recovery recovery;
@@ -131,7 +133,14 @@ public final class LogCore {
     Operator operator = world.operator();
 
     loop = threads.replica();
-    lane = new Lane(world.lane(), loop, world.replication(), world.stores(), world.recentIds());
+    lane =
+        new Lane(
+            world.lane(),
+            operator.genesis().lanes(),
+            loop,
+            world.replication(),
+            world.stores(),
+            world.recentIds());
     feed = new StatusFeed(world.board(), threads.board(), StatusFeed.Pace.EVERY_BLOCK);
     keeper =
         new WindowKeeper(
@@ -186,7 +195,9 @@ public final class LogCore {
     var issuer =
         new Issuer(
             lane, operator, keeper, working, allowance, paying.rules(), loop, threads.readers());
-    var screening = new Screening(lane, operator, issuer, this::loggedAmong);
+    var barring = new Barring(lane, keeper, recovery, loop);
+    batches = Batches.start(barring, working, leaders, paying.rules().clock(), threads.readers());
+    var screening = new Screening(lane, operator, issuer, this::loggedAmong, batches.lanes());
     terms = new TermsExchange(lane, operator, leaders, loop);
     terms.start();
     logMetrics = new LogMetrics(world.metrics(), lane, keeper, loop, world.accountLimit());
@@ -224,7 +235,7 @@ public final class LogCore {
             leaders,
             working,
             earlier,
-            new Barring(lane, keeper, recovery, loop),
+            barring,
             doors.apply(Purpose.PAYOUT),
             Optional.of(plain).filter(_ -> wrapsNothing(wrapper)),
             world.metrics());
@@ -271,6 +282,10 @@ public final class LogCore {
 
   public Payouts payouts() {
     return payouts;
+  }
+
+  public Batches batches() {
+    return batches;
   }
 
   public Recovery recovery() {

@@ -83,7 +83,7 @@ final class LogMetrics {
 
   private Counter counterOf(DecisionResult result) {
     return switch (result) {
-      case DecisionResult.Issued _ -> issued;
+      case DecisionResult.Issued _, DecisionResult.Pending _ -> issued;
       case DecisionResult.Unknown _ -> unknown;
       case DecisionResult.Refused refusal -> refused.get(refusal.reason().ordinal());
       case DecisionResult.Retry retry -> delayed.get(retry.reason().ordinal());

@@ -319,6 +319,7 @@ class ReservationsTest {
   private static String word(DecisionResult result) {
     return switch (result) {
       case DecisionResult.Issued _ -> "issued";
+      case DecisionResult.Pending _ -> "pending";
       case DecisionResult.Refused refused -> Codes.of(refused.reason());
       case DecisionResult.Retry retry -> Codes.of(retry.reason());
       case DecisionResult.Unknown unknown -> unknown.reason();

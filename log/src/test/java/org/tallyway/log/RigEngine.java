@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.EventPage;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
@@ -14,9 +15,11 @@ import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.PayoutPage;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.payout.LookUps;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.receipt.Receipt;
 
 /** An engine that uses the one-call API through one of a rig's nodes, and waits for each answer. */
 record RigEngine(Rig rig, RigNode node) {
@@ -29,12 +32,28 @@ record RigEngine(Rig rig, RigNode node) {
         .toList();
   }
 
+  static boolean isWithheld(PayoutResult result) {
+    return result instanceof PayoutResult.Logged logged
+        && logged.isPending()
+        && logged.equals(logged.withoutPrivatePart());
+  }
+
+  static boolean isWithheld(DecisionResult result) {
+    return result instanceof DecisionResult.Pending(var logged, _)
+        && logged.receipt().equals(Receipt.withoutPrivatePart(logged.receipt()));
+  }
+
   List<PayoutResult> send(List<Decision> decisions) {
+    return send(Origin.OPERATOR, decisions);
+  }
+
+  List<PayoutResult> send(Origin origin, List<Decision> decisions) {
     List<PayoutResult> results = new ArrayList<>();
     node.core
         .payouts()
         .pay(
             node.loop,
+            origin,
             decisions,
             Priority.ofList(decisions.size()).urgency(),
             Duration.ofSeconds(1),

@@ -56,6 +56,7 @@ final class StandInGateway {
   boolean ledgerDown;
   boolean takesNoPayments;
   boolean takesNoParking;
+  boolean takesNoCancellations;
   boolean refusesTheToken;
 
   /** How many slots each frame asked to have paid. */
@@ -86,8 +87,11 @@ final class StandInGateway {
               new ScriptedHttp(
                   loop,
                   request ->
-                      takesNoPayments
-                              && Set.of("/v1/payments", FrameAnswer.PATH).contains(request.path())
+                      (takesNoPayments
+                                  && Set.of("/v1/payments", FrameAnswer.PATH)
+                                      .contains(request.path()))
+                              || (takesNoCancellations
+                                  && request.path().equals("/v1/cancellations"))
                           ? Optional.empty()
                           : Optional.of(
                               new HttpResult.Answered(

@@ -90,8 +90,10 @@ class WrongClockTest {
     rig.commands =
         bytes ->
             Decoder.parse(bytes, Command::decode)
-                    instanceof Command.IssueTracked(var issue, long utcMs, var handlings)
-                ? new Command.IssueTracked(issue, utcMs + Duration.ofDays(1).toMillis(), handlings)
+                    instanceof
+                    Command.IssueTracked(var issue, long utcMs, var handlings, var amounts)
+                ? new Command.IssueTracked(
+                        issue, utcMs + Duration.ofDays(1).toMillis(), handlings, amounts)
                     .toBytes()
                 : bytes;
     work.run();

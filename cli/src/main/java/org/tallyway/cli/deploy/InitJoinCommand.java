@@ -1,21 +1,30 @@
 package org.tallyway.cli.deploy;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.ceremony.Card;
 import org.tallyway.ceremony.Founding;
 import org.tallyway.ceremony.Joining;
 import org.tallyway.ceremony.Newcomer;
+import org.tallyway.cli.brakes.LimitOptions;
 import org.tallyway.cli.shell.Directory;
 import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.client.brakes.Limits;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.json.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,7 +33,8 @@ import picocli.CommandLine.Option;
     name = "join",
     description = {
       "Check the trust file against its fingerprint and your card, and set up your nodes.",
-      "This is the only command that lets a replica start a new group, so it works once."
+      "This is the only command that lets a replica start a new group, so it works once.",
+      "The operator states its limits here, or that it wants none."
     },
     footer = "  tallyway init join --fingerprint 9f2c...e1 --pin watch-union")
 public final class InitJoinCommand extends Subcommand {
@@ -57,6 +67,8 @@ public final class InitJoinCommand extends Subcommand {
       description = "With --newcomer: a second party's trust file, to check the first against.")
   private @Nullable Path secondCopy;
 
+  @Mixin private LimitOptions limitOptions = new LimitOptions();
+
   @Mixin private Directory directory = new Directory();
 
   @Override
@@ -73,6 +85,7 @@ public final class InitJoinCommand extends Subcommand {
       return Exit.DONE;
     }
     Founding.requireEnoughReplicas(trust);
+    stateLimits(files, trust);
     List<String> nodes =
         Joining.join(files, trust, fingerprint, pins, GroupMarker::write).stream()
             .map(Node::name)
@@ -85,5 +98,29 @@ public final class InitJoinCommand extends Subcommand {
                 ? ""
                 : "\nRun `tallyway node NAME` for: " + String.join(" ", nodes)));
     return Exit.DONE;
+  }
+
+  /** Only a trial, which has the sandbox bank, may say nothing. */
+  private void stateLimits(PartyDirectory files, Trust trust) {
+    Optional<Limits> limits = limitOptions.stated();
+    List<Node> logs =
+        Card.read(files.card()).nodes().stream().filter(node -> node.role() == Role.LOG).toList();
+    if (logs.isEmpty() && limits.isPresent()) {
+      throw new Failure(Exit.USAGE, "only the operator sets limits", "Leave those options out.");
+    }
+    for (Node node : logs) {
+      if (Files.exists(files.settings(node.name()))) {
+        return;
+      } else if (limits.isPresent()) {
+        PrivateFiles.write(
+            files.firstLimits(node.name()),
+            new String(Json.object(limits.get()::writeFields), StandardCharsets.UTF_8));
+      } else if (trust.nodes(Role.BANK).isEmpty()) {
+        throw new Failure(
+            Exit.USAGE,
+            "the operator must state its limits",
+            "Add, for example, --per-payout EUR=5000 --per-bank-hour EUR=2000000, or else --no-limits.");
+      }
+    }
   }
 }

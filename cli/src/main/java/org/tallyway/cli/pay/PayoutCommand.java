@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.brakes.BatchCommand;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
@@ -97,6 +98,19 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
       description = "With --resume, --needs-person or --unpaid: only this bank's.")
   @Nullable String bank;
 
+  @Option(
+      names = "--over-limit",
+      order = 8,
+      description = "With --resume --bank: those that are over a limit, in place of the others.")
+  boolean overLimit;
+
+  @Option(
+      names = "--batch",
+      order = 9,
+      paramLabel = "NAME",
+      description = "Log FILE as part of this batch, and pay none of it until that is approved.")
+  @Nullable String batch;
+
   @Override
   protected Exit run() throws IOException, InterruptedException {
     boolean lists = needsPerson || unpaidForSeconds != null;
@@ -113,6 +127,8 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
         || (cancel && (id == null || resume))
         || (check && (file == null || resume))
         || (resume && lists)
+        || (batch != null && (file == null || resume))
+        || (overLimit && (!resume || bank == null))
         || (bank != null && !resume && !lists)
         || (unpaidForSeconds != null && unpaidForSeconds < 0)) {
       throw new Failure(
@@ -121,7 +137,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
           "Give one of FILE, --id ID, --needs-person and --unpaid SECONDS; or --resume with FILE, --id ID or --bank BANK.");
     }
     if (file != null && !resume) {
-      return sendFile();
+      return batch == null || check ? sendFile() : sendBatch(batch);
     }
     try (var network = new Network(target::trust)) {
       var log = new PayoutQueries(network.http(), target.urls(Role.LOG), target.token(Token.LOG));
@@ -146,6 +162,15 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
     }
   }
 
+  private Exit sendBatch(String name) throws IOException, InterruptedException {
+    var _ = BatchCommand.checkName(name);
+    Exit exit = sendFile();
+    err()
+        .println(
+            "See `tallyway batch show " + name + "`. It is paid once another caller approves it.");
+    return exit;
+  }
+
   private Exit show(PayoutQueries log, String wanted) {
     Payout payout =
         log.find(wanted)
@@ -166,7 +191,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
   }
 
   private Exit resumeBank(PayoutQueries log, String name) {
-    long count = log.resumeBank(name).count();
+    long count = (overLimit ? log.resumeOverLimit(name) : log.resumeBank(name)).count();
     print(out -> out.writeNumberField("resumed", count));
     return Exit.DONE;
   }
@@ -211,7 +236,9 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
   @Override
   CompletableFuture<List<Outcome<PayoutResult>>> send(
       TallywayClient client, List<Decision> decisions, Duration patience, Runnable underWay) {
-    return client.payOut(decisions, Priority.BULK, patience, underWay);
+    return batch == null
+        ? client.payOut(decisions, Priority.BULK, patience, underWay)
+        : client.addToBatch(batch, decisions, patience, underWay);
   }
 
   @Override
@@ -219,8 +246,19 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
     return switch (result) {
       case PayoutResult.NotLogged(DecisionResult why) -> ResultLine.of(number, why);
       case PayoutResult.Logged logged ->
-          ResultLine.of(number, null, endingOf(logged), out -> PayoutJson.writeFields(out, logged));
+          ResultLine.of(
+              number,
+              null,
+              waitsInBatch(logged) ? Ending.IN_BATCH : endingOf(logged),
+              out -> PayoutJson.writeFields(out, logged));
     };
+  }
+
+  private boolean waitsInBatch(PayoutResult.Logged logged) {
+    return batch != null
+        && endingOf(logged) == Ending.PENDING
+        && logged.outcome() == PaymentOutcome.NOT_SENT
+        && logged.equals(logged.withoutPrivatePart());
   }
 
   static Ending endingOf(PayoutResult.Logged logged) {

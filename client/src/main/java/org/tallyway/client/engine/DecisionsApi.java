@@ -105,7 +105,8 @@ final class DecisionsApi implements ListApi<Decision, DecisionResult> {
   @Override
   public Optional<Again> judge(Decision decision, DecisionResult result, Server from) {
     return switch (result) {
-      case DecisionResult.Issued _, DecisionResult.Refused _ -> Optional.empty();
+      case DecisionResult.Issued _, DecisionResult.Pending _, DecisionResult.Refused _ ->
+          Optional.empty();
       case DecisionResult.Unknown unknown -> Optional.of(new Again(unknown.reason(), 0, true));
       // The caller may first have to pay a receipt from this very list.
       case DecisionResult.Retry retry when retry.reason() == DecisionResult.Delay.AWAITING_REF ->

@@ -17,7 +17,8 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
 /** Sends each payout to its lane's leader. One that is logged is the log's to finish. */
-record PayoutsApi(DecisionsApi lanes, String token, Priority priority, boolean wantsReceipts)
+record PayoutsApi(
+    DecisionsApi lanes, String token, Priority priority, boolean wantsReceipts, String batch)
     implements ListApi<Decision, PayoutResult> {
   /** The log must answer before the request's time is up, or a pending payout would be unknown. */
   private static final Duration ANSWER_MARGIN = Duration.ofMillis(800);
@@ -39,6 +40,9 @@ record PayoutsApi(DecisionsApi lanes, String token, Priority priority, boolean w
             out -> {
               out.writeNumberField("wait_ms", Math.max(0, timeout.minus(ANSWER_MARGIN).toMillis()));
               out.writeStringField("priority", Codes.of(priority));
+              if (!batch.isEmpty()) {
+                out.writeStringField("batch", batch);
+              }
               if (!wantsReceipts) {
                 out.writeBooleanField("receipts", false);
               }

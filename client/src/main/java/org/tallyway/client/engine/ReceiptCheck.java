@@ -41,19 +41,21 @@ public final class ReceiptCheck {
   }
 
   /**
-   * The same for a payout. One that waits for its {@code ref} has only the public part, which shows
-   * a signed slot but not what it holds.
+   * The same for a payout. One that waits for its {@code ref}, or is not cleared, has only the
+   * public part, which shows a signed slot but not what it holds.
    */
   public void check(Decision sent, PayoutResult.Logged logged) {
     DecisionResult.Issued issued = logged.issued();
-    if (sent.follows() && !logged.isExecuted() && logged.equals(logged.withoutPrivatePart())) {
+    if ((sent.follows() || !logged.outcome().hasReachedBank())
+        && !logged.isExecuted()
+        && logged.equals(logged.withoutPrivatePart())) {
       checkPlace(sent, issued, Receipt.publicPartOf(issued.receipt()));
     } else {
       check(sent, issued);
     }
   }
 
-  private void checkPlace(Decision sent, DecisionResult.Issued issued, PublicPart part) {
+  void checkPlace(Decision sent, DecisionResult.Issued issued, PublicPart part) {
     require(
         issued.id().equals(sent.id())
             && issued.lane() == part.lane()

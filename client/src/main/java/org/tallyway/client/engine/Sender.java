@@ -164,13 +164,23 @@ public final class Sender {
   /** Has the log take decisions to their banks. An item ends at the latest when time is up. */
   public void payOut(
       List<Decision> batch, Priority priority, Duration patience, Progress<PayoutResult> progress) {
+    payOut(batch, "", priority, patience, progress);
+  }
+
+  /** The same, in a batch that waits for approval, unless its name is empty. */
+  public void payOut(
+      List<Decision> payouts,
+      String batchName,
+      Priority priority,
+      Duration patience,
+      Progress<PayoutResult> progress) {
     new Delivery<>(
             outbox,
-            new PayoutsApi(decisions, logToken, priority, wantsReceipts),
+            new PayoutsApi(decisions, logToken, priority, wantsReceipts, batchName),
             priority,
             patience,
             progress)
-        .start(batch);
+        .start(payouts);
     checkIdleLogs();
   }
 

@@ -13,11 +13,13 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.tallyway.client.board.TrustFeed;
+import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.Loop;
@@ -109,6 +111,20 @@ public final class TallywayClient implements AutoCloseable {
         decisions,
         underWay,
         (sender, sent, progress) -> sender.payOut(sent, priority, patience, progress));
+  }
+
+  /**
+   * Logs decisions as part of a named batch. They are pending until another caller {@linkplain
+   * org.tallyway.client.brakes.Brakes#approve approves} it.
+   */
+  public CompletableFuture<List<Outcome<PayoutResult>>> addToBatch(
+      String batch, List<Decision> decisions, Duration patience, Runnable underWay) {
+    requireTrust();
+    String name = BatchReport.checkName(batch);
+    return toLog(
+        decisions,
+        underWay,
+        (sender, sent, progress) -> sender.payOut(sent, name, Priority.BULK, patience, progress));
   }
 
   /** Gets one decision's receipt. Nothing is paid until that is presented. */
@@ -318,6 +334,9 @@ public final class TallywayClient implements AutoCloseable {
         try {
           if (result instanceof DecisionResult.Issued issued) {
             receipts.check(decision, issued);
+          } else if (result instanceof DecisionResult.Pending pending) {
+            receipts.checkPlace(
+                decision, pending.logged(), Receipt.publicPartOf(pending.logged().receipt()));
           } else if (result instanceof PayoutResult.Logged logged) {
             receipts.check(decision, logged);
           }

@@ -1,12 +1,32 @@
 package org.tallyway.client.log;
 
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
 
 /** What the log says about one decision. */
 public sealed interface DecisionResult {
   /** The decision has its slot for ever. Sending it again returns the same receipt. */
   record Issued(String id, int lane, long slot, long window, String receipt)
       implements DecisionResult {}
+
+  /**
+   * The decision has its slot for ever, and is not cleared to be paid. Once it is, sending it again
+   * gives the whole receipt.
+   *
+   * @param logged has only the receipt's public part
+   * @param overLimit whether it waits for a person to resume it. Otherwise it waits for its batch.
+   */
+  record Pending(Issued logged, boolean overLimit) implements DecisionResult {
+    @Override
+    public String id() {
+      return logged.id();
+    }
+
+    public Remarks remarks() {
+      return overLimit ? Remarks.waiting(WaitReason.OVER_LIMIT) : Remarks.NONE;
+    }
+  }
 
   /** This request did nothing, and repeating it will not help. The id is null if unreadable. */
   record Refused(@Nullable String id, Refusal reason, String detail) implements DecisionResult {}
@@ -22,6 +42,8 @@ public sealed interface DecisionResult {
   enum Refusal {
     INVALID,
     ID_CONFLICT,
+    /** Its batch was approved or cancelled. */
+    BATCH_CLOSED,
     /** It would take more than is left of the decision that its {@code ref} names. */
     OVER_REF,
     /** The payout that its {@code replaces} names has a successor. */
@@ -45,6 +67,6 @@ public sealed interface DecisionResult {
 
   /** Whether sending the decision again would tell nothing new. */
   default boolean isFinal() {
-    return this instanceof Issued || this instanceof Refused;
+    return this instanceof Issued || this instanceof Pending || this instanceof Refused;
   }
 }

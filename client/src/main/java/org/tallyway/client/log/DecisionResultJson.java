@@ -19,6 +19,8 @@ import org.tallyway.runtime.json.JsonValue;
 public final class DecisionResultJson {
   public static final String ISSUED = "issued";
 
+  private static final String PENDING = "pending";
+
   private DecisionResultJson() {}
 
   /** The refusal of an item that is no decision, with its id if it has one of a sane length. */
@@ -42,6 +44,12 @@ public final class DecisionResultJson {
         out.writeStringField("status", ISSUED);
         writeReceipt(out, issued);
       }
+      case DecisionResult.Pending(Issued logged, boolean overLimit) -> {
+        out.writeStringField("status", PENDING);
+        out.writeBooleanField("needs_person", overLimit);
+        out.writeStringField("reason", overLimit ? "over_limit" : "in_batch");
+        writeReceipt(out, logged);
+      }
       case Refused refused -> Results.refused(out, Codes.of(refused.reason()), refused.detail());
       case Retry retry ->
           Results.retry(out, Codes.of(retry.reason()), retry.detail(), retry.afterMillis());
@@ -53,6 +61,7 @@ public final class DecisionResultJson {
   public static DecisionResult read(JsonValue json) {
     return switch (json.text("status")) {
       case ISSUED -> readReceipt(json);
+      case PENDING -> new DecisionResult.Pending(readReceipt(json), json.bool("needs_person"));
       case Results.REFUSED ->
           new Refused(
               json.textOrNull("id"),

@@ -82,9 +82,19 @@ public final class PayoutQueries {
     return resume(Json.list("ids", ids, JsonGenerator::writeString));
   }
 
-  /** The same for all of one bank's payouts. */
+  /** The same for all of one bank's payouts, but those that are over a limit. */
   public Resumed resumeBank(String bank) {
     return resume(Json.object(out -> out.writeStringField("bank", bank)));
+  }
+
+  /** The same for just those. */
+  public Resumed resumeOverLimit(String bank) {
+    return resume(
+        Json.object(
+            out -> {
+              out.writeStringField("bank", bank);
+              out.writeBooleanField("over_limit", true);
+            }));
   }
 
   private Resumed resume(byte[] body) {

@@ -29,7 +29,9 @@ public enum WaitReason {
   /** It was executed, and those that name one decision now exceed it. */
   OVER_REF,
   /** A payout was executed after it had been replaced. Its successor is listed too. */
-  PAID_AND_REPLACED;
+  PAID_AND_REPLACED,
+  /** It is over a limit, and was never cleared. */
+  OVER_LIMIT;
 
   /** For a refusal that leaves the receipt spendable. */
   public static WaitReason of(PaymentResult.Refusal refusal) {
@@ -68,6 +70,7 @@ public enum WaitReason {
       case OVER_REF, PAID_AND_REPLACED ->
           "a settlement with the worker of what was paid or taken twice: then resume it";
       case RETURN_DISPUTED -> "the bank's word on whether it came back";
+      case OVER_LIMIT -> "an approver's word that it is meant: resume it, or cancel it";
     };
   }
 

@@ -33,7 +33,7 @@ class ReceiptCheckTest {
   }
 
   @Test
-  void onlyAPayoutThatWaitsForItsRefMayComeWithoutItsPrivatePart() {
+  void onlyAPayoutThatIsUnsentOrWaitsForItsRefMayComeWithoutItsPrivatePart() {
     var follower = new Decision("id", "w", Kind.HOLD, 1, "EUR", "bank-0", "A1", null, null, "x");
     assertThatCode(() -> check.check(follower, cut(log, follower, PaymentOutcome.NOT_SENT)))
         .doesNotThrowAnyException();
@@ -45,7 +45,9 @@ class ReceiptCheckTest {
         .hasMessageContaining("not signed");
     assertThatThrownBy(() -> check.check(follower, cut(log, follower, PaymentOutcome.PAID)))
         .isInstanceOf(InvalidException.class);
-    assertThatThrownBy(() -> check.check(SENT, cut(log, SENT, PaymentOutcome.NOT_SENT)))
+    assertThatCode(() -> check.check(SENT, cut(log, SENT, PaymentOutcome.NOT_SENT)))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> check.check(SENT, cut(log, SENT, PaymentOutcome.AT_BANK)))
         .isInstanceOf(InvalidException.class);
   }
 

@@ -1,6 +1,8 @@
 package org.tallyway.log.book;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
@@ -37,9 +40,24 @@ public final class Book {
 
   private static final int CHANGES_IN_RECORD = 1024;
   private static final byte[] NOTHING = {};
+  private static final byte[] ONLY_AWAITING = {1};
 
   /** A page that is being changed, and the shares that the store has for it. */
-  private record Open(Page page, Map<Group, Share> stored) {}
+  private record Open(Page page, Map<Group, Share> stored, Map<String, BatchCounts> batches) {
+    Open(Page page) {
+      this(page, page.shares(), page.batchCounts());
+    }
+
+    /** Its value under {@link Keys#UNFINISHED}, if it has one. */
+    byte @Nullable [] listing() {
+      if (!stored.isEmpty()) {
+        return NOTHING;
+      }
+      return batches.values().stream().anyMatch(its -> its.of(BatchCounts.Unsent.AWAITING) > 0)
+          ? ONLY_AWAITING
+          : null;
+    }
+  }
 
   private final KeyValue store;
   private final StoredBook stored;
@@ -51,6 +69,7 @@ public final class Book {
    */
   private final LinkedHashMap<Long, Open> unchanged = new LinkedHashMap<>();
 
+  private final Map<String, BatchCounts> unwrittenCounts = new HashMap<>();
   private Batch unwritten = new Batch();
   private Events announced = new Events();
   private final Set<Long> announcedPages = new TreeSet<>();
@@ -135,6 +154,25 @@ public final class Book {
       page.takeEarly(slot).ifPresent(change -> takeReturn(change));
     }
     publish();
+  }
+
+  /** Taking the same again changes nothing, so they need no index. */
+  public void take(Verdicts verdicts) {
+    for (Verdicts.Verdict verdict : verdicts.each()) {
+      for (long slot = verdict.firstSlot(); slot < verdict.firstSlot() + verdict.count(); slot++) {
+        toChange(slot)
+            .judge(slot, verdict.finding(), verdicts.sinceUtcMs())
+            .ifPresent(this::announce);
+      }
+    }
+    publish();
+  }
+
+  /** Keeps a batch that was approved or cancelled. It may be given again, too. */
+  public void end(BatchRecord batch) {
+    writeOut();
+    stored.batches().end(unwritten, batch);
+    write();
   }
 
   public void take(long index, List<Note> notes, long utcMs) {
@@ -405,16 +443,19 @@ public final class Book {
 
   private void put(Open open) {
     long number = open.page().number();
-    Map<Group, Share> shares = open.page().shares();
+    var now = new Open(open.page());
+    Map<Group, Share> shares = now.stored();
     unwritten.put(Keys.PAGE.of(number), open.page().toBytes());
-    if (shares.isEmpty() && !open.stored().isEmpty()) {
+    byte[] listing = now.listing();
+    if (listing == null && open.listing() != null) {
       unwritten.delete(Keys.UNFINISHED.of(number));
-    } else if (!shares.isEmpty() && open.stored().isEmpty()) {
-      unwritten.put(Keys.UNFINISHED.of(number), NOTHING);
+    } else if (listing != null && !Arrays.equals(listing, open.listing())) {
+      unwritten.put(Keys.UNFINISHED.of(number), listing);
     }
+    stored.batches().update(unwritten, unwrittenCounts, number, open.batches(), now.batches());
     groups.update(unwritten, number, open.stored(), shares);
     if (!shares.isEmpty()) {
-      unchanged.put(number, new Open(open.page(), shares));
+      unchanged.put(number, now);
     }
     if (unchanged.size() > MAX_UNCHANGED_PAGES) {
       unchanged.pollFirstEntry();
@@ -425,6 +466,7 @@ public final class Book {
     var position = new Position(appliedIndex, events, cursor, uncheckedFrom, true, timeUtcMs);
     store.write(unwritten.put(Keys.POSITION.of(0), position.toBytes()));
     unwritten = new Batch();
+    unwrittenCounts.clear();
     writtenIndex = appliedIndex;
   }
 
@@ -444,6 +486,6 @@ public final class Book {
       return kept;
     }
     Page page = stored.page(number);
-    return new Open(page, page.shares());
+    return new Open(page);
   }
 }

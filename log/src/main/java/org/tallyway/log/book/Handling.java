@@ -18,13 +18,16 @@ import org.tallyway.protocol.wire.Wire;
  * @param lockedKey the body's key, which only the bank's key unlocks. A disk alone shows nothing.
  * @param plain whether it is known to be no hold or claw-back with a {@code ref}, so that its
  *     execution ends it with no further question. Older releases did not say.
+ * @param overLimit whether the lane found it so as it gave it its slot
  */
-public record Handling(String bank, Hash lockedKey, Wish wish, boolean plain, Origin origin)
+public record Handling(
+    String bank, Hash lockedKey, Wish wish, boolean plain, Origin origin, boolean overLimit)
     implements Wire {
   /** How many values {@link #flags} can have. */
-  public static final int FLAGS = 8;
+  public static final int FLAGS = 16;
 
   private static final int PLAIN = 4;
+  private static final int OVER_LIMIT = 8;
 
   /** Beside the flags: an origin follows, for this decision and the next ones. */
   private static final int NEW_ORIGIN = FLAGS;
@@ -47,9 +50,15 @@ public record Handling(String bank, Hash lockedKey, Wish wish, boolean plain, Or
     this(bank, lockedKey, wish, plain, Origin.NONE);
   }
 
+  public Handling(String bank, Hash lockedKey, Wish wish, boolean plain, Origin origin) {
+    this(bank, lockedKey, wish, plain, origin, false);
+  }
+
   private static Handling of(String bank, Hash lockedKey, int flags, Origin origin) {
-    InvalidException.require((flags & ~PLAIN) < WISHES.length, "a decision's handling is unknown");
-    return new Handling(bank, lockedKey, WISHES[flags & ~PLAIN], (flags & PLAIN) != 0, origin);
+    int wish = flags & ~(PLAIN | OVER_LIMIT);
+    InvalidException.require(wish < WISHES.length, "a decision's handling is unknown");
+    return new Handling(
+        bank, lockedKey, WISHES[wish], (flags & PLAIN) != 0, origin, (flags & OVER_LIMIT) != 0);
   }
 
   public static int flagsOf(Wish wish, boolean plain) {
@@ -57,7 +66,16 @@ public record Handling(String bank, Hash lockedKey, Wish wish, boolean plain, Or
   }
 
   public int flags() {
-    return flagsOf(wish, plain);
+    return flagsOf(wish, plain) | (overLimit ? OVER_LIMIT : 0);
+  }
+
+  public Handling asOverLimit() {
+    return of(bank, lockedKey, flags() | OVER_LIMIT, origin);
+  }
+
+  /** Whether it may be paid as soon as it has its slot. */
+  public boolean isCleared() {
+    return !overLimit && origin.batch().isEmpty();
   }
 
   /** Whether the engine asked the log to take it to its bank. */

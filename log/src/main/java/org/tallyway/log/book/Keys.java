@@ -36,6 +36,8 @@ enum Keys {
    * By slot. Empty, and present from a change to a final outcome until the leader has reviewed it.
    */
   OVERTURNED('X'),
+  /** See {@link BatchIndex}. */
+  BATCHES('B'),
   /** One record, the {@link Position}. */
   POSITION('b');
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -66,6 +67,15 @@ final class Page implements Wire {
   /** Those in {@link Stage#EXECUTED}. */
   private final BitSet executed = new BitSet();
 
+  /** The slots that were never cleared. */
+  private final BitSet uncleared = new BitSet();
+
+  /** The slots of each named batch. */
+  private final Map<String, BitSet> batches = new LinkedHashMap<>();
+
+  /** Those whose batch is cancelled. It is not stored, and only a page that is read has it. */
+  private final BitSet inCancelledBatch = new BitSet();
+
   private int used;
   private long loggedUtcMs;
 
@@ -101,6 +111,12 @@ final class Page implements Wire {
         page.plain.or(Offsets.decode(in));
         page.executed.or(Offsets.decode(in));
       }
+      if (in.remaining() > 0) {
+        page.uncleared.or(Offsets.decode(in));
+        for (int left = in.number(SLOTS); left > 0; left--) {
+          page.batches.put(in.text(Origin.MAX_BATCH_BYTES), Offsets.decode(in));
+        }
+      }
     }
     return page;
   }
@@ -126,13 +142,19 @@ final class Page implements Wire {
     }
     out.number(remarks.size());
     remarks.forEach((at, given) -> out.number(at).put(given));
-    boolean flagged = !plain.isEmpty() || !executed.isEmpty();
+    boolean braked = !uncleared.isEmpty() || !batches.isEmpty();
+    boolean flagged = braked || !plain.isEmpty() || !executed.isEmpty();
     if (flagged || !early.isEmpty()) {
       Change.encodeAll(out, List.copyOf(early.values()));
     }
     if (flagged) {
       Offsets.encode(out, plain);
       Offsets.encode(out, executed);
+    }
+    if (braked) {
+      Offsets.encode(out, uncleared);
+      out.number(batches.size());
+      batches.forEach((name, slots) -> Offsets.encode(out.text(name), slots));
     }
   }
 
@@ -198,6 +220,9 @@ final class Page implements Wire {
     if (OutcomeRule.hasEnded(note.outcome())) {
       return finish(new Change(note.slot(), note.outcome(), note.remarks()));
     }
+    if (uncleared.get(at) && note.next() != Note.Next.RESUME) {
+      return Optional.empty();
+    }
     Change before = standing(at);
     boolean isNews =
         note.next() == Note.Next.DOUBT
@@ -218,6 +243,65 @@ final class Page implements Wire {
       markedUtcMs.putIfAbsent(at, utcMs);
     }
     return Optional.of(standing(at)).filter(after -> !after.equals(before));
+  }
+
+  /**
+   * Does nothing unless the slot still waits for a verdict, and gives the event if there is one.
+   */
+  Optional<Change> judge(long slot, Verdicts.Finding finding, long since) {
+    int at = index(slot);
+    if (!isAwaiting(at)) {
+      return Optional.empty();
+    } else if (finding == Verdicts.Finding.OVER_LIMIT) {
+      remarks.put(at, Remarks.waiting(WaitReason.OVER_LIMIT));
+      return Optional.of(standing(at));
+    }
+    uncleared.clear(at);
+    flag(at, finding == Verdicts.Finding.QUEUE ? HANDED_BACK : 0, 0);
+    sinceUtcMs.put(at, since);
+    return Optional.empty();
+  }
+
+  Page withCancelled(Predicate<String> isCancelled) {
+    batches.forEach(
+        (name, slots) -> {
+          if (slots.stream().anyMatch(this::isUnfinished) && isCancelled.test(name)) {
+            inCancelledBatch.or(slots);
+          }
+        });
+    return this;
+  }
+
+  Stream<Tracked> inBatch(String name, BatchCounts.Unsent part, long fromSlot) {
+    return from(fromSlot)
+        .filter(batches.getOrDefault(name, new BitSet())::get)
+        .filter(
+            at ->
+                outcome(at) == PaymentOutcome.NOT_SENT
+                    && isAwaiting(at) == (part == BatchCounts.Unsent.AWAITING))
+        .mapToObj(this::tracked);
+  }
+
+  Map<String, BatchCounts> batchCounts() {
+    Map<String, BatchCounts> all = new LinkedHashMap<>();
+    batches.forEach(
+        (name, slots) -> {
+          var counts = new BatchCounts();
+          for (int at = slots.nextSetBit(0); at >= 0; at = slots.nextSetBit(at + 1)) {
+            boolean awaiting = isAwaiting(at);
+            counts.count(outcome(at), awaiting, !awaiting && isHeld(at));
+          }
+          all.put(name, counts);
+        });
+    return all;
+  }
+
+  private boolean isHeld(int at) {
+    return uncleared.get(at) && outcome(at) == PaymentOutcome.NOT_SENT && !executed.get(at);
+  }
+
+  private boolean isAwaiting(int at) {
+    return isHeld(at) && remarks(at).reason().isEmpty();
   }
 
   /** Takes a fact that ends payments, and gives the slots whose outcome it has changed. */
@@ -251,6 +335,7 @@ final class Page implements Wire {
       case RESUME -> {
         if (tracked(at).isResumable()) {
           flag(at, HANDED_BACK, STOPPED | AWAITS_REF);
+          uncleared.clear(at);
           sinceUtcMs.put(at, utcMs);
           markedUtcMs.remove(at);
           remarks.remove(at);
@@ -345,7 +430,7 @@ final class Page implements Wire {
     Map<Group, Sum> sums = new LinkedHashMap<>();
     var usual = new Sum[banks.size()][Stage.values().length];
     for (int at = 0; at < used; at++) {
-      if (isOpen(at)) {
+      if (isOpen(at) && !isAwaiting(at)) {
         Optional<WaitReason> reason = remarks(at).reason();
         Stage stage = stage(at);
         Sum sum = reason.isEmpty() ? usual[bankOf[at]][stage.ordinal()] : null;
@@ -374,6 +459,8 @@ final class Page implements Wire {
       return Stage.EXECUTED;
     } else if (outcome(at) != PaymentOutcome.NOT_SENT) {
       return outcome(at) == PaymentOutcome.AT_BANK ? Stage.AT_BANK : Stage.IN_DOUBT;
+    } else if (isHeld(at)) {
+      return Stage.UNCLEARED;
     } else if (!has(at, ASKED)) {
       return has(at, HANDED_BACK) ? Stage.WITH_HOLDER : Stage.NEW;
     } else if (has(at, STOPPED)) {
@@ -397,6 +484,12 @@ final class Page implements Wire {
     }
     states[at] = (byte) (PaymentOutcome.NOT_SENT.ordinal() | flagsOf(handling));
     plain.set(at, handling.plain());
+    if (!handling.isCleared()) {
+      uncleared.set(at);
+    }
+    if (!handling.origin().batch().isEmpty()) {
+      batches.computeIfAbsent(handling.origin().batch(), _ -> new BitSet()).set(at);
+    }
     used = Math.max(used, at + 1);
     return true;
   }
@@ -461,6 +554,7 @@ final class Page implements Wire {
         has(at, HANDED_BACK),
         has(at, STOPPED),
         has(at, AWAITS_REF),
+        uncleared.get(at) || (inCancelledBatch.get(at) && outcome(at) == PaymentOutcome.NOT_SENT),
         since(at),
         markedUtcMs.isEmpty() ? since(at) : markedUtcMs.getOrDefault(at, since(at)));
   }

@@ -31,9 +31,14 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
   /** A transfer settles within days, even across a holiday. */
   private static final Duration LONGEST_AT_BANK = Duration.ofDays(7);
 
-  /** Whether the log may no longer present it, since a person may be dealing with it. */
+  /**
+   * Whether the log may not present it, since it is withheld or a person may be dealing with it.
+   */
   public boolean isBarred(Tracked payout) {
-    return !payout.isFinished() && payout.asked() && (payout.stopped() || isOlder(payout, maxAge));
+    return payout.withheld()
+        || (!payout.isFinished()
+            && payout.asked()
+            && (payout.stopped() || isOlder(payout, maxAge)));
   }
 
   /** Until it reaches its age limit. */
@@ -88,6 +93,9 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
     if (heard != PaymentOutcome.UNKNOWN && heard != had.outcome()) {
       Remarks remarks = heard == PaymentOutcome.REJECTED ? Remarks.of(report) : Remarks.NONE;
       return Optional.of(new Note(slot, heard, Note.Next.CARRY, remarks));
+    }
+    if (had.withheld()) {
+      return Optional.empty();
     }
     if (Math.max(had.sinceUtcMs(), had.markedUtcMs()) - clock.millis() >= REPORTING.toMillis()) {
       return Optional.of(new Note(slot, Note.Next.REDATE));

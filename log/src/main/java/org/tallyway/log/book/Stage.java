@@ -23,7 +23,11 @@ public enum Stage {
   /**
    * It was executed, and may have taken money for a payment that had come back. The leader looks.
    */
-  EXECUTED;
+  EXECUTED,
+  /**
+   * It is over a limit, and only a person moves it. One that waits for its batch is in no group.
+   */
+  UNCLEARED;
 
   /**
    * Whether the leader presents its payouts to a gateway. A gateway keeps no receipt, so where a

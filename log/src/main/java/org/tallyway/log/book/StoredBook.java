@@ -48,11 +48,37 @@ public final class StoredBook {
    * Up to {@code limit} wanted decisions that are unfinished or wait for a person, from a slot on.
    */
   public Found open(long fromSlot, Predicate<Tracked> wanted, int limit) {
+    return open(fromSlot, _ -> true, wanted, limit);
+  }
+
+  /**
+   * The same for those that wait for a person. It reads no page that only waits for its batches.
+   */
+  public Found needingPerson(long fromSlot, Predicate<Tracked> wanted, int limit) {
+    return open(fromSlot, listing -> listing.length == 0, wanted.and(Tracked::needsPerson), limit);
+  }
+
+  public BatchIndex batches() {
+    return new BatchIndex(store);
+  }
+
+  /** Up to {@code limit} of a batch's unsent payouts, from a slot on. */
+  public Found inBatch(String name, BatchCounts.Unsent part, long fromSlot, int limit) {
+    return search(
+        batches().pages(name, part, Page.numberOf(fromSlot), PAGES_IN_SEARCH + 1),
+        page -> page.inBatch(name, part, fromSlot),
+        limit);
+  }
+
+  private Found open(
+      long fromSlot, Predicate<byte[]> listed, Predicate<Tracked> wanted, int limit) {
     List<Long> pages = new ArrayList<>();
     Keys.UNFINISHED.scan(
         store,
         Page.numberOf(fromSlot),
-        (key, _) -> pages.add(Keys.numberIn(key)) && pages.size() <= PAGES_IN_SEARCH);
+        (key, listing) ->
+            !listed.test(listing)
+                || (pages.add(Keys.numberIn(key)) && pages.size() <= PAGES_IN_SEARCH));
     return search(pages, page -> page.open(fromSlot).map(this::withBank).filter(wanted), limit);
   }
 
@@ -189,6 +215,9 @@ public final class StoredBook {
 
   Page page(long number) {
     byte[] stored = store.get(Keys.PAGE.of(number));
-    return stored == null ? new Page(number) : Decoder.parse(stored, in -> Page.decode(number, in));
+    return stored == null
+        ? new Page(number)
+        : Decoder.parse(stored, in -> Page.decode(number, in))
+            .withCancelled(name -> batches().is(name, BatchStanding.Phase.CANCELLED));
   }
 }

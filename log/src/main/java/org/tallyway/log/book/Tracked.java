@@ -1,6 +1,8 @@
 package org.tallyway.log.book;
 
+import java.util.Optional;
 import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.spend.OutcomeRule;
@@ -13,6 +15,8 @@ import org.tallyway.spend.OutcomeRule;
  * @param remarks their reason is the one record of whether it needs a person
  * @param handedBack whether the node that first carried it has given up
  * @param stopped whether the log sends it no more
+ * @param withheld whether it is not cleared, or is unsent in a cancelled batch. It is then never
+ *     sent, and no answer has its receipt's private part.
  * @param sinceUtcMs when it was resumed, or else asked for, or else logged. It may be off by a
  *     second.
  * @param markedUtcMs when it was stopped, or fell into doubt
@@ -26,6 +30,7 @@ public record Tracked(
     boolean handedBack,
     boolean stopped,
     boolean awaitsRef,
+    boolean withheld,
     long sinceUtcMs,
     long markedUtcMs) {
   public boolean isFinished() {
@@ -42,12 +47,17 @@ public record Tracked(
         handedBack,
         stopped,
         awaitsRef,
+        withheld,
         sinceUtcMs,
         markedUtcMs);
   }
 
   public boolean needsPerson() {
     return remarks.reason().isPresent();
+  }
+
+  public boolean isOverLimit() {
+    return remarks.reason().equals(Optional.of(WaitReason.OVER_LIMIT));
   }
 
   /** Whether it waits for a person and was never sent. */

@@ -17,11 +17,12 @@ import org.tallyway.runtime.Loop;
 
 /**
  * Records that the engine wants a decision paid that already has its slot, before the receipt is
- * given. So every payout that is acknowledged is in the book.
+ * given. So every payout that is acknowledged is in the book. No repeat gets the whole receipt of a
+ * decision that is withheld.
  */
 final class Asks {
   /** A ticket whose id has this place. */
-  record Asking(Ticket ticket, Placement placement) {
+  record Asking(Ticket ticket, Placement placement, DecisionResult.Issued whole) {
     /** The book may lag, so only the ledger can say that it is still unsent. */
     DecisionResult recorded() {
       return NoReceiptResults.lookUp(ticket.id(), Decisions.LOOK_UP_FIRST);
@@ -58,7 +59,24 @@ final class Asks {
     for (int i = 0; i < askings.size(); i++) {
       Asking asking = askings.get(i);
       Optional<Tracked> tracked = known.get(i);
-      if (tracked.filter(had -> rules.barsRepeat(had) || had.hasGoneOut()).isPresent()) {
+      if (!asking.ticket().handling().asked()) {
+        asking
+            .ticket()
+            .finish(
+                tracked
+                    .filter(Tracked::withheld)
+                    .map(had -> NoReceiptResults.withheld(asking.whole(), had))
+                    .orElse(asking.whole()));
+      } else if (!asking.ticket().handling().origin().batch().isEmpty()) {
+        // A request that names a batch must send nothing, and an id joins none after it was logged.
+        String id = asking.ticket().id();
+        asking
+            .ticket()
+            .finish(
+                tracked.filter(had -> had.asked() || had.isFinished()).isPresent()
+                    ? NoReceiptResults.lookUp(id, Decisions.LOOK_UP)
+                    : NoReceiptResults.outsideBatch(id));
+      } else if (tracked.filter(had -> rules.barsRepeat(had) || had.hasGoneOut()).isPresent()) {
         asking.ticket().finish(NoReceiptResults.lookUp(asking.ticket().id(), Decisions.LOOK_UP));
       } else if (tracked.filter(Tracked::asked).isPresent()) {
         asking.ticket().finish(asking.recorded());

@@ -61,7 +61,7 @@ public final class BulkAllowance {
     return nanoTime.getAsLong() - lastInstantAt < INSTANT_MEMORY_NANOS;
   }
 
-  int room() {
+  public int room() {
     if (!isBesideInstant()) {
       return ALONE;
     }

@@ -3,6 +3,7 @@ package org.tallyway.log.issue;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.clearing.Amount;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.state.Draft;
 import org.tallyway.protocol.decision.BankKey;
@@ -12,7 +13,7 @@ import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.Passbook;
 
 /** A decision as the lane replicates it, with its key locked, and its receipt's private part. */
-record Encrypted(Draft draft, Handling handling, KeyedBody body) {
+record Encrypted(Draft draft, Handling handling, Amount amount, KeyedBody body) {
   static Encrypted of(
       Decision decision,
       IdKey id,
@@ -31,7 +32,7 @@ record Encrypted(Draft draft, Handling handling, KeyedBody body) {
             wish(purpose, priority),
             !decision.follows(),
             origin);
-    return new Encrypted(draft, handling, body);
+    return new Encrypted(draft, handling, Amount.of(decision), body);
   }
 
   private static Handling.Wish wish(Purpose purpose, Priority priority) {

@@ -355,6 +355,11 @@ public final class Issuer {
       switch (fates.get(i)) {
         case Fate.Placed(var batch, int position) ->
             ticket.finish(ticket.resultAt(batch, position, operator));
+        case Fate.Uncleared held ->
+            ticket.finish(
+                held.resultFor(ticket.id(), operator)
+                    .map(DecisionResult.class::cast)
+                    .orElseGet(() -> NoReceiptResults.keyMissing(ticket.id())));
         case Fate.Passed _ -> passed.add(ticket);
       }
     }

@@ -1,15 +1,21 @@
 package org.tallyway.log.issue;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Delay;
 import org.tallyway.client.log.DecisionResult.Refusal;
+import org.tallyway.log.book.BatchStanding;
+import org.tallyway.log.book.Tracked;
+import org.tallyway.log.brakes.LaneBatches;
 import org.tallyway.log.windows.Obstacle;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.json.Codes;
 
 /** The results that carry no receipt. */
 final class NoReceiptResults {
@@ -71,6 +77,54 @@ final class NoReceiptResults {
         id,
         Refusal.ID_CONFLICT,
         "A decision has this id in another Unicode form. Look the id up to see it.");
+  }
+
+  static DecisionResult outsideBatch(String id) {
+    return new DecisionResult.Refused(
+        id,
+        Refusal.ID_CONFLICT,
+        "This decision was logged for its receipt alone, so it cannot join a batch. Its receipt may still be paid.");
+  }
+
+  /** For a repeat that asks for a receipt. */
+  static DecisionResult withheld(DecisionResult.Issued whole, Tracked had) {
+    return had.isFinished()
+        ? invalid(whole.id(), "id was cancelled before it was cleared, so it has no receipt to pay")
+        : new DecisionResult.Pending(
+            new DecisionResult.Issued(
+                whole.id(),
+                whole.lane(),
+                whole.slot(),
+                whole.window(),
+                Receipt.withoutPrivatePart(whole.receipt())),
+            had.isOverLimit());
+  }
+
+  /**
+   * Why a batch that stands so takes no new decision, if it does not. See {@link LaneBatches#open}.
+   */
+  static Optional<DecisionResult> shutOutOf(Optional<BatchStanding.Phase> batch, String id) {
+    return switch (batch.orElse(BatchStanding.Phase.CLOSING)) {
+      case OPEN -> Optional.empty();
+      case CLOSING ->
+          Optional.of(
+              new DecisionResult.Retry(
+                  id,
+                  Delay.NO_WINDOW,
+                  "The batch is being approved, or lane 0 does not say how it stands.",
+                  LATER_MILLIS));
+      case NONE ->
+          Optional.of(
+              againstTerms(id, "batch is new, and " + LaneBatches.MAX_OPEN + " others are open"));
+      case APPROVED, CANCELLED ->
+          Optional.of(
+              new DecisionResult.Refused(
+                  id,
+                  Refusal.BATCH_CLOSED,
+                  "The batch is "
+                      + Codes.of(batch.orElseThrow())
+                      + ", and takes no more. Name another."));
+    };
   }
 
   static boolean isConflict(DecisionResult result) {

@@ -161,7 +161,7 @@ public final class PlainIssuer {
                 Purpose.PAYOUT,
                 priority,
                 origin);
-        rows.add(made.draft(), made.handling());
+        rows.add(made.draft(), made.handling(), made.amount());
         bodies.add(made.body());
       }
       issuer.issueWhole(

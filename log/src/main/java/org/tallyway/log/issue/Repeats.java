@@ -109,8 +109,8 @@ final class Repeats {
         batch
             .map(its -> ticket.resultAt(its, at.position(), operator))
             .orElseGet(() -> NoReceiptResults.noLeader(ticket.id()));
-    if (ticket.handling().asked() && result instanceof DecisionResult.Issued) {
-      askings.add(new Asks.Asking(ticket, at));
+    if (result instanceof DecisionResult.Issued issued) {
+      askings.add(new Asks.Asking(ticket, at, issued));
     } else {
       ticket.finish(result);
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.clearing.Amount;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
 import org.tallyway.protocol.crypto.Hash;
@@ -14,9 +15,11 @@ import org.tallyway.protocol.wire.Encoder;
 final class Rows {
   private static final int USUAL_DRAFT_BYTES = 240;
   private static final int USUAL_HANDLING_BYTES = 48;
+  private static final int USUAL_AMOUNT_BYTES = 8;
 
   private final Encoder drafts;
   private final Encoder handlings;
+  private final Encoder amounts;
   private final List<Hash> tags;
 
   /** Of the last row. The first follows some other request in its command. */
@@ -25,19 +28,21 @@ final class Rows {
   Rows(int expected) {
     drafts = new Encoder(expected * USUAL_DRAFT_BYTES);
     handlings = new Encoder(expected * USUAL_HANDLING_BYTES);
+    amounts = new Encoder(expected * USUAL_AMOUNT_BYTES);
     tags = new ArrayList<>(expected);
   }
 
   static Rows of(List<Ticket> tickets) {
     var rows = new Rows(tickets.size());
-    tickets.forEach(ticket -> rows.add(ticket.draft(), ticket.handling()));
+    tickets.forEach(ticket -> rows.add(ticket.draft(), ticket.handling(), ticket.amount()));
     return rows;
   }
 
-  void add(Draft draft, Handling handling) {
+  void add(Draft draft, Handling handling, Amount amount) {
     draft.encode(drafts);
     handling.encodeAfter(origin, handlings);
     origin = handling.origin();
+    amount.encode(amounts);
     tags.add(draft.tag());
   }
 
@@ -54,6 +59,6 @@ final class Rows {
   }
 
   Command.IssueTracked.Part asPart() {
-    return new Command.IssueTracked.Part(size(), drafts, handlings);
+    return new Command.IssueTracked.Part(size(), drafts, handlings, amounts);
   }
 }

@@ -12,7 +12,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.BatchStanding;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.brakes.LaneBatches;
 import org.tallyway.log.state.BankTerms;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Lane;
@@ -39,6 +41,7 @@ public final class Screening {
   private final Lane lane;
   private final Operator operator;
   private final Issuer issuer;
+  private final LaneBatches batches;
   private final Function<List<String>, CompletableFuture<Set<String>>> loggedAmong;
 
   /** {@code loggedAmong} says which of some ids have slots, byte for byte and in any lane. */
@@ -46,7 +49,9 @@ public final class Screening {
       Lane lane,
       Operator operator,
       Issuer issuer,
-      Function<List<String>, CompletableFuture<Set<String>>> loggedAmong) {
+      Function<List<String>, CompletableFuture<Set<String>>> loggedAmong,
+      LaneBatches batches) {
+    this.batches = batches;
     this.lane = lane;
     this.operator = operator;
     this.issuer = issuer;
@@ -55,20 +60,36 @@ public final class Screening {
 
   Decisions serving(Purpose purpose, Priority priority) {
     return (decisions, origin, front, done) -> {
-      List<String> otherForms = new ArrayList<>(0);
-      for (Decision decision : decisions) {
-        otherForms.addAll(IdForms.others(decision.id()));
-      }
       var request = new Request(decisions, purpose, priority, origin, front, done);
-      if (otherForms.isEmpty()) {
-        request.screen(Optional.of(Set.of()));
+      if (origin.batch().isEmpty()) {
+        screenWithOtherForms(request);
       } else {
-        // The whole list waits, so that its slots keep its order. No other form can be issued now.
-        loggedAmong
-            .apply(otherForms)
-            .whenCompleteAsync((logged, _) -> request.screen(Optional.ofNullable(logged)), front);
+        batches
+            .open(origin.batch())
+            .thenAcceptAsync(
+                phase -> {
+                  request.batch = phase;
+                  screenWithOtherForms(request);
+                },
+                front);
       }
     };
+  }
+
+  private void screenWithOtherForms(Request request) {
+    List<String> otherForms = new ArrayList<>(0);
+    for (Decision decision : request.decisions) {
+      otherForms.addAll(IdForms.others(decision.id()));
+    }
+    if (otherForms.isEmpty()) {
+      request.screen(Optional.of(Set.of()));
+    } else {
+      // The whole list waits, so that its slots keep its order. No other form can be issued now.
+      loggedAmong
+          .apply(otherForms)
+          .whenCompleteAsync(
+              (logged, _) -> request.screen(Optional.ofNullable(logged)), request.front);
+    }
   }
 
   /**
@@ -136,6 +157,7 @@ public final class Screening {
     private final Answers answers;
     private final List<Ticket> fit;
     private final Map<Ticket, DecisionResult> unfit = new LinkedHashMap<>();
+    private Optional<BatchStanding.Phase> batch = Optional.of(BatchStanding.Phase.OPEN);
 
     Request(
         List<Decision> decisions,
@@ -176,7 +198,9 @@ public final class Screening {
       Decision capitals = typed.inCapitals();
       Decision spelt = terms.form().orElse(AccountForm.USUAL).spell(typed);
       Optional<DecisionResult> hindrance =
-          twinOf(id, loggedForms).or(() -> hindrance(spelt, terms, banks));
+          twinOf(id, loggedForms)
+              .or(() -> hindrance(spelt, terms, banks))
+              .or(() -> NoReceiptResults.shutOutOf(batch, id));
       BankKey bank = key.orElse(NO_KEY);
       Ticket ticket;
       if (capitals.account().equals(typed.account())) {

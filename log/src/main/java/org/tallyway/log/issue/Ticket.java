@@ -5,6 +5,7 @@ import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.clearing.Amount;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.LeafBatch;
@@ -17,7 +18,13 @@ import org.tallyway.protocol.receipt.Receipt;
 
 /** One encrypted decision, waiting for its result. Its key is replicated only locked. */
 record Ticket(
-    String id, KeyedBody body, Draft draft, Handling handling, Answers answers, int index) {
+    String id,
+    KeyedBody body,
+    Draft draft,
+    Handling handling,
+    Amount amount,
+    Answers answers,
+    int index) {
   static Ticket prepare(
       Decision decision,
       BankKey bank,
@@ -29,7 +36,8 @@ record Ticket(
     var made =
         Encrypted.of(
             decision, IdKey.of(Decision.hashOfId(decision.id())), bank, purpose, priority, origin);
-    return new Ticket(decision.id(), made.body(), made.draft(), made.handling(), answers, index);
+    return new Ticket(
+        decision.id(), made.body(), made.draft(), made.handling(), made.amount(), answers, index);
   }
 
   void finish(DecisionResult result) {

@@ -14,6 +14,7 @@ import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.windows.WindowKeeper;
+import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -48,6 +49,26 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
         .thenCompose(lasting -> lasting)
         .thenComposeAsync(
             lasting -> lasting ? recovery.whenBarsAreCopied() : completedFuture(false),
+            replicaLoop);
+  }
+
+  /**
+   * The same for all that is in the journal. A window in hand will be sealed after that. Without
+   * one, it takes a bar of no ids.
+   */
+  public CompletableFuture<Boolean> whenAllIsLasting() {
+    return completedFuture(lane)
+        .thenComposeAsync(
+            _ ->
+                lane.machine().filter(machine -> !machine.schedule().inHand().isEmpty()).isPresent()
+                    ? completedFuture(true)
+                    : lane.replica()
+                        .submit(new Command.Bar(0, List.of()).toBytes())
+                        .thenCompose(
+                            outcome ->
+                                outcome instanceof Outcome.Applied
+                                    ? whenLasting()
+                                    : completedFuture(false)),
             replicaLoop);
   }
 

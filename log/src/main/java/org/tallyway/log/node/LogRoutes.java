@@ -14,6 +14,7 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.Control;
 import org.tallyway.log.LogCore;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.brakes.BatchRoutes;
 import org.tallyway.log.payout.PayoutRoutes;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.Decision;
@@ -56,6 +57,7 @@ public final class LogRoutes {
     routes.get("/v1/keys", Access.TOKEN, exchange -> exchange.respond(keys(operator)));
     routes.post(DECISIONS_PATH, Access.TOKEN, exchange -> decide(exchange, core));
     new PayoutRoutes(core.payouts(), search).addTo(routes, exchange -> introducing(exchange, core));
+    new BatchRoutes(core.batches()).addTo(routes);
     routes.get("/v1/lanes", Access.TOKEN, exchange -> give(Control.Order.LOOK, exchange, core));
     routes.post("/v1/pause", Access.TOKEN, exchange -> give(Control.Order.PAUSE, exchange, core));
     routes.post("/v1/resume", Access.TOKEN, exchange -> give(Control.Order.RESUME, exchange, core));

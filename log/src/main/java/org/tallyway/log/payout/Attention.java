@@ -78,6 +78,8 @@ final class Attention {
           case AWAITING_REF ->
               "and see to the decisions that they name. Then cancel them, or "
                   + resuming(group.bank());
+          case OVER_LIMIT ->
+              "cancel any that is wrong, and run `tallyway payout --resume FILE` for the others";
           case TOO_OLD -> "cancel any that was paid another way, and " + resuming(group.bank());
           default -> "and cancel them, or mend the cause and " + resuming(group.bank());
         };

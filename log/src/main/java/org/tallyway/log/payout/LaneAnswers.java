@@ -58,7 +58,10 @@ import org.tallyway.spend.OutcomeRule;
  * at, and the ledger says what became of them.
  */
 final class LaneAnswers {
+  /** For the log's own use. It alone gives the whole receipt of a decision that is withheld. */
   static final RpcMethod FIND = RpcMethod.of("log.payouts.find", Role.LOG);
+
+  static final RpcMethod FIND_REPEATS = RpcMethod.of("log.payouts.findRepeats", Role.LOG);
 
   /** For a caller that would rather hear "unknown" than wait long for the ledger. */
   static final RpcMethod FIND_SOON = RpcMethod.of("log.payouts.findSoon", Role.LOG);
@@ -110,6 +113,7 @@ final class LaneAnswers {
   void serveOn(Leaders leaders) {
     Loop loop = leaders.loop();
     leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, FIND)));
+    leaders.serve(FIND_REPEATS, BoundedReads.ofList(loop, ids -> find(ids, FIND_REPEATS)));
     leaders.serve(FIND_SOON, BoundedReads.ofList(loop, ids -> find(ids, FIND_SOON)));
     leaders.serve(LOOK_UP, BoundedReads.ofList(loop, ids -> find(ids, LOOK_UP)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
@@ -317,7 +321,10 @@ final class LaneAnswers {
     whenCurrent(
         request,
         book -> {
-          StoredBook.Found found = book.open(query.slot(), candidate, IN_PAGE);
+          StoredBook.Found found =
+              filter.needsPerson()
+                  ? book.needingPerson(query.slot(), candidate, IN_PAGE)
+                  : book.open(query.slot(), candidate, IN_PAGE);
           return new Booked<>(
               found, book.lastChanges(found.items().stream().map(Tracked::slot).toList()));
         },
@@ -421,7 +428,8 @@ final class LaneAnswers {
                             i ->
                                 payout(
                                     stored.get(i),
-                                    OutcomeRule.toTell(known.get(i), outcomes.get(i))))
+                                    OutcomeRule.toTell(known.get(i), outcomes.get(i)),
+                                    method))
                         .toList()));
   }
 
@@ -432,7 +440,7 @@ final class LaneAnswers {
         : inBook;
   }
 
-  private Payout payout(Stored stored, PaymentReport report) {
+  private Payout payout(Stored stored, PaymentReport report, RpcMethod method) {
     Optional<Tracked> tracked = stored.tracked();
     PaymentOutcome outcome = report.outcome();
     // The book's reason stands unless the ledger knows that the payout has moved on.
@@ -447,7 +455,11 @@ final class LaneAnswers {
         lane.number(),
         stored.slot(),
         reference(stored.slot()),
-        stored.receipt(),
+        tracked.filter(Tracked::withheld).isPresent()
+                && !outcome.hasReachedBank()
+                && !method.equals(FIND)
+            ? Receipt.withoutPrivatePart(stored.receipt())
+            : stored.receipt(),
         outcome,
         tracked.filter(Tracked::asked).isPresent(),
         remarks,

@@ -49,6 +49,11 @@ final class PayoutOrder implements Courier.Listener {
     return new PayoutResult.Logged(issued, reference, outcome, Remarks.NONE, Optional.empty());
   }
 
+  static PayoutResult.Logged uncleared(Genesis genesis, DecisionResult.Pending pending) {
+    return logged(genesis, pending.logged(), PaymentOutcome.NOT_SENT)
+        .with(PaymentOutcome.NOT_SENT, pending.remarks(), Optional.empty());
+  }
+
   /** For payouts that have a {@code ref}. */
   static PayoutOrder ofFollowers(Genesis genesis, ResultSink<PayoutResult> sink) {
     var order = new PayoutOrder(genesis, sink);

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionJson;
@@ -48,7 +49,7 @@ public final class PayoutRoutes {
   private static final ListRequest.Form<Decision, PayoutResult> PAYOUTS =
       new ListRequest.Form<>(
           "decisions",
-          Set.of("wait_ms", "priority", "receipts"),
+          Set.of("wait_ms", "priority", "receipts", "batch"),
           DecisionJson::read,
           (item, detail) -> new PayoutResult.NotLogged(DecisionResultJson.invalid(item, detail)),
           PayoutJson::write);
@@ -109,6 +110,10 @@ public final class PayoutRoutes {
     Duration wait = waitOf(waitMs.isPresent() ? waitMs.number() : USUAL_WAIT_MS);
     Priority priority = Priority.read(request.option("priority"), call, decisions.size());
     boolean declined = request.option("receipts").isPresent() && !request.option("receipts").bool();
+    JsonValue batch = request.option("batch");
+    var origin =
+        new Origin(
+            call.caller().name(), batch.isPresent() ? BatchReport.checkName(batch.text()) : "");
     if (decisions.isEmpty()) {
       request.respond(List.of());
     } else {
@@ -119,7 +124,7 @@ public final class PayoutRoutes {
       openBatches.pay(
           new PayoutCall(
               call.loop(),
-              Origin.of(call.caller()),
+              origin,
               true,
               !declined,
               priority.urgencyOf(call),
@@ -137,7 +142,7 @@ public final class PayoutRoutes {
   }
 
   private void resume(Exchange call) {
-    JsonValue body = Json.parse(call.body()).only(Set.of("ids", "bank"));
+    JsonValue body = Json.parse(call.body()).only(Set.of("ids", "bank", "over_limit"));
     if (body.has("ids") == body.has("bank")) {
       throw Problem.badRequest("Give either 'ids' or 'bank'.");
     }
@@ -146,7 +151,11 @@ public final class PayoutRoutes {
         call,
         body.has("ids")
             ? payouts.resuming().ids(ids)
-            : payouts.resuming().bank(payouts.knownBank(body.text("bank"))),
+            : payouts
+                .resuming()
+                .bank(
+                    payouts.knownBank(body.text("bank")),
+                    body.has("over_limit") && body.bool("over_limit")),
         resumed -> call.respond(Response.json(resumed::writeFields)));
   }
 
@@ -235,7 +244,7 @@ public final class PayoutRoutes {
     return Duration.ofMillis(millis);
   }
 
-  private static <T> void answer(Exchange call, CompletableFuture<T> answer, Consumer<T> respond) {
+  public static <T> void answer(Exchange call, CompletableFuture<T> answer, Consumer<T> respond) {
     answer.whenComplete(
         (_, _) ->
             call.guard(

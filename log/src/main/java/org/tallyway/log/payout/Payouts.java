@@ -16,7 +16,9 @@ import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.brakes.CurrentClearing;
 import org.tallyway.log.issue.Decisions;
+import org.tallyway.log.issue.Intake;
 import org.tallyway.log.issue.Purpose;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.EarlierLanes;
@@ -111,6 +113,14 @@ public final class Payouts {
             notes,
             () -> CompletableFuture.supplyAsync(barring.keeper()::holdsWholeHistory, replicaLoop));
     var reconciler = new Reconciler(world, lane, courier, notes, following.refs(), awaited, facts);
+    var clearing = CurrentClearing.of(barring);
+    new BatchSender(
+            world,
+            clearing,
+            courier,
+            () -> plain.map(path -> path.allowance().room()).orElse(Intake.PIECE))
+        .start();
+    new BatchCanceller(world, clearing, courier).start();
     attention = new Attention(lane.number(), reconciler::sizes, metrics);
     metrics.gauge(
         "tallyway_log_payouts_in_hand",
@@ -125,16 +135,19 @@ public final class Payouts {
       Urgency urgency,
       Duration wait,
       ResultSink<PayoutResult> sink) {
+    pay(loop, Origin.OPERATOR, decisions, urgency, wait, sink);
+  }
+
+  public void pay(
+      Loop loop,
+      Origin origin,
+      List<Decision> decisions,
+      Urgency urgency,
+      Duration wait,
+      ResultSink<PayoutResult> sink) {
     pay(
         new PayoutCall(
-            loop,
-            Origin.OPERATOR,
-            true,
-            true,
-            urgency,
-            loop.nanoTime() + wait.toNanos(),
-            sink,
-            () -> {}),
+            loop, origin, true, true, urgency, loop.nanoTime() + wait.toNanos(), sink, () -> {}),
         decisions);
   }
 
@@ -248,6 +261,8 @@ public final class Payouts {
             loads.add(order.add(i, issued));
           }
         }
+        case DecisionResult.Pending pending ->
+            request.sink().put(i, PayoutOrder.uncleared(genesis, pending));
         case DecisionResult.Unknown unknown when REPEATS.contains(unknown.reason()) ->
             repeats.put(i, unknown);
         case DecisionResult other -> request.sink().put(i, new PayoutResult.NotLogged(other));
@@ -260,7 +275,7 @@ public final class Payouts {
       questions
           .search()
           .inAnyForm(
-              hurried ? LaneAnswers.FIND_SOON : LaneAnswers.FIND,
+              hurried ? LaneAnswers.FIND_SOON : LaneAnswers.FIND_REPEATS,
               repeats.values().stream().map(DecisionResult.Unknown::id).toList())
           .thenApply(FoundIds::payouts)
           .exceptionally(_ -> Map.of())

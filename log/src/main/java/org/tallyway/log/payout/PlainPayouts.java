@@ -15,6 +15,7 @@ import org.tallyway.log.issue.Intake;
 import org.tallyway.log.issue.PlainIssuer;
 import org.tallyway.log.state.Fate;
 import org.tallyway.log.state.LeafBatch;
+import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.runtime.Loop;
@@ -198,9 +199,23 @@ final class PlainPayouts {
       round.add(this);
     }
 
+    private void tell(List<Map.Entry<Integer, Fate.Uncleared>> uncleared) {
+      Operator operator = frames.operator();
+      for (var each : uncleared) {
+        String id = decisions.get(each.getKey()).id();
+        call.sink()
+            .put(
+                offset + each.getKey(),
+                PayoutOrder.uncleared(
+                    operator.genesis(), each.getValue().resultFor(id, operator).orElseThrow()));
+      }
+      room.left(uncleared.size(), true);
+    }
+
     /** Gives each batch the rows that it holds, and declines those that were passed over. */
     void divide(Map<LeafBatch, List<FramePart>> batches, Loop loop) {
       var passed = new BitSet();
+      List<Map.Entry<Integer, Fate.Uncleared>> uncleared = new ArrayList<>();
       boolean unsigned = false;
       FramePart part = null;
       int place = -1;
@@ -215,10 +230,17 @@ final class PlainPayouts {
             batches.computeIfAbsent(batch, _ -> new ArrayList<>()).add(part);
           }
           part.add(offset + place, decisions.get(place), bodies.get(row));
+        } else if (fates.get(row) instanceof Fate.Uncleared held && frames.canSign(held.batch())) {
+          uncleared.add(Map.entry(place, held));
+          // A part's payouts lie side by side.
+          part = null;
         } else {
           passed.set(place);
-          unsigned |= fates.get(row) instanceof Fate.Placed;
+          unsigned |= fates.get(row) != Fate.Passed.OVER;
         }
+      }
+      if (!uncleared.isEmpty()) {
+        call.loop().dispatch(() -> tell(uncleared));
       }
       path.meter().issued(fates.size() - passed.cardinality(), loop.nanoTime() - began);
       if (!passed.isEmpty()) {

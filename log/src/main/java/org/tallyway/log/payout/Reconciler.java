@@ -146,7 +146,9 @@ final class Reconciler {
     tours.values().removeIf(tour -> tour.over);
     for (Group group : now.keySet()) {
       var tour = new Tour();
-      if (group.stage() != Stage.FINISHED && tours.putIfAbsent(group, tour) == null) {
+      if (group.stage() != Stage.FINISHED
+          && group.stage() != Stage.UNCLEARED
+          && tours.putIfAbsent(group, tour) == null) {
         List<Errand> errands = new ArrayList<>();
         errands.add(new Checking(world, lane, notes, sifting, awaited, group, inheritedBelow));
         if (group.stage().isCarried()) {

@@ -39,6 +39,14 @@ final class Resuming {
   private static final RpcMethod BANK = RpcMethod.of("log.payouts.resume_bank", Role.LOG);
   private static final int IN_COMMAND = 4096;
 
+  private record Choice(String name, boolean overLimit) {
+    boolean takes(Tracked payout) {
+      return payout.isResumable()
+          && payout.bank().equals(name)
+          && payout.isOverLimit() == overLimit;
+    }
+  }
+
   private final PayoutWorld world;
   private final Parking parking;
   private final Notes notes;
@@ -59,16 +67,19 @@ final class Resuming {
         .thenCompose(found -> resume(found).thenApply(slots -> answer(ids, found, slots)));
   }
 
-  CompletableFuture<Resumed> bank(String bank) {
-    return bank(bank, 0, 0, 0);
+  /**
+   * Those that are over a limit are resumed apart, so that the end of a bank's outage clears none.
+   */
+  CompletableFuture<Resumed> bank(String bank, boolean overLimit) {
+    return bank(new Choice(bank, overLimit), 0, 0, 0);
   }
 
-  private CompletableFuture<Resumed> bank(String bank, int inLane, long from, long count) {
+  private CompletableFuture<Resumed> bank(Choice bank, int inLane, long from, long count) {
     if (inLane >= working.count()) {
       return CompletableFuture.completedFuture(new Resumed(count, List.of()));
     }
     return questions
-        .ask(inLane, BANK, out -> out.text(bank).number(from))
+        .ask(inLane, BANK, out -> out.text(bank.name).bool(bank.overLimit).number(from))
         .thenCompose(
             reply -> {
               long sum = count + slotsIn(reply).size();
@@ -138,18 +149,16 @@ final class Resuming {
             leaders.loop(),
             _ -> IN_COMMAND,
             request -> {
-              Map.Entry<String, Long> from =
+              Map.Entry<Choice, Long> from =
                   Decoder.parse(
                       request.body(),
-                      in -> Map.entry(in.text(Genesis.MAX_NAME_BYTES), in.number()));
+                      in ->
+                          Map.entry(
+                              new Choice(in.text(Genesis.MAX_NAME_BYTES), in.bool()), in.number()));
               serve(
                   request,
                   answers,
-                  book ->
-                      book.open(
-                          from.getValue(),
-                          payout -> payout.isResumable() && payout.bank().equals(from.getKey()),
-                          IN_COMMAND));
+                  book -> book.needingPerson(from.getValue(), from.getKey()::takes, IN_COMMAND));
             }));
   }
 

@@ -6,6 +6,7 @@ import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.StoredHandlings;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.issue.StoredBatches;
+import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Body;
@@ -47,6 +48,15 @@ final class StoredReceipts {
    */
   Optional<PublicPart> publicPart(Placement at) {
     return span(at.slot()).isEmpty() ? sign(at) : Optional.empty();
+  }
+
+  /** For a slot that the book has, like the next. */
+  LeafBatch batchOf(long slot) {
+    return batches.holding(store, span(slot).orElseThrow().placement(slot));
+  }
+
+  Optional<PublicPart> publicPartOf(long slot) {
+    return sign(span(slot).orElseThrow().placement(slot));
   }
 
   private Optional<PublicPart> sign(Placement at) {

@@ -7,6 +7,8 @@ import org.tallyway.log.book.Change;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.StoredReservations;
+import org.tallyway.log.clearing.Amount;
+import org.tallyway.log.clearing.ClearingCommand;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.crypto.Hash;
@@ -36,7 +38,8 @@ public sealed interface Command extends Wire {
       case BeginTenure.KIND -> new BeginTenure(Tenure.decode(in));
       case Cede.KIND -> new Cede(in.number(Genesis.MAX_LANES), in.number(Genesis.MAX_LANES));
       case Raise.KIND -> new Raise(in.number(Level.NEWEST));
-      case IssueTracked.KIND -> IssueTracked.decode(in);
+      case IssueTracked.KIND -> IssueTracked.decode(in, true);
+      case IssueTracked.OLD_KIND -> IssueTracked.decode(in, false);
       case AskToPay.KIND -> new AskToPay(in.number(), in.list(Integer.MAX_VALUE, Ask::decode));
       case TakeUndatedNotes.KIND ->
           new TakeUndatedNotes(in.list(Integer.MAX_VALUE, Note::decodeBare));
@@ -60,6 +63,7 @@ public sealed interface Command extends Wire {
       case Restore.KIND -> new Restore(in.list(Integer.MAX_VALUE, Restore.Run::decode));
       case AdoptTenure.KIND -> new AdoptTenure(Tenure.decode(in));
       case BeginJournal.KIND -> new BeginJournal(Hash.decode(in));
+      case Clear.KIND -> new Clear(ClearingCommand.decode(in));
       default -> throw new InvalidException("a log command's kind is unknown");
     };
   }
@@ -179,13 +183,19 @@ public sealed interface Command extends Wire {
    *
    * @param utcMs the lane's calendar time, from which a payout's age counts
    * @param handlings one for each draft
+   * @param amounts the same, or none in the commands of older releases
    */
-  record IssueTracked(Issue issue, long utcMs, List<Handling> handlings) implements Command {
-    private static final int KIND = 9;
+  record IssueTracked(Issue issue, long utcMs, List<Handling> handlings, List<Amount> amounts)
+      implements Command {
+    private static final int KIND = 27;
+
+    /** Older releases wrote no amounts. */
+    private static final int OLD_KIND = 9;
+
     private static final int HEAD_BYTES = 48;
 
-    /** Drafts and their handlings, each encoded one after another. */
-    public record Part(int count, Encoder drafts, Encoder handlings) {}
+    /** Drafts, their handlings and their amounts, each encoded one after another. */
+    public record Part(int count, Encoder drafts, Encoder handlings, Encoder amounts) {}
 
     /** The bytes of such a command, made by copying alone. */
     public static byte[] join(long usableFrom, long absentBelow, long utcMs, List<Part> parts) {
@@ -193,26 +203,32 @@ public sealed interface Command extends Wire {
       int bytes = HEAD_BYTES;
       for (Part part : parts) {
         count += part.count();
-        bytes += part.drafts().size() + part.handlings().size();
+        bytes += part.drafts().size() + part.handlings().size() + part.amounts().size();
       }
       var out = new Encoder(bytes).u8(VERSION).u8(KIND).u8(Issue.KIND);
       out.number(usableFrom).number(absentBelow).number(count);
       parts.forEach(part -> out.raw(part.drafts()));
       out.number(utcMs).number(count);
       parts.forEach(part -> out.raw(part.handlings()));
+      out.number(count);
+      parts.forEach(part -> out.raw(part.amounts()));
       return out.toArray();
     }
 
-    private static IssueTracked decode(Decoder in) {
+    private static IssueTracked decode(Decoder in, boolean hasAmounts) {
       if (!(Command.decode(in) instanceof Issue issue)) {
         throw new InvalidException("only decisions can be tracked");
       }
-      return new IssueTracked(issue, in.number(), Handling.decodeList(in, issue.drafts().size()));
+      return new IssueTracked(
+          issue,
+          in.number(),
+          Handling.decodeList(in, issue.drafts().size()),
+          hasAmounts ? in.list(issue.drafts().size(), Amount::decode) : List.of());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).put(issue).number(utcMs).put(Handling.list(handlings));
+      out.u8(KIND).put(issue).number(utcMs).put(Handling.list(handlings)).list(amounts);
     }
   }
 
@@ -297,6 +313,27 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).number(utcMs).put(news);
+    }
+  }
+
+  /**
+   * For the lane's {@link org.tallyway.log.clearing.Clearing}, whose results alone reach the book
+   * and the journal.
+   */
+  record Clear(ClearingCommand command) implements ForBook {
+    private static final int KIND = 26;
+
+    @Override
+    public void enter(Book book, long index) {
+      if (command instanceof ClearingCommand.Result result) {
+        result.batches().stream().filter(batch -> batch.standing().hasEnded()).forEach(book::end);
+        book.take(result.verdicts());
+      }
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).put(command);
     }
   }
 

@@ -35,6 +35,7 @@ public final class Lane {
   /** {@code recentIds}, a power of two, is how many of the newest ids are kept in memory. */
   public Lane(
       int number,
+      int foundingLanes,
       Loop loop,
       Replication replication,
       Function<Path, LaneStore> stores,
@@ -47,7 +48,8 @@ public final class Lane {
               LaneStore store = stores.apply(directory);
               store.listen(
                   () -> loop.execute(() -> onSeal.run()), this::reportDamage, this::reportFlaw);
-              var machine = new LaneMachine(store, recentIds);
+              var machine =
+                  new LaneMachine(store, recentIds, number < foundingLanes ? foundingLanes : 0);
               formerCession = cession();
               newest = machine;
               loop.execute(() -> reportOpening(store));

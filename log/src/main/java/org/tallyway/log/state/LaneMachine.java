@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.clearing.Amount;
+import org.tallyway.log.clearing.Clearing;
+import org.tallyway.log.clearing.ClearingCommand;
 import org.tallyway.log.ids.IdIndex;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.RecentIds;
@@ -50,7 +53,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       Terms terms,
       long barrings,
       long tenureOwed,
-      Optional<RecentIds> recent)
+      Optional<RecentIds> recent,
+      Bytes clearing)
       implements Wire {
     static Marker decode(Decoder in) {
       long appliedIndex = in.number();
@@ -66,8 +70,18 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       long tenureOwed = in.remaining() == 0 ? 0 : in.number();
       Optional<RecentIds> recent =
           in.remaining() == 0 ? Optional.empty() : Optional.of(RecentIds.decode(in));
+      Bytes clearing = in.remaining() == 0 ? Clearing.NEW : in.bytes(in.remaining());
       return new Marker(
-          appliedIndex, schedule, level, tenure, cession, terms, barrings, tenureOwed, recent);
+          appliedIndex,
+          schedule,
+          level,
+          tenure,
+          cession,
+          terms,
+          barrings,
+          tenureOwed,
+          recent,
+          clearing);
     }
 
     static Marker atFirstLevel(long appliedIndex, Schedule schedule, Terms terms) {
@@ -80,7 +94,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           terms,
           0,
           0,
-          Optional.empty());
+          Optional.empty(),
+          Clearing.NEW);
     }
 
     @Override
@@ -88,7 +103,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       out.number(appliedIndex).put(schedule);
       out.number(level).put(tenure).put(cession);
       out.put(terms).number(barrings).number(tenureOwed);
-      recent.ifPresent(out::put);
+      recent.ifPresent(ids -> out.put(ids).bytes(clearing));
     }
   }
 
@@ -97,6 +112,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   private final LaneStore store;
   private final IdIndex ids;
+  private final Clearing clearing;
   private final AtomicLong bookEntries = new AtomicLong();
   private long appliedIndex;
   private Schedule schedule;
@@ -109,7 +125,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private long tenureOwed;
   private @Nullable Parsed lastParsed;
 
-  LaneMachine(LaneStore store, int recentIds) {
+  LaneMachine(LaneStore store, int recentIds, int foundingLanes) {
     this.store = store;
     Marker marker =
         store
@@ -126,6 +142,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     tenureOwed = marker.tenureOwed();
     nextSlot = store.archive().nextSlot();
     ids = new IdIndex(store.ids(), recentIds, marker.recent().orElse(RecentIds.none(nextSlot)));
+    clearing = new Clearing(marker.clearing(), foundingLanes, this::enter);
+    clearing.follow(terms);
     store.requireBarrings(barrings);
   }
 
@@ -184,6 +202,10 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     return bookEntries.get();
   }
 
+  public Clearing clearing() {
+    return clearing;
+  }
+
   public LaneStore store() {
     return store;
   }
@@ -198,7 +220,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     return store.fetchCounts(
         switch (parse(bytes)) {
           case Command.Issue issue -> Drafts.of(issue.drafts()).tags();
-          case Command.IssueTracked(var issue, _, _) -> Drafts.of(issue.drafts()).tags();
+          case Command.IssueTracked(var issue, _, _, _) -> Drafts.of(issue.drafts()).tags();
           case Command.Restore(var runs) ->
               runs.stream().flatMap(run -> run.drafts().stream()).map(Draft::tag).toList();
           default -> List.of();
@@ -217,12 +239,13 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     appliedIndex = index;
     switch (parse(bytes)) {
       case Command.Issue issue -> {
-        return issue(issue, List.of(), 0);
+        return issue(new Command.IssueTracked(issue, 0, List.of(), List.of()));
       }
-      case Command.IssueTracked(var issue, long utcMs, var handlings) -> {
+      case Command.IssueTracked tracked -> {
         bookEntries.incrementAndGet();
-        return issue(issue, handlings, utcMs);
+        return issue(tracked);
       }
+      case Command.Clear(var command) -> clearing.apply(command, schedule.inHand());
       case Command.ForBook news -> {
         bookEntries.incrementAndGet();
         store.enter(new Event.Booked(index, Bytes.wrap(bytes)), book -> news.enter(book, index));
@@ -240,6 +263,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       case Command.Bar(long absentBelow, var absent) -> bar(absent, absentBelow);
       case Command.Agree(Terms news) -> {
         terms = terms.with(news);
+        clearing.follow(terms);
         store.record(new Event.Agreed(Bytes.wrap(bytes)));
       }
       case Command.Cede(int from, int below) -> {
@@ -256,6 +280,14 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           schedule = schedule.pausing(schedule.pause().withShutdown(begun));
     }
     return List.of();
+  }
+
+  private void enter(ClearingCommand.Result result) {
+    var news = new Command.Clear(result);
+    long index = appliedIndex;
+    bookEntries.incrementAndGet();
+    store.enter(
+        new Event.Booked(index, Bytes.wrap(news.toBytes())), book -> news.enter(book, index));
   }
 
   private void bar(List<IdKey> absent, long absentBelow) {
@@ -314,21 +346,26 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
                 .enter(book, event.index()));
   }
 
-  private List<Fate> issue(Command.Issue command, List<Handling> handlings, long utcMs) {
+  private List<Fate> issue(Command.IssueTracked tracked) {
+    Command.Issue command = tracked.issue();
     closeBelow(command.usableFrom());
     Drafts drafts = Drafts.of(command.drafts());
     ids.expect(drafts.ids());
     List<Fate> fates = new ArrayList<>(drafts.size());
     while (fates.size() < drafts.size() && !schedule.paused() && !schedule.inHand().isEmpty()) {
-      fillBatch(command, handlings, utcMs, fates);
+      fillBatch(tracked, fates);
     }
+    clearing.endCommand();
     fates.addAll(Collections.nCopies(drafts.size() - fates.size(), Fate.Passed.OVER));
     return fates;
   }
 
   /** Settles the next drafts, until they run out or the batch or its window is full. */
-  private void fillBatch(
-      Command.Issue command, List<Handling> handlings, long utcMs, List<Fate> fates) {
+  private void fillBatch(Command.IssueTracked tracked, List<Fate> fates) {
+    Command.Issue command = tracked.issue();
+    List<Handling> handlings = tracked.handlings();
+    List<Amount> amounts = tracked.amounts();
+    long utcMs = tracked.utcMs();
     ReservedWindow window = schedule.inHand().getFirst();
     long windowEnd = Windows.firstSlot(window.window() + 1);
     long batchEnd = Math.min(windowEnd, nextSlot + BatchHeader.MAX_COUNT);
@@ -344,11 +381,20 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       IdKey id = drafts.ids().get(row);
       if (cession.heirOf(id).isEmpty()
           && (handlings.isEmpty() || !terms.hasRetired(handlings.get(row).bank()))
+          && (amounts.isEmpty() || clearing.admits(handlings.get(row), amounts.get(row)))
           && ids.claim(id, nextSlot, command.absentBelow())) {
         if (!handlings.isEmpty()) {
-          run.handlings().add(handlings.get(row));
+          Handling handling = handlings.get(row);
+          run.handlings()
+              .add(
+                  amounts.isEmpty()
+                      ? handling
+                      : clearing.judge(nextSlot, handling, amounts.get(row), window));
         }
-        fates.add(new Fate.Placed(batch, run.size()));
+        fates.add(
+            handlings.isEmpty() || run.handlings().getLast().isCleared()
+                ? new Fate.Placed(batch, run.size())
+                : new Fate.Uncleared(batch, run.size(), run.handlings().getLast().overLimit()));
         place(run, row, id, drafts.tags().get(row), drafts.commitment(row));
       } else {
         fates.add(Fate.Passed.OVER);
@@ -366,6 +412,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     while (schedule.closed() < window && !schedule.inHand().isEmpty()) {
       schedule = schedule.closingOne();
       nextSlot = Windows.firstSlot(schedule.closed());
+      clearing.endWindow();
       store.closeWindow();
     }
   }
@@ -390,7 +437,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
             terms,
             barrings,
             tenureOwed,
-            Optional.of(ids.recent(nextSlot)))
+            Optional.of(ids.recent(nextSlot)),
+            Bytes.wrap(clearing.toBytes()))
         .toBytes();
   }
 

@@ -37,7 +37,11 @@ public record LookUps(Payouts payouts) {
   }
 
   public CompletableFuture<Resumed> resumeBank(String bank) {
-    return payouts.resuming().bank(bank);
+    return payouts.resuming().bank(bank, false);
+  }
+
+  public CompletableFuture<Resumed> resumeOverLimit(String bank) {
+    return payouts.resuming().bank(bank, true);
   }
 
   /** As {@code GET /v1/payouts?id=} does. */

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.clearing.Amount;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Body;
@@ -22,6 +23,7 @@ class DraftsTest {
   private final SplittableRandom random = new SplittableRandom(3);
   private final List<Draft> drafts = new ArrayList<>();
   private final List<Handling> handlings = new ArrayList<>();
+  private final List<Amount> amounts = new ArrayList<>();
 
   private Bytes bytes(int length) {
     byte[] bytes = new byte[length];
@@ -30,7 +32,7 @@ class DraftsTest {
   }
 
   private Command.IssueTracked.Part part(int count) {
-    var part = new Command.IssueTracked.Part(count, new Encoder(), new Encoder());
+    var part = new Command.IssueTracked.Part(count, new Encoder(), new Encoder(), new Encoder());
     for (int i = 0; i < count; i++) {
       var body =
           new Body(
@@ -42,6 +44,8 @@ class DraftsTest {
       handlings.add(new Handling("bank-" + i, Hash.random(random), Handling.Wish.PAYOUT, true));
       part.drafts().put(drafts.getLast());
       part.handlings().put(handlings.getLast());
+      amounts.add(new Amount("EUR", i));
+      part.amounts().put(amounts.getLast());
     }
     return part;
   }
@@ -52,7 +56,8 @@ class DraftsTest {
 
     assertThat(joined)
         .isEqualTo(
-            new Command.IssueTracked(new Command.Issue(5, 6, drafts), 7, handlings).toBytes());
+            new Command.IssueTracked(new Command.Issue(5, 6, drafts), 7, handlings, amounts)
+                .toBytes());
     Drafts read =
         Drafts.of(((Command.IssueTracked) Decoder.parse(joined, Command::decode)).issue().drafts());
     assertThat(

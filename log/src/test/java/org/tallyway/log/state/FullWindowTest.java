@@ -130,7 +130,7 @@ class FullWindowTest {
             Bookkeeper::of,
             new LaneStore.Writers(
                 Runnable::run, Runnable::run, Runnable::run, Runnable::run, Runnable::run));
-    return new LaneMachine(store, COMMAND);
+    return new LaneMachine(store, COMMAND, 1);
   }
 
   private List<Fate> issue(LaneMachine machine, List<Draft> fresh) {

@@ -33,6 +33,14 @@ public enum PaymentOutcome {
     return code;
   }
 
+  /**
+   * Whether a gateway is known to have taken it to its bank. A rollback casts a doubt on every
+   * slot.
+   */
+  public boolean hasReachedBank() {
+    return this != UNKNOWN && this != NOT_SENT && this != IN_DOUBT && this != CANCELLED;
+  }
+
   public boolean isCarriedOut() {
     return this == PAID || this == RECORDED;
   }

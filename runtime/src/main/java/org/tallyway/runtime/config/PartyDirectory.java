@@ -102,6 +102,11 @@ public record PartyDirectory(Path root) {
     return node(node).resolve("node.json");
   }
 
+  /** The limits with which a log node was founded. They count until any are set through the log. */
+  public Path firstLimits(String node) {
+    return node(node).resolve("first-limits.json");
+  }
+
   public Path pin(String node) {
     return node(node).resolve("pin.json");
   }

@@ -1,0 +1,143 @@
+package org.tallyway.cli.brakes;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Group;
+import org.tallyway.client.brakes.BatchReport;
+import org.tallyway.client.brakes.BatchSums;
+import org.tallyway.client.brakes.Brakes;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.text.Money;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "batch",
+    description = "Show, approve or cancel a batch that `payout FILE --batch NAME` has logged.",
+    subcommands = {BatchCommand.Show.class, BatchCommand.Approve.class, BatchCommand.Cancel.class},
+    footer = "  tallyway batch show week-01")
+public final class BatchCommand extends Group {
+  /** Gives back a name that a batch may have. */
+  public static String checkName(String name) {
+    try {
+      return BatchReport.checkName(name);
+    } catch (InvalidException wrong) {
+      throw new Failure(Exit.USAGE, String.valueOf(wrong.getMessage()), "Nothing was sent.");
+    }
+  }
+
+  abstract static class OfBatch extends BrakesCommand {
+    @Parameters(paramLabel = "NAME", description = "The batch.")
+    private String name = "";
+
+    abstract BatchReport call(Brakes log, String batch);
+
+    Exit exitFor(BatchReport report) {
+      return Exit.DONE;
+    }
+
+    @Override
+    final Exit run(Brakes log) {
+      BatchReport report = call(log, checkName(name));
+      print(report::writeFields, text(report));
+      return exitFor(report);
+    }
+  }
+
+  @Command(
+      name = "show",
+      description = "Show a batch's count, totals and progress.",
+      footer = "  tallyway batch show week-01")
+  static final class Show extends OfBatch {
+    @Override
+    BatchReport call(Brakes log, String batch) {
+      return log.batch(batch);
+    }
+  }
+
+  @Command(
+      name = "approve",
+      description = {
+        "Have the log pay a batch, if it holds just this count and these totals.",
+        "Take them from the payroll, or from `payout FILE --check`. Whoever sent any of the batch cannot approve it."
+      },
+      footer =
+          "  tallyway batch approve week-01 --count 1200 --total EUR=150600.50 --token-file ana.token")
+  static final class Approve extends OfBatch {
+    @Option(
+        names = "--count",
+        required = true,
+        paramLabel = "N",
+        description = "How many decisions it should hold.")
+    private long count;
+
+    @Option(
+        names = "--total",
+        required = true,
+        paramLabel = CurrencyAmounts.LABEL,
+        description = "Their sum in major units, of all kinds together. Once for each currency.")
+    private List<String> totals = new ArrayList<>();
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record.")
+    private String reason = "";
+
+    @Override
+    BatchReport call(Brakes log, String batch) {
+      return log.approve(
+          batch, new BatchSums(count, CurrencyAmounts.read("--total", totals)), reason);
+    }
+  }
+
+  @Command(
+      name = "cancel",
+      description = "Cancel all of a batch that has not left for a bank, and say how many had.",
+      footer = "  tallyway batch cancel week-01 --reason 'wrong rates'")
+  static final class Cancel extends OfBatch {
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record.")
+    private String reason = "";
+
+    @Override
+    BatchReport call(Brakes log, String batch) {
+      return log.cancel(batch, reason);
+    }
+
+    @Override
+    Exit exitFor(BatchReport report) {
+      return report.unconfirmed() > 0 ? Exit.UNKNOWN : Exit.DONE;
+    }
+  }
+
+  private static String text(BatchReport report) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "%s is %s, with %s payouts: %s"
+            .formatted(
+                report.name(),
+                Codes.of(report.state()),
+                report.sums().count(),
+                report.sums().totals().entrySet().stream()
+                    .map(total -> Money.words(total.getValue(), total.getKey()))
+                    .collect(Collectors.joining(", "))));
+    Stream.of(PaymentOutcome.values())
+        .filter(outcome -> report.count(outcome) > 0)
+        .forEach(outcome -> lines.add("  " + report.count(outcome) + " " + outcome.code()));
+    if (report.state() == BatchReport.State.CANCELLED) {
+      lines.add(
+          report.alreadyLeft()
+              + " had already left."
+              + (report.unconfirmed() > 0
+                  ? " Up to " + report.unconfirmed() + " more may have: run this again."
+                  : ""));
+    } else if (report.overLimit() > 0) {
+      lines.add(report.overLimit() + " are over a limit: see `tallyway payout --needs-person`.");
+    }
+    return String.join("\n", lines);
+  }
+}

@@ -1,0 +1,38 @@
+package org.tallyway.cli.brakes;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.cli.shell.Target;
+import org.tallyway.client.brakes.Brakes;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.json.Json;
+import picocli.CommandLine.Mixin;
+
+/** A command that makes one call about limits or a batch. */
+abstract class BrakesCommand extends Subcommand {
+  @Mixin private Target target = new Target();
+
+  abstract Exit run(Brakes log);
+
+  @Override
+  protected final Exit run() {
+    try (var network = new Network(target::trust)) {
+      return run(new Brakes(network.http(), target.urls(Role.LOG), target.token(Token.LOG)));
+    } catch (Problem problem) {
+      throw Set.of(403, 404, 409).contains(problem.status())
+          ? new Failure(
+              Exit.REFUSED, problem.detail().replaceFirst("\\.$", ""), "Nothing was changed.")
+          : Failure.of(problem);
+    }
+  }
+
+  final void print(Json.Fields fields, String text) {
+    out().println(json ? new String(Json.object(fields), StandardCharsets.UTF_8) : text);
+  }
+}

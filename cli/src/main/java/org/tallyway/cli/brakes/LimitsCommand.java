@@ -1,0 +1,67 @@
+package org.tallyway.cli.brakes;
+
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.client.brakes.Brakes;
+import org.tallyway.client.brakes.Limits;
+import org.tallyway.runtime.text.Money;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "limits",
+    description = {
+      "Show the limits on what the log pays, or replace all of them.",
+      "What is over a limit is logged, and waits for a person: see `payout --needs-person`."
+    },
+    footer = {
+      "  tallyway limits",
+      "  tallyway limits --per-payout EUR=5000 --per-bank-hour EUR=2000000"
+    })
+public final class LimitsCommand extends BrakesCommand {
+  @Mixin private LimitOptions options = new LimitOptions();
+
+  @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record.")
+  private String reason = "";
+
+  @Override
+  Exit run(Brakes log) {
+    Limits limits =
+        options.stated().map(wanted -> log.setLimits(wanted, reason)).orElseGet(log::limits);
+    Stream<String> currencies =
+        Stream.concat(limits.each().stream().map(Limits.Limit::currency), Stream.of(Limits.OTHERS))
+            .distinct();
+    print(
+        limits::writeFields,
+        limits.each().isEmpty()
+            ? "There are no limits."
+            : currencies
+                .map(limits::of)
+                .map(LimitsCommand::text)
+                .collect(Collectors.joining("\n")));
+    return Exit.DONE;
+  }
+
+  private static String text(Limits.Limit limit) {
+    boolean others = limit.currency().equals(Limits.OTHERS);
+    Function<OptionalLong, String> words =
+        amount ->
+            amount.stream()
+                .mapToObj(
+                    minor -> others ? minor + " minor units" : Money.words(minor, limit.currency()))
+                .findAny()
+                .orElse("no limit");
+    return (others ? "Other currencies" : limit.currency())
+        + ": "
+        + (limit.perPayoutMinor().equals(OptionalLong.of(0))
+            ? "every payout waits for a person"
+            : words.apply(limit.perPayoutMinor())
+                + " for a payout, "
+                + words.apply(limit.perBankHourMinor())
+                + " for a bank's hour");
+  }
+}

@@ -1,0 +1,2 @@
+/** The commands for limits and batches. */
+package org.tallyway.cli.brakes;

@@ -1,0 +1,2 @@
+/** Limits on what the log pays, and batches that wait for approval. */
+package org.tallyway.client.brakes;

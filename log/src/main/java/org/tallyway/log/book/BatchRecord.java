@@ -1,0 +1,42 @@
+package org.tallyway.log.book;
+
+import java.util.List;
+import org.tallyway.client.brakes.BatchSums;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * One lane's part of a named batch.
+ *
+ * @param senders the callers who sent any of it
+ */
+public record BatchRecord(String name, BatchStanding standing, BatchSums sums, List<String> senders)
+    implements Wire {
+  public static BatchRecord none(String name) {
+    return new BatchRecord(name, BatchStanding.NONE, BatchSums.NONE, List.of());
+  }
+
+  public BatchRecord at(BatchStanding next) {
+    return new BatchRecord(name, next, sums, senders);
+  }
+
+  /** This record, with whatever is later in another of the same batch and lane. */
+  public BatchRecord orLater(BatchRecord other) {
+    return (other.sums.count() > sums.count() ? other : this)
+        .at(other.standing.isAfter(standing) ? other.standing : standing);
+  }
+
+  public static BatchRecord decode(Decoder in) {
+    return new BatchRecord(
+        in.text(Origin.MAX_BATCH_BYTES),
+        BatchStanding.decode(in),
+        BatchSums.decode(in),
+        in.list(in.remaining(), from -> from.text(from.remaining())));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.text(name).put(standing).put(sums).list(senders, Encoder::text);
+  }
+}

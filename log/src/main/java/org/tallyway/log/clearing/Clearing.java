@@ -1,0 +1,288 @@
+package org.tallyway.log.clearing;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.tallyway.client.brakes.BatchSums;
+import org.tallyway.client.brakes.Limits;
+import org.tallyway.log.book.BatchRecord;
+import org.tallyway.log.book.BatchStanding;
+import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Origin;
+import org.tallyway.log.book.Verdicts;
+import org.tallyway.log.book.Verdicts.Finding;
+import org.tallyway.log.clearing.ClearingCommand.Release;
+import org.tallyway.log.clearing.ClearingCommand.Result;
+import org.tallyway.log.clearing.ClearingCommand.Turn;
+import org.tallyway.log.state.Terms;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.json.Json;
+
+/**
+ * Decides whether a logged decision is cleared to be paid. One in a batch is judged when it is
+ * released, and any other as it gets its slot. It is part of the lane's machine, so every replica
+ * decides alike. It holds the hourly counts and the sums of the open batches, and leaves rows and
+ * ended batches to the book. Used on the replica's loop.
+ */
+public final class Clearing implements Wire {
+  /** The name of the setting that holds the limits, as JSON. */
+  public static final String LIMITS = "limits";
+
+  /** What is saved for a lane that has never had this state. */
+  public static final Bytes NEW = Bytes.wrap(new byte[0]);
+
+  /** A batch that has not ended. */
+  private static final class Tally {
+    final String name;
+    final BatchStanding standing;
+    final Map<String, Long> totals;
+    final Set<String> senders;
+    long count;
+    boolean changed;
+
+    Tally(BatchRecord from) {
+      name = from.name();
+      standing = from.standing();
+      totals = new HashMap<>(from.sums().totals());
+      senders = new LinkedHashSet<>(from.senders());
+      count = from.sums().count();
+    }
+
+    BatchRecord toRecord() {
+      return new BatchRecord(name, standing, new BatchSums(count, totals), List.copyOf(senders));
+    }
+  }
+
+  private final Consumer<Result> results;
+  private final HourlySpend spend = new HourlySpend();
+  private final Map<String, Tally> live = new ConcurrentSkipListMap<>();
+  private final List<Verdicts.Verdict> verdicts = new ArrayList<>();
+  private volatile Limits limits = Limits.NONE;
+  private volatile long turns;
+  private volatile long lastCancellation;
+  private long releases;
+
+  /**
+   * @param saved what {@link #toBytes} gave, or {@link #NEW}
+   * @param foundingLanes how many the deployment was founded with, or 0 in a lane that was added
+   * @param results enters each in the journal and the book
+   */
+  public Clearing(Bytes saved, int foundingLanes, Consumer<Result> results) {
+    this.results = results;
+    spend.raiseTo(new HourlySpend.Counts(foundingLanes, List.of()));
+    if (!saved.equals(NEW)) {
+      var _ = Decoder.parse(saved.array(), this::load);
+    }
+  }
+
+  /** Takes the lane's setting of {@link #LIMITS}. */
+  public void follow(Terms terms) {
+    Optional<Bytes> setting = Optional.empty();
+    limits = setting.map(json -> Limits.read(Json.parse(json.array()))).orElse(Limits.NONE);
+  }
+
+  /** Any thread. */
+  public Limits limits() {
+    return limits;
+  }
+
+  /** Any thread. */
+  public boolean isOpen(String batch) {
+    Tally tally = live.get(batch);
+    return tally != null && tally.standing.phase() == BatchStanding.Phase.OPEN;
+  }
+
+  /** The standing of each batch that has not ended. Any thread. */
+  public Map<String, BatchStanding> standings() {
+    Map<String, BatchStanding> all = new TreeMap<>();
+    live.forEach((name, tally) -> all.put(name, tally.standing));
+    return all;
+  }
+
+  /** It has no standing if the batch is unknown or has ended. */
+  public BatchRecord batch(String name) {
+    Tally tally = live.get(name);
+    return tally == null ? BatchRecord.none(name) : tally.toRecord();
+  }
+
+  /** How often a batch has changed its standing. Any thread. */
+  public long turns() {
+    return turns;
+  }
+
+  /** Changes whenever this machine cancels a batch. Any thread. */
+  public long lastCancellation() {
+    return lastCancellation;
+  }
+
+  /** For {@link Release#stepsSeen}. */
+  public long steps() {
+    return turns + releases;
+  }
+
+  public HourlySpend spend() {
+    return spend;
+  }
+
+  /** Whether a new decision may have a slot now. */
+  public boolean admits(Handling handling, Amount amount) {
+    String batch = handling.origin().batch();
+    return batch.isEmpty() ? canJudge(amount) : isOpen(batch);
+  }
+
+  /**
+   * Counts a decision that is admitted and has its slot, and gives its handling with the verdict.
+   */
+  public Handling judge(long slot, Handling handling, Amount amount, ReservedWindow window) {
+    Origin origin = handling.origin();
+    if (!origin.batch().isEmpty()) {
+      Tally tally = Objects.requireNonNull(live.get(origin.batch()));
+      tally.count++;
+      tally.totals.merge(amount.currency(), amount.minor(), BatchSums::add);
+      tally.senders.add(origin.caller());
+      tally.changed = true;
+    } else if (!spendIfWithin(handling.bank(), amount, window)) {
+
+      Verdicts.add(verdicts, slot, Finding.OVER_LIMIT);
+      return handling.asOverLimit();
+    }
+    return handling;
+  }
+
+  /** Call it once the store has a command's decisions. */
+  public void endCommand() {
+    if (!verdicts.isEmpty()) {
+      report(List.of(), 0);
+    }
+  }
+
+  /**
+   * Call it before a window closes. A lane catches up by whole windows, and must get their sums.
+   */
+  public void endWindow() {
+    if (spend.hasChanged()
+        || !verdicts.isEmpty()
+        || live.values().stream().anyMatch(tally -> tally.changed)) {
+      report(List.of(), 0);
+    }
+  }
+
+  /** {@code inHand} are the lane's open windows. */
+  public void apply(ClearingCommand command, List<ReservedWindow> inHand) {
+    switch (command) {
+      case Turn turn when turn.turnsSeen() == turns -> turn(turn);
+      case Release release when release.stepsSeen() == steps() && !inHand.isEmpty() ->
+          release(release, inHand.getLast());
+      case Turn _, Release _ -> {}
+      case Result result -> raiseTo(result);
+    }
+  }
+
+  private void turn(Turn turn) {
+    BatchRecord turned = batch(turn.batch()).at(turn.next());
+    turns = turn.turnsSeen() + 1;
+    keep(turned);
+    report(List.of(turned), 0);
+  }
+
+  private void release(Release release, ReservedWindow window) {
+    releases++;
+
+    for (Release.Row row : release.rows()) {
+      if (canJudge(row.amount())) {
+        Finding cleared = row.inHand() ? Finding.SEND : Finding.QUEUE;
+        Verdicts.add(
+            verdicts,
+            row.slot(),
+            spendIfWithin(row.bank(), row.amount(), window) ? cleared : Finding.OVER_LIMIT);
+      }
+    }
+    report(List.of(), release.sinceUtcMs());
+  }
+
+  private void raiseTo(Result result) {
+    // An earlier one could bring back a batch that has ended since.
+    if (result.turns() >= turns) {
+      turns = result.turns();
+      result.batches().forEach(batch -> keep(batch(batch.name()).orLater(batch)));
+    }
+    releases = Math.max(releases, result.releases());
+    spend.raiseTo(result.spend());
+    results.accept(result);
+  }
+
+  private void keep(BatchRecord batch) {
+    if (batch.standing().hasEnded()) {
+      live.remove(batch.name());
+    } else {
+      live.put(batch.name(), new Tally(batch));
+    }
+    if (batch.standing().equals(BatchStanding.CANCELLED)) {
+      lastCancellation = turns;
+    }
+  }
+
+  private boolean canJudge(Amount amount) {
+    return spend.lanes() > 0 || limits.of(amount.currency()).perBankHourMinor().isEmpty();
+  }
+
+  private boolean spendIfWithin(String bank, Amount amount, ReservedWindow window) {
+    Limits.Limit limit = limits.of(amount.currency());
+    OptionalLong hourly = limit.perBankHourMinor();
+    return amount.minor() <= limit.perPayoutMinor().orElse(Long.MAX_VALUE)
+        && (hourly.isEmpty() || spend.spend(bank, amount, hourly.getAsLong(), window));
+  }
+
+  private void report(List<BatchRecord> turned, long sinceUtcMs) {
+    List<BatchRecord> batches = new ArrayList<>(turned);
+    for (Tally tally : live.values()) {
+      if (tally.changed) {
+        tally.changed = false;
+        batches.add(tally.toRecord());
+      }
+    }
+    results.accept(
+        new Result(
+            turns,
+            releases,
+            batches,
+            spend.takeChanges(),
+            new Verdicts(sinceUtcMs, List.copyOf(verdicts))));
+    verdicts.clear();
+  }
+
+  private Clearing load(Decoder in) {
+    turns = in.number();
+    releases = in.number();
+    spend.load(in);
+    for (int left = in.number(in.remaining()); left > 0; left--) {
+      var tally = new Tally(BatchRecord.decode(in));
+      tally.changed = in.bool();
+      live.put(tally.name, tally);
+    }
+    return this;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(turns)
+        .number(releases)
+        .put(spend)
+        .list(
+            List.copyOf(live.values()),
+            (to, tally) -> to.put(tally.toRecord()).bool(tally.changed));
+  }
+}

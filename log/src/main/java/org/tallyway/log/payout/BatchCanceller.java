@@ -1,0 +1,58 @@
+package org.tallyway.log.payout;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.log.book.BatchCounts.Unsent;
+import org.tallyway.log.book.BatchRecord;
+import org.tallyway.log.book.BatchStanding;
+import org.tallyway.log.book.Tracked;
+import org.tallyway.log.brakes.CurrentClearing;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.payment.SlotId;
+
+/**
+ * Spends the unsent receipts of cancelled batches without paying them. The log sends none of them
+ * anyway, but only the ledger's word lets a payout be issued anew.
+ */
+record BatchCanceller(PayoutWorld world, CurrentClearing clearing, Courier courier) {
+  private static final int AT_ONCE = 2 * CancelRequest.MAX_RECEIPTS;
+
+  /** Those that may be on their way do not wait for the others. */
+  void start() {
+    for (Unsent part : Unsent.values()) {
+      new BatchRounds(world, clearing, BatchStanding.Phase.CANCELLED, part, this::cancelSome)
+          .start();
+    }
+  }
+
+  private CompletableFuture<OptionalLong> cancelSome(BatchRecord batch, Unsent part, long from) {
+    return clearing
+        .lane()
+        .readBook(
+            book -> book.inBatch(batch.name(), part, from, AT_ONCE),
+            (store, found) -> Map.entry(loads(store, found.items()), found.next()),
+            world.readers())
+        .thenComposeAsync(
+            read ->
+                read.isEmpty()
+                    ? completedFuture(OptionalLong.empty())
+                    : courier
+                        .cancel(world.loop(), read.get().getKey())
+                        .thenApply(_ -> read.get().getValue()),
+            world.loop());
+  }
+
+  private List<Courier.Load> loads(LaneStore store, List<Tracked> payouts) {
+    var receipts = new StoredReceipts(store, world.operator());
+    return NotFetched.each(payouts, payout -> receipts.publicPartOf(payout.slot())).stream()
+        .flatMap(Optional::stream)
+        .map(part -> new Courier.Load(new SlotId(part.lane(), part.slot()), part.format()))
+        .toList();
+  }
+}

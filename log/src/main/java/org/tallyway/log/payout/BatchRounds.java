@@ -1,0 +1,122 @@
+package org.tallyway.log.payout;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.log.book.BatchCounts.Unsent;
+import org.tallyway.log.book.BatchRecord;
+import org.tallyway.log.book.BatchStanding;
+import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.brakes.CurrentClearing;
+import org.tallyway.log.clearing.Clearing;
+import org.tallyway.runtime.Loop;
+
+/**
+ * Goes round one part of the batches that have ended in one way, a step for each in turn, while
+ * this node leads. With none, it reads nothing until a batch turns. Used on the world's loop.
+ */
+final class BatchRounds {
+  private static final Duration BEAT = Duration.ofMillis(50);
+
+  /** Between two rounds of a batch. What the first has done takes this long to reach the book. */
+  private static final Duration REST = Duration.ofSeconds(1);
+
+  interface Step {
+    /**
+     * Works from a slot on, and gives the slot to go on from unless the round is over. It never
+     * fails.
+     */
+    CompletableFuture<OptionalLong> take(BatchRecord batch, Unsent part, long fromSlot);
+  }
+
+  private record Place(long slot, long restsUntil) {}
+
+  private final PayoutWorld world;
+  private final CurrentClearing clearing;
+  private final BatchStanding.Phase ending;
+  private final Unsent part;
+  private final Step step;
+  private final Map<String, Place> places = new HashMap<>();
+  private long idleAtTurn;
+
+  BatchRounds(
+      PayoutWorld world,
+      CurrentClearing clearing,
+      BatchStanding.Phase ending,
+      Unsent part,
+      Step step) {
+    this.world = world;
+    this.clearing = clearing;
+    this.ending = ending;
+    this.part = part;
+    this.step = step;
+  }
+
+  void start() {
+    world.loop().schedule(BEAT, this::survey);
+  }
+
+  private void survey() {
+    long turns = clearing.ifLeading().map(Clearing::turns).orElse(idleAtTurn);
+    if (turns == idleAtTurn || !world.rules().clock().isSettled() || !world.gateways().areKnown()) {
+      start();
+      return;
+    }
+    var _ =
+        clearing
+            .lane()
+            .readBook(this::due, (_, due) -> due, world.readers())
+            .thenComposeAsync(
+                due -> {
+                  if (due.filter(List::isEmpty).isPresent()) {
+                    idleAtTurn = turns;
+                    places.clear();
+                  }
+                  return stepEach(due.orElse(List.of()));
+                },
+                world.loop())
+            .thenAcceptAsync(
+                any -> world.loop().schedule(any ? Duration.ZERO : BEAT, this::survey),
+                world.loop());
+  }
+
+  private List<BatchRecord> due(StoredBook book) {
+    return book.batches().unfinished().stream()
+        .filter(
+            batch ->
+                batch.standing().phase() == ending
+                    && book.batches().counts(batch.name()).of(part) > 0)
+        .toList();
+  }
+
+  /** Says whether any has further to go. */
+  private CompletableFuture<Boolean> stepEach(List<BatchRecord> due) {
+    Loop loop = world.loop();
+    CompletableFuture<Boolean> more = completedFuture(false);
+    for (BatchRecord batch : due) {
+      Place place = places.getOrDefault(batch.name(), new Place(0, loop.nanoTime()));
+      if (loop.nanoTime() - place.restsUntil >= 0) {
+        more =
+            more.thenCompose(
+                any ->
+                    step.take(batch, part, place.slot)
+                        .thenApplyAsync(
+                            next -> {
+                              places.put(
+                                  batch.name(),
+                                  new Place(
+                                      next.orElse(0),
+                                      loop.nanoTime() + (next.isPresent() ? 0 : REST.toNanos())));
+                              return any || next.isPresent();
+                            },
+                            loop));
+      }
+    }
+    return more;
+  }
+}

@@ -20,9 +20,10 @@ from promisecheck.faults.keyed import use_keys
 from promisecheck.faults.lagging import BankLine
 from promisecheck.faults.mixing import mix_contracts
 from promisecheck.faults.outside import movable_clock, shorten_age_limit
-from promisecheck.faults.plans import ACTIONS, NEED_DISKS, NEED_NETWORK, Plan, action_of
+from promisecheck.faults.plans import ACTIONS, NEED_DISKS, NEED_NETWORK, NEED_SITES, Plan, action_of
 from promisecheck.faults.processes import twin_of
 from promisecheck.faults.refounding import keep_first_disks
+from promisecheck.faults.stalling import spread_over_sites
 from promisecheck.faults.stores import open_stores
 from promisecheck.faults.stranding import forbid_fences
 from promisecheck.faults.terms import limit_for, limit_last_bank
@@ -84,6 +85,8 @@ class LocalRun:
         deployment = cluster.deployment
         if isolation:
             cluster.group_ids = isolation.label(deployment.nodes)
+            if actions & NEED_SITES.keys():
+                spread_over_sites(deployment, isolation)
             if actions & NEED_DISKS.keys():
                 isolation.give_disks(
                     map(deployment.data_dir, deployment.role("board", "log", "ledger", "watch"))
@@ -94,7 +97,7 @@ class LocalRun:
             forbid_fences(deployment)
         if "far-apart" in actions:
             move_apart(deployment)
-        if actions & {"key-terms", "unfunded", "forget-keys"}:
+        if actions & {"use-keys", "key-terms", "unfunded", "forget-keys"}:
             use_keys(deployment, deployment.banks)
         if "kill-when-full" in actions:
             mix_contracts(deployment)

@@ -5,11 +5,8 @@ from promisecheck.faults.trial import REPLICATED, Trial
 
 def cut(trial: Trial) -> None:
     """Cut off from everything, clients included."""
-    victims, net = trial.victims(), trial.isolation
-    rest = trial.others(victims)
-    with trial.partitioned(
-        victims, net.packets(victims, rest) + net.packets(rest, victims) + net.client_calls(victims)
-    ):
+    victims = trial.victims()
+    with trial.partitioned(victims, trial.isolation.around(victims)):
         trial.hold(2, 7)
 
 

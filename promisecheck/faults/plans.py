@@ -17,6 +17,7 @@ from promisecheck.faults import (
     processes,
     refounding,
     slow_disks,
+    stalling,
     stopping,
     stores,
     stranding,
@@ -32,7 +33,13 @@ def _only_shapes_the_run(_: Trial) -> None:
     """For an action that works from the start of any plan that has it."""
 
 
+NEED_SITES: dict[str, Callable[[Trial], None]] = {
+    "cut-site": stalling.cut_site,
+    "split-site": stalling.split_site,
+}
 NEED_NETWORK: dict[str, Callable[[Trial], None]] = {
+    **NEED_SITES,
+    "slow-link": stalling.slow_link,
     "cut": partitions.cut,
     "split": partitions.split,
     "deaf": partitions.deaf,
@@ -48,6 +55,11 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "kill-thrice": processes.kill_thrice,
     "kill-with-gateways": processes.kill_with_gateways,
     "far-apart": distance.far_apart,
+    "freeze": stalling.freeze,
+    "crash": stalling.crash,
+    "slow-disk": stalling.slow_disk,
+    "slow-processor": stalling.slow_processor,
+    "use-keys": _only_shapes_the_run,
     "outage": processes.outage,
     "pause": processes.pause,
     "long-pause": processes.long_pause,
@@ -154,7 +166,22 @@ class Plan:
 WIDE, FIVE = Shape(lanes=2, shards=2), Shape(replicas=5)
 BANK_FAULTS = each("down slow lose-replies", "bank")
 GROWTH_STEPS = "add-lanes add-shards add-bank replace-party add-lanes add-shards retire-bank"
+STALLS = {
+    "frozen-log": ["freeze:log-leader"],
+    "frozen-ledger": ["freeze:ledger-leader"],
+    "frozen-gateway": ["freeze:gateway-busy"],
+    "lost-site": each("cut-site split-site", "log-leader"),
+    "one-slow-disk": each("slow-disk", f"{LEADERS} {STATEFUL}"),
+    "one-slow-processor": each("slow-processor", f"{LEADERS} gateway-busy {STATEFUL}"),
+    "one-slow-link": each("slow-link", f"{LEADERS} gateway-busy {STATEFUL}"),
+    "log-restart": ["crash:log-all"],
+    "ledger-restart": ["crash:ledger-all"],
+    "gateway-restart": ["crash:gateway-all"],
+    "power-loss": ["crash:all"],
+}
+"""The rows of the table in docs/faults.md. Each is a plan too."""
 ALONE = [
+    *(Plan(row, ["use-keys:bank+real-delays:bank", *faults], FIVE) for row, faults in STALLS.items()),
     Plan("kills", each("kill", f"{ONE_NODE} bank board-three log-all ledger-all board-all all")),
     Plan("pauses", each("pause", f"{ONE_NODE} bank board-three log-all board-all"), WIDE),
     Plan("long-pauses", ["+".join(each("long-pause", t)) for t in (LEADERS, "gateway watch", "board-all")]),

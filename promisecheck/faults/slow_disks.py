@@ -15,7 +15,7 @@ SYNCS = "fsync,fdatasync"
 
 
 @contextmanager
-def _slowed(trial: Trial, node: Node, delay_ms: int) -> Iterator[None]:
+def slowed(trial: Trial, node: Node, delay_ms: int) -> Iterator[None]:
     """Every sync of the node's present threads takes this much longer. It needs `strace`."""
     threads = Path(f"/proc/{trial.cluster.pid(node)}/task").iterdir()
     # Tracing stops a thread at each of its calls, so those that serve the network are left alone.
@@ -53,7 +53,7 @@ def slow_election(trial: Trial) -> None:
     names = ", ".join(node.name for node in slow)
     with trial.logged([], f"syncs of {delay_ms} ms on {names}"), ExitStack() as disks:
         for node in slow:
-            disks.enter_context(_slowed(trial, node, delay_ms))
+            disks.enter_context(slowed(trial, node, delay_ms))
         trial.hold(2, 8)
         with trial.stopped([leader]):
             trial.cluster.leader(followers)

@@ -23,7 +23,7 @@ _notes_lock = threading.Lock()
 @dataclass
 class Trial:
     label: str
-    """`ACTION:TARGET#NUMBER`. A target is a role, perhaps with `-leader`, `-three` or `-all`; or `all`."""
+    """`ACTION:TARGET#NUMBER`. A target is a role, perhaps with `-leader`, `-three`, `-busy` or `-all`."""
     cluster: Cluster
     namespaces: Isolation | None
     rng: random.Random
@@ -54,6 +54,9 @@ class Trial:
     def victims(self) -> list[Node]:
         if "all" in (self.role, self._which):
             return self.group
+        if self._which == "busy":
+            in_hand = "tallyway_gateway_payments_in_hand"
+            return [max(self.group, key=lambda node: self.cluster.metric(node, in_hand))]
         order = self.leader_first()
         if self._which == "three":
             return order[:3] if self.rng.random() < 0.7 else order[-3:]

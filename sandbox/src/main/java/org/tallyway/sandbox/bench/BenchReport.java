@@ -25,6 +25,7 @@ import org.tallyway.protocol.decision.Kind;
  * @param receipt the wait for the receipt alone, for every kind; only with two calls
  * @param startedUtcMs when the timed part began
  * @param maxMsBySecond the longest added wait among the payments due in each second from then
+ * @param refusedBySecond how many of those were refused, up to the last second that had any
  */
 public record BenchReport(
     @JsonProperty("payments_per_s") double paymentsPerS,
@@ -49,7 +50,8 @@ public record BenchReport(
     Map<String, Long> refusals,
     Map<String, Long> faults,
     long startedUtcMs,
-    List<Double> maxMsBySecond) {
+    List<Double> maxMsBySecond,
+    List<Long> refusedBySecond) {
 
   private static final long PROMPT_MICROS = 250_000;
 
@@ -95,7 +97,8 @@ public record BenchReport(
         findings.refusals(),
         findings.faults(),
         started.toEpochMilli(),
-        timings.worstPayBySecond().mapToObj(micros -> micros / 1e3).toList());
+        timings.worstPayBySecond().mapToObj(micros -> micros / 1e3).toList(),
+        timings.refusedBySecond().boxed().toList());
   }
 
   /** The report for a person. */

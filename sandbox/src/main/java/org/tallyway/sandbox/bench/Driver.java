@@ -104,6 +104,9 @@ final class Driver {
           dueNanos - plan.warmup().toNanos(),
           now - dueNanos,
           bankTime.apply(payment.decision).toNanos());
+      if (payment.refusal != null) {
+        timings.refused(dueNanos - plan.warmup().toNanos());
+      }
       if (payment.reference != null) {
         timings.accepted(
             payment.decision.kind(),

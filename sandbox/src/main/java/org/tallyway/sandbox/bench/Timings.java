@@ -17,6 +17,7 @@ final class Timings {
   private final Histogram toReceipt = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram added = new Histogram(SIGNIFICANT_DIGITS);
   private long[] worstPayBySecond = new long[0];
+  private long[] refusedBySecond = new long[0];
   private long accepted;
   private long shed;
   private long lastPayNanos;
@@ -48,6 +49,10 @@ final class Timings {
     }
   }
 
+  void refused(long dueSinceStartNanos) {
+    noteRefused((int) TimeUnit.NANOSECONDS.toSeconds(dueSinceStartNanos), 1);
+  }
+
   void shed(int payments) {
     shed += payments;
   }
@@ -62,6 +67,9 @@ final class Timings {
     added.add(other.added);
     for (int second = other.worstPayBySecond.length - 1; second >= 0; second--) {
       noteWorst(second, other.worstPayBySecond[second]);
+    }
+    for (int second = other.refusedBySecond.length - 1; second >= 0; second--) {
+      noteRefused(second, other.refusedBySecond[second]);
     }
     shed += other.shed;
     accepted += other.accepted;
@@ -86,6 +94,10 @@ final class Timings {
     return Arrays.stream(worstPayBySecond);
   }
 
+  LongStream refusedBySecond() {
+    return Arrays.stream(refusedBySecond);
+  }
+
   long accepted() {
     return accepted;
   }
@@ -100,6 +112,13 @@ final class Timings {
       worstPayBySecond = Arrays.copyOf(worstPayBySecond, second + 1);
     }
     worstPayBySecond[second] = Math.max(worstPayBySecond[second], waitMicros);
+  }
+
+  private void noteRefused(int second, long count) {
+    if (second >= refusedBySecond.length) {
+      refusedBySecond = Arrays.copyOf(refusedBySecond, second + 1);
+    }
+    refusedBySecond[second] += count;
   }
 
   private static long micros(long nanos) {

@@ -9,6 +9,10 @@ import org.tallyway.cli.board.BondCommand;
 import org.tallyway.cli.board.KeyCommand;
 import org.tallyway.cli.brakes.BatchCommand;
 import org.tallyway.cli.brakes.LimitsCommand;
+import org.tallyway.cli.control.AuditEventsCommand;
+import org.tallyway.cli.control.FreezeCommand;
+import org.tallyway.cli.control.TokenCommand;
+import org.tallyway.cli.control.UnfreezeCommand;
 import org.tallyway.cli.deploy.BackupCommand;
 import org.tallyway.cli.deploy.InitCommand;
 import org.tallyway.cli.deploy.NodeCommand;
@@ -98,6 +102,10 @@ final class Commands {
     add(Section.CHECK, "watch", WatchCommand.class);
     // Run a real deployment
     add(Section.OPERATE, "limits", LimitsCommand.class);
+    add(Section.OPERATE, "freeze", FreezeCommand.class);
+    add(Section.OPERATE, "unfreeze", UnfreezeCommand.class);
+    add(Section.OPERATE, "token", TokenCommand.class);
+    add(Section.OPERATE, "audit-events", AuditEventsCommand.class);
     add(Section.OPERATE, "pause", PauseCommand.class);
     add(Section.OPERATE, "resume", ResumeCommand.class);
     add(Section.OPERATE, "init", InitCommand.class);

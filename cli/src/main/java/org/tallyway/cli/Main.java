@@ -85,7 +85,7 @@ public final class Main {
       for (Commands.Entry entry : Commands.all()) {
         if (entry.section() == section) {
           String summary = entry.type().getAnnotation(Command.class).description()[0];
-          out.printf("  %-10s %s%n", entry.name(), summary);
+          out.printf("  %-12s %s%n", entry.name(), summary);
         }
       }
     }

@@ -93,6 +93,10 @@ class OpenApiTest {
 
     for (Role role : Role.values()) {
       for (OpenApi.Operation operation : OpenApi.operations(role)) {
+        if (operation.toString().matches("(POST|DELETE) /v1/(tokens|freeze).*")) {
+          // CallersTest makes these calls, on a cluster of its own.
+          continue;
+        }
         String path = paths.getOrDefault(operation.path(), cluster.examplePath(operation));
         byte[] body =
             role == Role.LOG && operation.path().equals("/v1/cancellations")

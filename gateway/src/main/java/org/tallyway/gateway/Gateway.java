@@ -16,7 +16,12 @@ import org.tallyway.gateway.pay.World;
  * they race each other as safely as separate gateways do.
  */
 public record Gateway(
-    World world, Payments payments, Inquiries inquiries, Settler settler, OwnSends sends) {
+    World world,
+    Payments payments,
+    Inquiries inquiries,
+    Settler settler,
+    OwnSends sends,
+    FreezeRelay freezes) {
   /**
    * @param paymentsUnderWay shared by the cores of one process
    * @param rejections shared by those and its banks' adapters
@@ -30,7 +35,8 @@ public record Gateway(
         new Payments(world, settler, paymentsUnderWay, sends),
         new Inquiries(world, settler),
         settler,
-        sends);
+        sends,
+        new FreezeRelay(world.loop(), world.ledger()));
   }
 
   /**
@@ -40,6 +46,7 @@ public record Gateway(
   public void sweepDoubts(int gateways) {
     Sweep.start(world, settler, gateways);
     sends.startDisowning(world, Sweep.periodAmong(gateways));
+    freezes.start(Sweep.periodAmong(gateways));
   }
 
   /** The same for a bank that was added later. */

@@ -94,6 +94,7 @@ public final class GatewayRoutes {
   private final List<Loop> bulkLoops;
   private final LogKeys logKeys;
   private final BatchRoute batches;
+  private final ControlRoutes controls = new ControlRoutes(this::core);
   private final AtomicInteger longLists = new AtomicInteger();
   private final ListRequest.Form<Presented, PaymentReply> paymentForm;
   private final ListRequest.Form<Presented, PaymentReply> cancellationForm;
@@ -126,6 +127,7 @@ public final class GatewayRoutes {
   }
 
   public void addTo(Routes routes) {
+    controls.addTo(routes);
     routes.post(
         PAYMENTS_PATH,
         Access.TOKEN,
@@ -168,7 +170,16 @@ public final class GatewayRoutes {
             : bulkLoops.get(Math.floorMod(longLists.getAndIncrement(), bulkLoops.size()));
     Payments payments = Objects.requireNonNull(cores.get(loop)).payments();
     loop.dispatch(
-        () -> call.guard(() -> serveOn(loop, call, read(call, form), service.apply(payments))));
+        () ->
+            call.guard(
+                () -> {
+                  ListRequest<Presented, PaymentReply> request = read(call, form);
+                  // The log has recorded who gave it the order.
+                  if (form.equals(cancellationForm) && !isFromLog(call)) {
+                    controls.recordCancelling(call, request.items());
+                  }
+                  serveOn(loop, call, request, service.apply(payments));
+                }));
   }
 
   private static boolean isFromLog(Exchange call) {
@@ -389,14 +400,19 @@ public final class GatewayRoutes {
             slot,
             PaymentReply.requiredAttempt(body),
             Codes.read(body, "outcome", Ruling.values()).ending());
-    core(call)
-        .inquiries()
-        .rule(
-            ruling,
-            body.has(Ruling.OVERRULE_BANK) && body.bool(Ruling.OVERRULE_BANK),
-            body.has(Ruling.GONE_GATEWAY) ? body.text(Ruling.GONE_GATEWAY) : "",
-            state -> answer(call, state.map(known -> known::writeFields)),
-            why -> call.respond(Problem.unavailable(why).response()));
+    controls.recordThen(
+        call,
+        "rule",
+        slot,
+        () ->
+            core(call)
+                .inquiries()
+                .rule(
+                    ruling,
+                    body.has(Ruling.OVERRULE_BANK) && body.bool(Ruling.OVERRULE_BANK),
+                    body.has(Ruling.GONE_GATEWAY) ? body.text(Ruling.GONE_GATEWAY) : "",
+                    state -> answer(call, state.map(known -> known::writeFields)),
+                    why -> call.respond(Problem.unavailable(why).response())));
   }
 
   private void returned(Exchange call, SlotId slot) {
@@ -426,7 +442,11 @@ public final class GatewayRoutes {
   }
 
   private void record(Exchange call, Return word) {
-    core(call).world().ledger().returned(word, report -> answer(call, word, report));
+    controls.recordThen(
+        call,
+        "record_return",
+        word.slot(),
+        () -> core(call).world().ledger().returned(word, report -> answer(call, word, report)));
   }
 
   private void answer(Exchange call, Return word, Optional<PaymentReport> report) {

@@ -27,6 +27,12 @@ public record Departure(HeldAttempt held, String bank, String expected, String f
    */
   public static final String FREED = "freed";
 
+  /**
+   * The answer if a file would be named at a frozen bank. Given as both names, it asks for the
+   * name, unless the bank is frozen.
+   */
+  public static final String FROZEN = "frozen";
+
   public static final int MAX_FILE_BYTES = 64;
 
   private static final String BEFORE_TICKET = "+";

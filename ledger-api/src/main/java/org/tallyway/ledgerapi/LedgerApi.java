@@ -7,6 +7,8 @@ import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.SlotState;
 
@@ -99,6 +101,17 @@ public interface LedgerApi extends OutcomeReader {
 
   /** Bars the log's own claims from these slots, or lifts that, and says whether it is durable. */
   void park(int shard, List<SlotId> slots, boolean parked, Consumer<Boolean> done);
+
+  /** Adds these freezes to the shard's, even while it grants nothing. */
+  void freezes(int shard, ShardFreezes.Offer offer, Consumer<Optional<ShardFreezes>> done);
+
+  /**
+   * Adds an order to the audit feed, and says whether that is durable. A repeat is listed again.
+   */
+  void record(int shard, Act act, Consumer<Boolean> done);
+
+  /** The shard's next acts. */
+  void acts(int shard, long after, Consumer<Optional<List<ActList.Placed>>> done);
 
   /** Names the files that held attempts leave in. Gives each one's name afterwards, in order. */
   void depart(int shard, List<Departure> departures, Consumer<Optional<List<String>>> done);

@@ -24,8 +24,11 @@ import org.tallyway.runtime.rpc.LeaderCalls;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
 import org.tallyway.spend.Deadlines;
 import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.Settlement.Ending;
 import org.tallyway.spend.SlotState;
 
 /** Reaches the ledger's shards over the peer network, following each one's leader. */
@@ -241,6 +244,21 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
         parked ? LedgerMethods.PARK : LedgerMethods.UNPARK,
         LedgerWire.SLOTS.encode(slots),
         done);
+  }
+
+  @Override
+  public void freezes(int shard, ShardFreezes.Offer offer, Consumer<Optional<ShardFreezes>> done) {
+    call(shard, LedgerMethods.FREEZES, offer.toBytes(), ShardFreezes.FORMAT, done);
+  }
+
+  @Override
+  public void record(int shard, Act act, Consumer<Boolean> done) {
+    command(shard, LedgerMethods.RECORD_ACT, act.toBytes(), done);
+  }
+
+  @Override
+  public void acts(int shard, long after, Consumer<Optional<List<ActList.Placed>>> done) {
+    call(shard, LedgerMethods.ACTS, LedgerWire.NUMBER.encode(after), LedgerActs.PAGE, done);
   }
 
   @Override

@@ -33,6 +33,9 @@ public final class LedgerMethods {
   public static final RpcMethod DISOWN = RpcMethod.of("ledger.disown", Role.GATEWAY);
   public static final RpcMethod PARK = RpcMethod.of("ledger.park", Role.GATEWAY);
   public static final RpcMethod UNPARK = RpcMethod.of("ledger.unpark", Role.GATEWAY);
+  public static final RpcMethod FREEZES = RpcMethod.of("ledger.freezes", Role.GATEWAY);
+  public static final RpcMethod RECORD_ACT = RpcMethod.of("ledger.recordAct", Role.GATEWAY);
+  public static final RpcMethod ACTS = RpcMethod.of("ledger.acts", Role.GATEWAY);
   public static final RpcMethod DEPART = RpcMethod.of("ledger.depart", Role.GATEWAY);
   public static final RpcMethod EXECUTE_LATE = RpcMethod.of("ledger.executeLate", Role.GATEWAY);
   public static final RpcMethod RETURNS_READ = RpcMethod.of("ledger.returnsRead", Role.GATEWAY);

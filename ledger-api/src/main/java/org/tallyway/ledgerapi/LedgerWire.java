@@ -158,7 +158,8 @@ public final class LedgerWire {
     FORGOTTEN,
     UNWITNESSED,
     BEHIND_ORPHAN,
-    PARKED
+    PARKED,
+    FROZEN
   }
 
   private LedgerWire() {}
@@ -172,6 +173,7 @@ public final class LedgerWire {
       case SlotState.Forgotten _ -> out.choice(StateTag.FORGOTTEN);
       case SlotState.Unwitnessed _ -> out.choice(StateTag.UNWITNESSED);
       case SlotState.BehindOrphan _ -> out.choice(StateTag.BEHIND_ORPHAN);
+      case SlotState.Frozen _ -> out.choice(StateTag.FROZEN);
       case SlotState.Parked _ -> out.choice(StateTag.PARKED);
       case Settled(Fate fate) -> out.choice(StateTag.SETTLED).choice(fate);
       case NeedsProof _ -> out.choice(StateTag.NEEDS_PROOF);
@@ -189,6 +191,7 @@ public final class LedgerWire {
       case FORGOTTEN -> new SlotState.Forgotten();
       case UNWITNESSED -> new SlotState.Unwitnessed();
       case BEHIND_ORPHAN -> new SlotState.BehindOrphan();
+      case FROZEN -> new SlotState.Frozen();
       case PARKED -> new SlotState.Parked();
       case SETTLED -> new Settled(in.choice(Fate.values()));
       case NEEDS_PROOF -> new NeedsProof();

@@ -33,7 +33,7 @@ record Command(Type type, byte[] body) implements Wire {
     SHARE_DESPITE_BAR,
     /** Written by release 0.2.0 only. Grounds now come with their settlement. */
     EXPLAIN,
-    /** The leader's own: the map after an amendment. */
+    /** Written by older releases only. */
     FOLLOW_MAP,
     RETURN,
     /** The leader's own, once, on a shard that release 0.2.0 recorded returns in. */
@@ -60,7 +60,13 @@ record Command(Type type, byte[] body) implements Wire {
      */
     DOUBT_RETURNS,
     /** The leader's own, with its time. */
-    CLOSE_FACTS
+    CLOSE_FACTS,
+    FREEZES,
+    RECORD_ACT,
+    /** The leader's own, before it resumes. */
+    DOUBT_FREEZES,
+    /** The leader's own: the map after an amendment. */
+    TAKE_MAP
   }
 
   static Command beginEra(RandomGenerator random) {

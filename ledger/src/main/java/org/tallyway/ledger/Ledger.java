@@ -24,14 +24,17 @@ import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.LatePayers;
 import org.tallyway.ledger.store.Origin.Rank;
 import org.tallyway.ledger.store.StoreScrub;
+import org.tallyway.ledger.store.StoredFreezes;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Enrolment;
+import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.ReturnList;
 import org.tallyway.ledgerapi.ShardFacts;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.ledgerapi.Witness;
 import org.tallyway.protocol.amendment.ShardMap;
@@ -50,6 +53,7 @@ import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.store.Act;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.KeyValue;
@@ -185,6 +189,18 @@ public final class Ledger implements AutoCloseable {
     serveWhileStopped(LedgerMethods.LEADS, this::leads);
     serveWhileStopped(Witness.METHOD, guard::hear);
     world.rpc().serve(LedgerMethods.ATTEND, world.loop(), this::attend);
+    serveWhileStopped(LedgerMethods.FREEZES, this::freezes);
+    serveWhileStopped(
+        LedgerMethods.ACTS,
+        request ->
+            read(
+                request,
+                LedgerWire.NUMBER,
+                LedgerActs.PAGE,
+                (state, after) -> state.store().acts().after(after)));
+    serve(
+        LedgerMethods.RECORD_ACT,
+        request -> submit(Command.Type.RECORD_ACT, request, request::reply));
     serve(LedgerMethods.PRESENT, this::present);
     serve(LedgerMethods.SETTLE, request -> submit(Command.Type.SETTLE, request, request::reply));
     serve(LedgerMethods.LOOK, this::look);
@@ -283,6 +299,30 @@ public final class Ledger implements AutoCloseable {
     guard.trustReturns(done);
   }
 
+  /**
+   * Records an order of the payment side's admin about this shard.
+   *
+   * @param lack what the shard may lack once it has obeyed
+   */
+  void record(String action, String reason, ShardFreezes.Lack lack, Consumer<Boolean> done) {
+    Act act =
+        Act.of(
+            world.loop().utcMillis(),
+            LedgerActs.ADMIN,
+            action,
+            reason,
+            out -> out.writeNumberField("shard", shard.number()));
+    replica
+        .submit(
+            Command.join(
+                List.of(
+                    new Command(Command.Type.RECORD_ACT, act.toBytes()),
+                    new Command(Command.Type.DOUBT_FREEZES, lack.toBytes()))))
+        .thenAcceptAsync(
+            outcome -> done.accept(outcome instanceof Outcome.Applied && shardState().isPresent()),
+            world.loop());
+  }
+
   /** Blocks, so not on the loop. */
   @Override
   public void close() {
@@ -295,6 +335,11 @@ public final class Ledger implements AutoCloseable {
     }
     var concerns = new ArrayList<>(guard.concerns());
     founder.concern().ifPresent(concerns::add);
+    if (machine.store().freezes().lack() != ShardFreezes.Lack.NONE) {
+      concerns.add(
+          "Ledger shard %d grants nothing until a gateway has told it of any freezes."
+              .formatted(shard.number()));
+    }
     for (String bank : machine.store().latePayers().awaited()) {
       concerns.add(
           "Ledger shard %d has resumed, and waits to hear again what %s paid after all. Until a gateway with that bank's directory runs, earlier rejections and cancellations are in doubt."
@@ -348,7 +393,7 @@ public final class Ledger implements AutoCloseable {
     ShardMap heard = shard.heard().get();
     if (!recordingMap && heard.count() > state.shardMap().count()) {
       recordingMap = true;
-      offer(new Command(Command.Type.FOLLOW_MAP, heard.toBytes()), () -> recordingMap = false);
+      offer(new Command(Command.Type.TAKE_MAP, heard.toBytes()), () -> recordingMap = false);
     }
   }
 
@@ -695,6 +740,38 @@ public final class Ledger implements AutoCloseable {
       // The read declines it.
     }
     answer.run();
+  }
+
+  /** Gateways offer again and again, and only a change goes through the log. */
+  private void freezes(RpcRequest request) {
+    var format = new LedgerWire.Format<>(ShardFreezes.Offer::encode, ShardFreezes.Offer::decode);
+    Runnable answer =
+        () ->
+            read(
+                request,
+                format,
+                ShardFreezes.FORMAT,
+                (state, offer) -> {
+                  StoredFreezes has = state.store().freezes();
+                  return new ShardFreezes(
+                      has.all(),
+                      has.lack(),
+                      has.lack() == ShardFreezes.Lack.NONE && isGranting(),
+                      has.all()
+                          .find(offer.countFor())
+                          .map(state.openClaims()::under)
+                          .orElse(ShardFreezes.Granted.NONE));
+                });
+    try {
+      if (requireNonNull(machine).store().freezes().isNews(format.decode(request.body()))) {
+        submit(Command.Type.FREEZES, request, _ -> answer.run());
+        return;
+      }
+    } catch (InvalidException malformed) {
+      // The read declines it.
+    }
+    // A deposed leader's word would let a new shard go on without a freeze.
+    whenCurrent(request, answer);
   }
 
   private void grounds(RpcRequest request) {

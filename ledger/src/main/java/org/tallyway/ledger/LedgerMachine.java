@@ -35,6 +35,7 @@ import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Settlements;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
@@ -42,6 +43,7 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.store.Act;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.WriteBehind;
 import org.tallyway.spend.Earmark;
@@ -185,6 +187,12 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case ENROL -> done(sourcing::enrol, Decoder.parse(body, BankRegister.Entry::decode));
             case BARE_ENROL ->
                 done(store.banks()::record, Decoder.parse(body, BankRegister.Entry::decode));
+            case FREEZES ->
+                done(store.freezes()::take, Decoder.parse(body, ShardFreezes.Offer::decode));
+            case RECORD_ACT -> done(store.acts()::add, Decoder.parse(body, Act::decode));
+            case DOUBT_FREEZES ->
+                done(store.freezes()::doubt, Decoder.parse(body, ShardFreezes.Lack::decode));
+            case TAKE_MAP -> done(this::takeMap, Decoder.parse(body, ShardMap::decode));
             case FOLLOW_MAP -> done(store::follow, Decoder.parse(body, ShardMap::decode));
             case EXPLAIN ->
                 done(store.rejections()::keep, Decoder.parse(body, Grounds::decodeStored));
@@ -194,12 +202,22 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     }
   }
 
+  private void takeMap(ShardMap map) {
+    if (shard >= shardMap().count() && shard < map.count()) {
+      store.freezes().doubt(ShardFreezes.Lack.ADDED);
+    }
+    store.follow(map);
+  }
+
   private boolean holds(Run run) {
     return run.shard(shardMap()) == shard;
   }
 
   private Supplier<byte[]> present(List<Bundle> bundles) {
     InvalidException.require(!store.history().isRolledBack(), "the shard was rolled back");
+    InvalidException.require(
+        store.freezes().lack() == ShardFreezes.Lack.NONE || !spending.wouldGrant(bundles),
+        "the shard may lack a freeze");
     // Two shards that both took one slot would both grant it.
     bundles.forEach(bundle -> InvalidException.require(holds(bundle.run()), "wrong shard"));
     return () -> LedgerWire.STATES.encode(spending.present(bundles));

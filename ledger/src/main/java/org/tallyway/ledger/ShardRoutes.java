@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import org.tallyway.ledger.store.Resumption;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.window.Windows;
@@ -14,6 +15,7 @@ import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Act;
 
 /** The routes by which the payment side brings a shard back after a rollback. */
 public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
@@ -44,15 +46,37 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
       respond(call, before);
       return;
     }
-    ledger.resume(windows, height, done -> confirm(call, done));
+    recordThen(
+        call,
+        "resume_shard",
+        ShardFreezes.Lack.RESUMED,
+        () -> ledger.resume(windows, height, done -> confirm(call, done)));
   }
 
   private void trustReturns(Exchange call) {
     if (ledger.shardState().equals(Optional.of(ShardState.SERVING))) {
-      ledger.trustReturns(done -> confirm(call, done));
+      recordThen(
+          call,
+          "trust_returns",
+          ShardFreezes.Lack.NONE,
+          () -> ledger.trustReturns(done -> confirm(call, done)));
     } else {
       respond(call, ledger.shardState());
     }
+  }
+
+  private void recordThen(Exchange call, String action, ShardFreezes.Lack lack, Runnable obey) {
+    ledger.record(
+        action,
+        Act.reasonInQuery(call),
+        lack,
+        recorded -> {
+          if (recorded) {
+            obey.run();
+          } else {
+            confirm(call, false);
+          }
+        });
   }
 
   private void confirm(Exchange call, boolean done) {

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.client.control.Freeze;
 import org.tallyway.client.gateway.ReturnChanges.Change;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.Bundle;
@@ -15,12 +16,14 @@ import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.Check;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Settlements;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
@@ -56,6 +59,32 @@ class FileBanksTest {
     assertThat(depart(2, BANK, UNNAMED, "b")).isEqualTo("a");
     assertThat(depart(2, BANK, UNNAMED, NEVER)).isEqualTo("a");
     assertThat(depart(2, BANK, "a", "b")).isEqualTo("b");
+  }
+
+  @Test
+  void aFreezeKeepsAFileFromBeingMadeOrHandedOverAndStillAnswersQuestions() {
+    var freeze = new Freeze("f", "", "why", "ann", 1, 0);
+    String ticket = Departure.handedOver("a", "t");
+    present(new Presentation.Claim(BANK, 2));
+    depart(2, BANK, UNNAMED, "a");
+    apply(
+        Command.Type.FREEZES,
+        new ShardFreezes.Offer(Freezes.of(freeze), ShardFreezes.Lack.NONE, "").toBytes());
+
+    assertThat(
+            List.of(
+                depart(2, BANK, "a", ticket),
+                depart(2, BANK, "a", "b"),
+                depart(2, BANK, Departure.FROZEN, Departure.FROZEN)))
+        .containsOnly(Departure.FROZEN);
+    assertThat(depart(2, BANK, UNNAMED, UNNAMED)).isEqualTo("a");
+
+    apply(
+        Command.Type.FREEZES,
+        new ShardFreezes.Offer(Freezes.of(freeze.liftedAt(2)), ShardFreezes.Lack.NONE, "")
+            .toBytes());
+    assertThat(depart(2, BANK, Departure.FROZEN, Departure.FROZEN)).isEqualTo("a");
+    assertThat(depart(2, BANK, "a", ticket)).isEqualTo(ticket);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.control.Freeze;
 import org.tallyway.ledger.store.Origin;
 import org.tallyway.ledger.store.Origin.Rank;
 import org.tallyway.ledger.store.Resumption;
@@ -19,6 +20,7 @@ import org.tallyway.ledgerapi.Check;
 import org.tallyway.ledgerapi.Disowning;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.FactPosition;
+import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerWire;
@@ -28,6 +30,8 @@ import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardFacts;
+import org.tallyway.ledgerapi.ShardFreezes;
+import org.tallyway.ledgerapi.ShardFreezes.Lack;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -37,6 +41,8 @@ import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.spend.Fact;
 import org.tallyway.spend.OpenClaim;
@@ -93,6 +99,57 @@ class LedgerMachineTest {
     apply(Command.Type.UNPARK, slots);
     persistAndReopen();
     assertThat(present(forLog)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aFreezeOutlastsARestartAndStopsOnlyNewGrantsAndResends() {
+    var freeze = new Freeze("f", "bank-0", "why", "ann", 1, 0);
+    byte[] resend = LedgerWire.ATTEMPT.encode(new HeldAttempt(new SlotId(0, 4), 2));
+    claim(4, 2, SealCheck.NOT_MADE);
+    offer(Freezes.of(freeze), Lack.NONE);
+    persistAndReopen();
+
+    assertThat(claim(6, 1, SealCheck.NOT_MADE)).isEqualTo(new SlotState.Frozen());
+    assertThat(apply(Command.Type.SHARE, resend).map(LedgerWire.YES_OR_NO::decode)).contains(false);
+    assertThat(present(new Presentation.Claim("bank-1", 1))).isEqualTo(GRANTED);
+    assertThat(machine.openClaims().under(freeze))
+        .isEqualTo(new ShardFreezes.Granted(1, List.of(new SlotId(0, 4))));
+
+    offer(Freezes.of(freeze.liftedAt(2)), Lack.NONE);
+    assertThat(claim(6, 1, SealCheck.NOT_MADE)).isEqualTo(GRANTED);
+    assertThat(apply(Command.Type.SHARE, resend).map(LedgerWire.YES_OR_NO::decode)).contains(true);
+  }
+
+  @Test
+  void aShardThatMayLackAFreezeGrantsNothingUntilItHasInherited() {
+    apply(Command.Type.DOUBT_FREEZES, Lack.ADDED.toBytes());
+    persistAndReopen();
+    offer(Freezes.NONE, Lack.RESUMED);
+    assertThat(
+            apply(
+                Command.Type.PRESENT,
+                LedgerWire.BUNDLES.encode(List.of(bundle(5, 1, SealCheck.NOT_MADE)))))
+        .isEmpty();
+
+    offer(Freezes.NONE, Lack.ADDED);
+    assertThat(claim(5, 1, SealCheck.NOT_MADE)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void actsKeepTheirOrderThroughARestartAndAClockThatGoesBack() {
+    List<Act> acts =
+        LongStream.of(50, 50, 7).mapToObj(at -> Act.of(at, "ann", "rule", "", _ -> {})).toList();
+    apply(Command.Type.RECORD_ACT, acts.get(0).toBytes());
+    persistAndReopen();
+    acts.subList(1, 3).forEach(act -> apply(Command.Type.RECORD_ACT, act.toBytes()));
+
+    assertThat(machine.store().acts().after(0)).extracting(ActList.Placed::act).isEqualTo(acts);
+    assertThat(machine.store().acts().after(51))
+        .containsExactly(new ActList.Placed(52, acts.getLast()));
+  }
+
+  private void offer(Freezes freezes, Lack mends) {
+    apply(Command.Type.FREEZES, new ShardFreezes.Offer(freezes, mends, "").toBytes());
   }
 
   private SlotState present(Presentation.Claim claim) {

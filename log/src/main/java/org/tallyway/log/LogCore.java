@@ -24,6 +24,9 @@ import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.brakes.Batches;
+import org.tallyway.log.callers.Acts;
+import org.tallyway.log.callers.Controls;
+import org.tallyway.log.callers.SettingsExchange;
 import org.tallyway.log.issue.BulkAllowance;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.Intake;
@@ -118,6 +121,7 @@ public final class LogCore {
   private final Batches batches;
   private final TermsExchange terms;
   private final Control control;
+  private final Controls controls;
   private final Recovery recovery;
   private final LogMetrics logMetrics;
 
@@ -182,7 +186,7 @@ public final class LogCore {
     if (earlier.exist()) {
       new Copier(lane, working, leaders, threads.readers()).start(world.metrics());
     }
-    PayoutWorld paying =
+    PayoutWorld dated =
         world
             .payouts()
             .datedBy(
@@ -191,6 +195,18 @@ public final class LogCore {
                     threads.forwarding(),
                     world.rpc(),
                     () -> peers(world)));
+    controls =
+        new Controls(
+            new Controls.Parts(
+                lane,
+                loop,
+                leaders,
+                working,
+                world.rpc(),
+                world.nodesOfLane(),
+                () -> feed.latest().map(StatusFeed.Reading::status),
+                dated));
+    PayoutWorld paying = controls.payouts();
     var allowance = new BulkAllowance(loop::nanoTime, lane.replica()::quorumDistance);
     var issuer =
         new Issuer(
@@ -272,7 +288,9 @@ public final class LogCore {
   public List<String> concerns() {
     return keeper.superseded()
         ? List.of(Obstacle.SUPERSEDED.detail() + recovery.standing().map(" "::concat).orElse(""))
-        : Stream.concat(payouts.concerns().stream(), terms.concerns().stream()).toList();
+        : Stream.of(controls.concerns(), payouts.concerns(), terms.concerns())
+            .flatMap(List::stream)
+            .toList();
   }
 
   /** Whether any caller has had a receipt from this node. Any thread may ask. */
@@ -294,6 +312,18 @@ public final class LogCore {
 
   public Control control() {
     return control;
+  }
+
+  public Controls controls() {
+    return controls;
+  }
+
+  public SettingsExchange settings() {
+    return controls.settings();
+  }
+
+  public Acts acts() {
+    return controls.acts();
   }
 
   public Lane lane() {

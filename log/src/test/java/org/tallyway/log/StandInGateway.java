@@ -22,6 +22,9 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.ledgerapi.FactPage;
+import org.tallyway.ledgerapi.FreezeOrder;
+import org.tallyway.ledgerapi.Freezes;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.log.payout.Gateways;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
@@ -52,6 +55,7 @@ final class StandInGateway {
   Function<Receipt, Optional<PaymentReply>> script = _ -> Optional.empty();
 
   UnaryOperator<byte[]> frameAnswers = UnaryOperator.identity();
+  Freezes freezes = Freezes.NONE;
   boolean bankDown;
   boolean ledgerDown;
   boolean takesNoPayments;
@@ -121,6 +125,13 @@ final class StandInGateway {
               "results",
               presentedIn(request).stream().map(this::present).toList(),
               PaymentReply::write);
+      case FreezeOrder.PATH -> {
+        freezes =
+            ledgerDown
+                ? freezes
+                : freezes.with(Decoder.parse(request.body(), FreezeOrder::decode).freezes());
+        yield new FreezeOrder.Answer(freezes, !ledgerDown, ShardFreezes.Granted.NONE).toBytes();
+      }
       case FrameAnswer.PATH -> answerFrame(BatchFrame.parse(request.body()));
       case "/v1/cancellations" ->
           Json.list(
@@ -204,7 +215,7 @@ final class StandInGateway {
     if (parked.contains(key(receipt.publicPart().lane(), receipt.publicPart().slot()))) {
       return new PaymentResult.Refused(PaymentResult.Refusal.PARKED, "", true);
     }
-    if (bankDown) {
+    if (bankDown || freezes.stop(Rig.BANK)) {
       return new PaymentResult.Retry(PaymentResult.Delay.BANK_DOWN, "", 500);
     }
     return paidSlots.add(key(receipt.publicPart().lane(), receipt.publicPart().slot()))

@@ -15,6 +15,9 @@ public sealed interface SlotState {
   /** The same, but the log has stopped sending the payout, so its own claim is not granted. */
   record Parked() implements SlotState {}
 
+  /** The same, but the claim's bank is frozen. */
+  record Frozen() implements SlotState {}
+
   /** Another attempt holds the claim. Its silence frees nothing: it may have reached the bank. */
   record Held(OpenClaim claim) implements SlotState {}
 

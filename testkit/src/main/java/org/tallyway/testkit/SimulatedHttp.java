@@ -5,12 +5,14 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Caller;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
@@ -21,7 +23,7 @@ import org.tallyway.runtime.http.Routes;
 
 /**
  * HTTP between the hosts of a {@link SimulatedNetwork}, through the real routes. A URL's host is a
- * node's name. No request is ever repeated, and no token is checked.
+ * node's name. No request is ever repeated, and only named callers' tokens are checked.
  */
 public final class SimulatedHttp {
   private record Server(Loop loop, RouteTable routes, Set<Call> calls) {}
@@ -35,7 +37,7 @@ public final class SimulatedHttp {
 
   /** Opens a node's port, and returns the routes to fill in. */
   public Routes listen(String name, Loop loop) {
-    var routes = new RouteTable(_ -> _ -> true);
+    var routes = new RouteTable(_ -> token -> !token.startsWith("twk1."));
     servers.put(name, new Server(loop, routes, new LinkedHashSet<>()));
     return routes;
   }
@@ -157,6 +159,7 @@ public final class SimulatedHttp {
     final Server server;
     final String path;
     final String query;
+    Caller caller = Caller.ANYONE;
 
     Served(Call call, Server server) {
       this.call = call;
@@ -171,7 +174,14 @@ public final class SimulatedHttp {
     }
 
     void handle() {
+      String given = Objects.requireNonNullElse(header("authorization"), "Bearer ");
+      caller = server.routes().admit(route(), given);
       route().handler().accept(this);
+    }
+
+    @Override
+    public Caller caller() {
+      return caller;
     }
 
     @Override

@@ -28,11 +28,15 @@ import org.tallyway.ledgerapi.ReturnList;
 import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardFacts;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
 import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.Settlement.Ending;
 import org.tallyway.spend.SlotState;
 
 /** A ledger of one shard that only remembers which receipts were claimed. */
@@ -110,6 +114,21 @@ final class PaperLedger implements LedgerApi {
   @Override
   public void disown(int shard, Disowning word, Consumer<Optional<List<HeldAttempt>>> done) {
     throw new UnsupportedOperationException("only gateways send");
+  }
+
+  @Override
+  public void freezes(int shard, ShardFreezes.Offer offer, Consumer<Optional<ShardFreezes>> done) {
+    throw new UnsupportedOperationException("only gateways call this");
+  }
+
+  @Override
+  public void record(int shard, Act act, Consumer<Boolean> done) {
+    throw new UnsupportedOperationException("only gateways call this");
+  }
+
+  @Override
+  public void acts(int shard, long after, Consumer<Optional<List<ActList.Placed>>> done) {
+    throw new UnsupportedOperationException("only gateways call this");
   }
 
   @Override

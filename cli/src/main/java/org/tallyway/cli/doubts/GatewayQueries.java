@@ -23,6 +23,7 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Act;
 
 /**
  * Asks gateways about payments, trying each in turn. Calls block, so make them on no loop. Each
@@ -33,8 +34,15 @@ public final class GatewayQueries {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final InTurn gateways;
+  private final String reasonQuery;
 
   public GatewayQueries(HttpClient http, List<URI> gateways, String token) {
+    this(http, gateways, token, "");
+  }
+
+  /** The audit feed gives {@code reason} for each ruling and return. */
+  public GatewayQueries(HttpClient http, List<URI> gateways, String token, String reason) {
+    reasonQuery = Act.asQuery(reason);
     this.gateways = new InTurn(http, gateways, token);
   }
 
@@ -104,7 +112,9 @@ public final class GatewayQueries {
               }
             });
     return PaymentState.read(
-        ask(gateway -> Request.post(gateway, "/v1/doubts" + path(slot), body, TIMEOUT)));
+        ask(
+            gateway ->
+                Request.post(gateway, "/v1/doubts" + path(slot) + reasonQuery, body, TIMEOUT)));
   }
 
   /**
@@ -114,7 +124,10 @@ public final class GatewayQueries {
   public ReturnState returned(Return word) {
     byte[] body = Json.object(word::writeFields);
     return ReturnState.read(
-        ask(gateway -> Request.post(gateway, ReturnState.PATH + path(word.slot()), body, TIMEOUT)));
+        ask(
+            gateway ->
+                Request.post(
+                    gateway, ReturnState.PATH + path(word.slot()) + reasonQuery, body, TIMEOUT)));
   }
 
   private JsonValue ask(Function<URI, Request> request) {

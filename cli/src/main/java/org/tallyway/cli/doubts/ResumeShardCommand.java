@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.board.BoardApi;
@@ -29,6 +30,7 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.store.Act;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -66,6 +68,7 @@ public final class ResumeShardCommand extends Subcommand {
           "After it has resumed: say that every return since its backup has been recorded again, so that workers' statements show its earlier payments as paid.")
   boolean returnsRecorded;
 
+  @Mixin ReasonOption reason;
   @Mixin Target target;
 
   @Override
@@ -112,7 +115,12 @@ public final class ResumeShardCommand extends Subcommand {
         askLeader(
             network,
             replicas,
-            node -> Request.post(node.url(), ShardState.RETURNS_RECORDED_PATH, order, TIMEOUT));
+            node ->
+                Request.post(
+                    node.url(),
+                    ShardState.RETURNS_RECORDED_PATH + Act.asQuery(reason.text()),
+                    order,
+                    TIMEOUT));
     if (state != ShardState.SERVING) {
       throw new Failure(
           Exit.REFUSED,
@@ -140,7 +148,9 @@ public final class ResumeShardCommand extends Subcommand {
     askLeader(
         network,
         replicas,
-        node -> Request.post(node.url(), ShardState.RESUME_PATH, order, TIMEOUT));
+        node ->
+            Request.post(
+                node.url(), ShardState.RESUME_PATH + Act.asQuery(reason.text()), order, TIMEOUT));
     // Until then the log may still issue receipts in the barred windows.
     boolean sealed =
         statusWhere(

@@ -23,6 +23,7 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.InputFile;
 import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.gateway.PaymentState;
@@ -125,6 +126,7 @@ public final class SettleCommand extends Subcommand {
           "At a bank with neither fences nor lasting keys: the gateway that claimed the payment can never send it, since its machine has restarted or is switched off for good. Make sure of that first, and only then ask the bank.")
   @Nullable String goneGateway;
 
+  @Mixin ReasonOption reason;
   @Mixin Target target;
 
   /** The payments on a statement that it does not settle, and why. */
@@ -152,7 +154,8 @@ public final class SettleCommand extends Subcommand {
     String token = target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
     Exit exit = Exit.DONE;
     try (var network = new Network(target::trust)) {
-      var gateways = new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
+      var gateways =
+          new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token, reason.text());
       Gatherer<Held, ?, PaymentState> rulings =
           Gatherers.mapConcurrent(
               AT_ONCE,

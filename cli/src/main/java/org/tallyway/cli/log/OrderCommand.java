@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.log.LogAdmin;
@@ -28,6 +29,8 @@ abstract class OrderCommand extends Subcommand {
       description = "How long to wait. Default: ${DEFAULT-VALUE}")
   int timeoutSeconds = 30;
 
+  @Mixin ReasonOption reason = new ReasonOption();
+
   abstract Optional<LogState> give(LogAdmin log, Duration patience) throws InterruptedException;
 
   /** What to tell the operator, or a {@link Failure} if the order has not taken effect. */
@@ -37,13 +40,17 @@ abstract class OrderCommand extends Subcommand {
   protected final Exit run() throws InterruptedException {
     LogState state;
     try (var network = new Network(target::trust)) {
-      var log = new LogAdmin(network.http(), target.urls(Role.LOG), target.token(Token.LOG));
+      var log =
+          new LogAdmin(
+              network.http(), target.urls(Role.LOG), target.token(Token.LOG), reason.text());
       state = give(log, Duration.ofSeconds(timeoutSeconds)).orElseThrow(OrderCommand::unanswered);
     } catch (Problem refusal) {
       throw new Failure(
           Exit.USAGE,
           "the log answered HTTP " + refusal.status(),
-          "Check that --dir or --token-file gives the log's token.");
+          refusal.status() == 401
+              ? "Check that --dir or --token-file gives the log's token."
+              : refusal.detail());
     }
     if (json) {
       out().println(new String(Json.object(state::writeFields), UTF_8));

@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
     name = "pause",
     description = {
       "Seal every window and stop reserving, so that the log can be stopped.",
+      "It stops no payment: what is logged still goes to the banks. To stop the money, use `tallyway freeze`.",
       "The pause outlasts a restart. Demands still run, so it succeeds only once a watch can answer them."
     },
     footer = "  tallyway pause --dir operator")
@@ -55,7 +56,7 @@ public final class PauseCommand extends OrderCommand {
               + unwatched.keySet(),
           "Leave the log running, or a demand could cost the bond. Start a watch of this release, and pause again. One that was upgraded after the log lacks past counts for 24 demand deadlines.");
     }
-    return "The log is paused, every window is sealed, and a watch can answer demands. `tallyway resume` starts it again.";
+    return "The log is paused, every window is sealed, and a watch can answer demands. `tallyway resume` starts it again. A pause stops no payment that is logged: `tallyway freeze` does.";
   }
 
   /** A watch is a moment behind the last seal, so it is asked until the time is up. */

@@ -14,6 +14,7 @@ import org.tallyway.cli.brakes.BatchCommand;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
 import org.tallyway.client.log.DecisionResult;
@@ -32,6 +33,7 @@ import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Json;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -111,6 +113,8 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
       description = "Log FILE as part of this batch, and pay none of it until that is approved.")
   @Nullable String batch;
 
+  @Mixin ReasonOption reason = new ReasonOption();
+
   @Override
   protected Exit run() throws IOException, InterruptedException {
     boolean lists = needsPerson || unpaidForSeconds != null;
@@ -140,7 +144,9 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
       return batch == null || check ? sendFile() : sendBatch(batch);
     }
     try (var network = new Network(target::trust)) {
-      var log = new PayoutQueries(network.http(), target.urls(Role.LOG), target.token(Token.LOG));
+      var log =
+          new PayoutQueries(network.http(), target.urls(Role.LOG), target.token(Token.LOG))
+              .because(reason.text());
       if (resume) {
         return bank == null ? resumeIds(log) : resumeBank(log, bank);
       }

@@ -237,7 +237,9 @@ public final class ReconcileCommand extends Subcommand {
   private void record(List<Return> returns, Network network) {
     try {
       String token = target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
-      var gateways = new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
+      var gateways =
+          new GatewayQueries(
+              network.http(), target.urls(Role.GATEWAY), token, "on the bank's statement");
       for (Return back : returns) {
         err().println(describe(back, gateways.returned(back)));
       }

@@ -9,6 +9,7 @@ import org.tallyway.cli.doubts.GatewayQueries;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.gateway.ReturnState;
@@ -67,6 +68,7 @@ public final class ReturnedCommand extends Subcommand {
     long paidMinor;
   }
 
+  @Mixin ReasonOption reason;
   @Mixin Target target;
 
   @Override
@@ -76,7 +78,8 @@ public final class ReturnedCommand extends Subcommand {
     String token = target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
     Exit exit = Exit.DONE;
     try (var network = new Network(target::trust)) {
-      var gateways = new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
+      var gateways =
+          new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token, reason.text());
       for (SlotId slot : slots) {
         ReturnState state = gateways.returned(new Return(slot, extent, ""));
         boolean recorded =

@@ -21,6 +21,7 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
   private final String path;
   private final List<Server> servers;
   private final String token;
+  private boolean forLog;
   private final Route anyGateway;
   private final Detours detours;
 
@@ -30,6 +31,12 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
     this.token = token;
     anyGateway = new Route(servers, firstTurn);
     detours = new Detours(servers);
+  }
+
+  /** Tells the gateways that the log makes these requests. */
+  PaymentsApi forLog() {
+    forLog = true;
+    return this;
   }
 
   boolean hasDetours() {
@@ -53,7 +60,8 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
   @Override
   public Request request(URI server, List<Presented> receipts, Duration timeout) {
     byte[] body = Json.list("receipts", receipts, Presented::write);
-    return Request.post(server, path, body, timeout).withToken(token);
+    Request request = Request.post(server, path, body, timeout).withToken(token);
+    return forLog ? request.withHeader(Presented.FOR_LOG_HEADER, "1") : request;
   }
 
   @Override

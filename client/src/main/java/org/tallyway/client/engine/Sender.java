@@ -55,6 +55,7 @@ public final class Sender {
   private final PaymentsApi payments;
   private final HandOversApi handOvers;
   private final PaymentsApi cancellations;
+  private final PaymentsApi logsCancellations;
   private final OutcomesApi outcomes;
   private final String logToken;
   private long logsCheckedAt;
@@ -84,6 +85,9 @@ public final class Sender {
     handOvers = new HandOversApi(payments);
     cancellations =
         new PaymentsApi("/v1/cancellations", gateways, endpoints.gateways().token(), firstTurn);
+    logsCancellations =
+        new PaymentsApi("/v1/cancellations", gateways, endpoints.gateways().token(), firstTurn)
+            .forLog();
   }
 
   /** A sender over real sockets. */
@@ -185,11 +189,20 @@ public final class Sender {
   }
 
   /** Asks one gateway, once. Empty if it gives no answer that can be read. */
-  public <T> void readFromGateway(
-      String path, Duration timeout, Function<byte[], T> reader, Consumer<Optional<T>> done) {
+  public <T> void callGateway(
+      String path,
+      Optional<byte[]> body,
+      Duration timeout,
+      Function<byte[], T> reader,
+      Consumer<Optional<T>> done) {
     Server gateway = outcomes.gateways().pick();
     gateway.send(
-        Request.get(gateway.url(), path, timeout).withToken(outcomes.token()),
+        body.map(
+                bytes ->
+                    Request.post(gateway.url(), path, bytes, timeout)
+                        .withBody("application/octet-stream", bytes))
+            .orElse(Request.get(gateway.url(), path, timeout))
+            .withToken(outcomes.token()),
         outcomes.gateways()::anyUp,
         result -> done.accept(bodyOf(result, reader)));
   }
@@ -272,7 +285,18 @@ public final class Sender {
   }
 
   public void cancel(List<String> receipts, Duration patience, Progress<PaymentResult> progress) {
-    new Delivery<>(outbox, cancellations, Priority.ofList(receipts.size()), patience, progress)
+    cancel(cancellations, receipts, patience, progress);
+  }
+
+  /** The same for the log, which has recorded who gave the order. */
+  public void cancelForLog(
+      List<String> receipts, Duration patience, Progress<PaymentResult> progress) {
+    cancel(logsCancellations, receipts, patience, progress);
+  }
+
+  private void cancel(
+      PaymentsApi api, List<String> receipts, Duration patience, Progress<PaymentResult> progress) {
+    new Delivery<>(outbox, api, Priority.ofList(receipts.size()), patience, progress)
         .start(receipts.stream().map(Presented::new).toList());
   }
 

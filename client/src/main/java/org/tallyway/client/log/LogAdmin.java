@@ -24,8 +24,15 @@ public final class LogAdmin {
   private final HttpClient http;
   private final List<URI> nodes;
   private final String token;
+  private final String reason;
 
   public LogAdmin(HttpClient http, List<URI> nodes, String token) {
+    this(http, nodes, token, "");
+  }
+
+  /** The audit feed gives {@code reason} for each order. */
+  public LogAdmin(HttpClient http, List<URI> nodes, String token, String reason) {
+    this.reason = reason;
     this.http = http;
     this.nodes = nodes;
     this.token = token;
@@ -71,7 +78,12 @@ public final class LogAdmin {
   }
 
   private Optional<LogState> post(URI node, String path) {
-    Request request = Request.post(node, path, Json.object(_ -> {}), REQUEST_TIMEOUT);
+    Request request =
+        Request.post(
+            node,
+            path,
+            Json.object(out -> out.writeStringField("reason", reason)),
+            REQUEST_TIMEOUT);
     if (!(http.send(request.withToken(token)).join() instanceof HttpResult.Answered(Response reply))
         || reply.status() >= 500) {
       return Optional.empty();

@@ -31,9 +31,20 @@ public final class PayoutQueries {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final InTurn logs;
+  private final String reason;
 
   public PayoutQueries(HttpClient http, List<URI> logs, String token) {
-    this.logs = new InTurn(http, logs, token);
+    this(new InTurn(http, logs, token), "");
+  }
+
+  private PayoutQueries(InTurn logs, String reason) {
+    this.logs = logs;
+    this.reason = reason;
+  }
+
+  /** The same, with the reason that the audit feed gives for each cancellation and resumption. */
+  public PayoutQueries because(String why) {
+    return new PayoutQueries(logs, why);
   }
 
   /** Empty if the id has no slot. Nothing is issued or paid. */
@@ -72,19 +83,29 @@ public final class PayoutQueries {
 
   /** Spends the receipts of these ids without paying them. Gives a result for each, in order. */
   public List<PaymentResult> cancel(List<String> ids) {
-    byte[] body = Json.list("ids", ids, JsonGenerator::writeString);
+    byte[] body = order(out -> Json.writeList(out, "ids", ids, JsonGenerator::writeString));
     return ask(log -> Request.post(log, "/v1/cancellations", body, TIMEOUT))
         .list(ListRequest.RESULTS, PaymentJson::read);
   }
 
   /** Has the log pay those of these payouts that wait for a person and were never sent. */
   public Resumed resume(List<String> ids) {
-    return resume(Json.list("ids", ids, JsonGenerator::writeString));
+    return resume(order(out -> Json.writeList(out, "ids", ids, JsonGenerator::writeString)));
   }
 
   /** The same for all of one bank's payouts, but those that are over a limit. */
   public Resumed resumeBank(String bank) {
-    return resume(Json.object(out -> out.writeStringField("bank", bank)));
+    return resume(order(out -> out.writeStringField("bank", bank)));
+  }
+
+  private byte[] order(Json.Fields subject) {
+    return Json.object(
+        out -> {
+          subject.write(out);
+          if (!reason.isEmpty()) {
+            out.writeStringField("reason", reason);
+          }
+        });
   }
 
   /** The same for just those. */

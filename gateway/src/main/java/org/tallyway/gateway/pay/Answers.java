@@ -53,6 +53,10 @@ final class Answers {
           100);
   static final Retry BANK_DOWN =
       new Retry(Delay.BANK_DOWN, "The bank is not taking transfers.", 500);
+
+  /** Released clients refuse a reason that they do not know. */
+  static final Retry FROZEN = new Retry(Delay.BANK_DOWN, "Payments to this bank are frozen.", 2000);
+
   static final Retry RAIL_REFUSED =
       new Retry(Delay.BANK_DOWN, "The ledger has refused this gateway's rail to the bank.", 1000);
   static final Retry SETUPS_DIFFER =

@@ -304,6 +304,7 @@ final class Payer {
                           () -> payment.finish(Answers.LEDGER_UNREACHABLE)));
       case SlotState.Settled(Fate fate) -> payment.finish(resultOf(payment, fate));
       case SlotState.NotYet _ -> awaitWitness(payment);
+      case SlotState.Frozen _ -> payment.finish(Answers.FROZEN);
       case SlotState.Parked _ -> payment.finish(Answers.PARKED);
       case SlotState.Forgotten _ -> payment.finishUnsettled(false);
       case SlotState.Held(OpenClaim rival) -> askBank(payment, rival, false);

@@ -52,6 +52,9 @@ public final class Departing {
       return Departure.NEVER;
     }
     String named = departures.of(slot);
+    if (store.freezes().stop(claim.bank()) && isStepToBank(departure, named)) {
+      return Departure.FROZEN;
+    }
     if (store.bar().covers(slot) || store.lateAcceptances().has(slot)) {
       // A rollback may have taken its departure away, or its bank is at work on an earlier attempt.
       return named.equals(Departure.UNNAMED) ? Departure.NEVER : named;
@@ -61,6 +64,13 @@ public final class Departing {
     }
     departures.keep(slot, departure.file());
     return departure.file();
+  }
+
+  private static boolean isStepToBank(Departure asked, String named) {
+    return asked.file().equals(Departure.FROZEN)
+        || (Departure.isFile(asked.file())
+            && named.equals(asked.expected())
+            && !named.equals(asked.file()));
   }
 
   private @Nullable WholeClaim heldIn(SlotId slot) {

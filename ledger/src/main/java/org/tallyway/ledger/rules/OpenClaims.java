@@ -8,16 +8,19 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.tallyway.client.control.Freeze;
 import org.tallyway.ledger.store.ClaimSources;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.StoredSlot;
 import org.tallyway.ledger.store.WholeClaim;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.spend.AttemptNumber;
@@ -30,6 +33,8 @@ import org.tallyway.spend.Settlement;
  * and by what gateways tell it, so none of it is replicated, and it changes no claim.
  */
 public final class OpenClaims {
+  private static final int GRANTS_NAMED = 500;
+
   private final ClaimStore store;
   private final LongSupplier nanoTime;
   private final Attendance attendance = new Attendance();
@@ -106,6 +111,18 @@ public final class OpenClaims {
   public List<OpenClaim> atBank(DoubtQuery query) {
     forgetUnswept(nanoTime.getAsLong());
     return held(query, (slot, claim) -> isPending(slot, claim.bank()));
+  }
+
+  /** The held claims that a freeze covers. */
+  public ShardFreezes.Granted under(Freeze freeze) {
+    var count = new AtomicLong();
+    var query =
+        new DoubtQuery(
+            freeze.bank().isEmpty() ? List.of() : List.of(freeze.bank()),
+            SlotId.FIRST,
+            GRANTS_NAMED + 1);
+    List<OpenClaim> first = held(query, (_, _) -> count.incrementAndGet() <= GRANTS_NAMED);
+    return new ShardFreezes.Granted(count.get(), first.stream().map(OpenClaim::slot).toList());
   }
 
   /** Whether any claim that this replica applied by then is still held. */

@@ -73,10 +73,14 @@ public final class Spending {
     int lowestNew = Run.SLOTS;
     for (Presentation presented : bundle.presentations()) {
       boolean untied = slot.moveTo(presented.slot()).leaf() == null;
-      SlotState state =
-          isParked(slot, presented)
-              ? new SlotState.Parked()
-              : wordsFor(apply(slot, presented), slot);
+      SlotState state;
+      if (isParked(slot, presented)) {
+        state = new SlotState.Parked();
+      } else if (isFrozen(slot, presented)) {
+        state = new SlotState.Frozen();
+      } else {
+        state = wordsFor(apply(slot, presented), slot);
+      }
       if (untied && slot.leaf() != null) {
         lowestNew = Math.min(lowestNew, presented.slot().offset());
       }
@@ -99,6 +103,12 @@ public final class Spending {
         };
     return forLog
         && store.parked().has(slot.id())
+        && LedgerRule.ask(slot, presented.leaf(), presented.seal()) == Verdict.FREE;
+  }
+
+  private boolean isFrozen(StoredSlot slot, Presentation presented) {
+    return presented.intent() instanceof Presentation.Claim claim
+        && store.freezes().stop(claim.bank())
         && LedgerRule.ask(slot, presented.leaf(), presented.seal()) == Verdict.FREE;
   }
 
@@ -246,7 +256,8 @@ public final class Spending {
 
   /** Lets any gateway send a held attempt, and says whether that is now so. */
   public boolean share(HeldAttempt asked) {
-    return LedgerRule.share(at(asked.slot()), asked.attempt());
+    return !store.freezes().stop(store.bankOf(asked.slot()))
+        && LedgerRule.share(at(asked.slot()), asked.attempt());
   }
 
   /** The same as release 0.2.0 applied it. */

@@ -24,6 +24,7 @@ import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.ActList;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
@@ -55,6 +56,8 @@ public final class ClaimStore {
   private final Departures departures;
   private final ClaimSources sources;
   private final ParkedSlots parked;
+  private final StoredFreezes freezes;
+  private final ActList acts;
   private final LatePayers latePayers;
   private final LateAcceptances lateAcceptances;
   private final LinkedHashMap<Run, Page> cache = new LinkedHashMap<>(16, 0.75f, true);
@@ -97,6 +100,8 @@ public final class ClaimStore {
     departures = new Departures(store);
     sources = new ClaimSources(store);
     parked = new ParkedSlots(store);
+    freezes = new StoredFreezes(store);
+    acts = new ActList(store, Keys.ACTS.first()[0]);
     latePayers = new LatePayers(store, history);
     lateAcceptances = new LateAcceptances(store);
   }
@@ -155,6 +160,14 @@ public final class ClaimStore {
 
   public ParkedSlots parked() {
     return parked;
+  }
+
+  public StoredFreezes freezes() {
+    return freezes;
+  }
+
+  public ActList acts() {
+    return acts;
   }
 
   public LatePayers latePayers() {
@@ -343,6 +356,8 @@ public final class ClaimStore {
     departures.writeTo(batch);
     sources.writeTo(batch);
     parked.writeTo(batch);
+    freezes.writeTo(batch);
+    acts.writeTo(batch);
     latePayers.writeTo(batch);
     lateAcceptances.writeTo(batch);
     var position = new Encoder().u8(Wire.VERSION).number(appliedIndex);

@@ -46,6 +46,10 @@ enum Keys {
   CLAIM_SOURCE('j'),
   /** A run's {@link ParkedSlots}. */
   PARKED('q'),
+  /** See {@link StoredFreezes}. */
+  FREEZES('Z'),
+  /** The {@code ActList}, which has keys of its own form. */
+  ACTS('A'),
   PAGE('p'),
   /** See {@link UnnumberedReturns}. */
   UNNUMBERED_RETURNS('r'),

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.spend.Fact;
@@ -62,6 +64,7 @@ public final class Book {
   private final KeyValue store;
   private final StoredBook stored;
   private final Groups groups;
+  private final ActList acts;
   private final Map<Long, Open> changed = new TreeMap<>();
 
   /**
@@ -85,6 +88,7 @@ public final class Book {
     this.store = store;
     stored = new StoredBook(store);
     groups = new Groups(store);
+    acts = new ActList(store, Keys.ACTS.prefix());
     Position position = stored.position();
     appliedIndex = position.appliedIndex();
     writtenIndex = appliedIndex;
@@ -331,6 +335,16 @@ public final class Book {
     }
   }
 
+  public void record(long index, Act act) {
+    if (isNew(index)) {
+      acts.add(act);
+    }
+  }
+
+  public List<ActList.Placed> actsAfter(long place) {
+    return acts.after(place);
+  }
+
   /** The first slot whose return the leader has yet to compare with the ledger. */
   public long uncheckedFrom() {
     return uncheckedFrom;
@@ -464,6 +478,8 @@ public final class Book {
 
   private void write() {
     var position = new Position(appliedIndex, events, cursor, uncheckedFrom, true, timeUtcMs);
+    acts.writeTo(unwritten);
+
     store.write(unwritten.put(Keys.POSITION.of(0), position.toBytes()));
     unwritten = new Batch();
     unwrittenCounts.clear();

@@ -4,6 +4,16 @@ import java.time.InstantSource;
 
 /** The time by which a payout's age is counted. Any thread may read it. */
 public interface Calendar extends InstantSource {
+  /** Whether a freeze stops this bank's payouts now. */
+  default boolean isFrozen(String bank) {
+    return false;
+  }
+
+  /** For how long freezes have stopped them since then, which is no part of their age. */
+  default long frozenMs(String bank, long sinceUtcMs) {
+    return 0;
+  }
+
   /** False while the time may still be put right, so that nothing should rest on an age. */
   default boolean isSettled() {
     return true;

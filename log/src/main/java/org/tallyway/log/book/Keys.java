@@ -38,6 +38,8 @@ enum Keys {
   OVERTURNED('X'),
   /** See {@link BatchIndex}. */
   BATCHES('B'),
+  /** The {@code ActList}. */
+  ACTS('A'),
   /** One record, the {@link Position}. */
   POSITION('b');
 
@@ -57,6 +59,10 @@ enum Keys {
 
   byte[] of(long number, long second) {
     return begin(new Encoder(1 + 2 * Long.BYTES)).i64(number).i64(second).toArray();
+  }
+
+  byte prefix() {
+    return (byte) prefix;
   }
 
   Encoder begin(Encoder key) {

@@ -36,14 +36,17 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
    */
   public boolean isBarred(Tracked payout) {
     return payout.withheld()
-        || (!payout.isFinished()
-            && payout.asked()
-            && (payout.stopped() || isOlder(payout, maxAge)));
+        || (!payout.isFinished() && payout.asked() && (payout.stopped() || isTooOld(payout)));
   }
 
   /** Until it reaches its age limit. */
   public Duration timeLeft(Tracked payout) {
-    return maxAge.minusMillis(Math.max(0, clock.millis() - payout.sinceUtcMs()));
+    long frozenMs = clock.frozenMs(payout.bank(), payout.sinceUtcMs());
+    return maxAge.minusMillis(Math.max(0, clock.millis() - payout.sinceUtcMs() - frozenMs));
+  }
+
+  public boolean isTooOld(Tracked payout) {
+    return !timeLeft(payout).isPositive();
   }
 
   /** How long the node that takes a repeat of a payout may go on sending it. */
@@ -131,7 +134,7 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
     } else if (had.awaitsRef()) {
       return WaitReason.AWAITING_REF;
     }
-    return isOlder(had, maxAge) ? WaitReason.TOO_OLD : WaitReason.REFUSED;
+    return isTooOld(had) ? WaitReason.TOO_OLD : WaitReason.REFUSED;
   }
 
   /**

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.brakes.Brakes;
-import org.tallyway.log.payout.PayoutRoutes;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
@@ -41,6 +40,6 @@ public record BatchRoutes(Batches batches) {
   }
 
   private static void answer(Exchange call, CompletableFuture<BatchReport> report) {
-    PayoutRoutes.answer(call, report, its -> call.respond(Response.json(its::writeFields)));
+    call.after(report, its -> call.respond(Response.json(its::writeFields)));
   }
 }

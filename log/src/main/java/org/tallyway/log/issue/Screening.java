@@ -114,8 +114,7 @@ public final class Screening {
   private static boolean isAwaited(String bank, Terms all, Banks banks) {
     boolean hasKey = banks.key(bank).isPresent();
     boolean hasAmendment = banks.turnOf(bank) > 0;
-    return hasKey != hasAmendment
-        || (!hasKey && (all.of(bank).isListed() || all.equals(Terms.NONE)));
+    return hasKey != hasAmendment || (!hasKey && (all.of(bank).isListed() || !all.hasBanks()));
   }
 
   /**

@@ -162,7 +162,8 @@ public final class LogNode {
     payouts.gateways().prepare(payouts.loop());
     payouts.gateways().prepare(threads.forwarding());
     context.reportConcerns(core::concerns);
-    context.addRoutes(ObjectStoreRoutes.start(core.lane(), loop, objects)::addTo);
+    var stores = ObjectStoreRoutes.start(core.lane(), loop, objects);
+    context.addRoutes(routes -> stores.addTo(routes, core.acts()));
     context.requireLeave(() -> core.awaitLeave().join());
     var warm =
         new WarmStart(
@@ -244,7 +245,7 @@ public final class LogNode {
         Token.LOG,
         () -> health(lane),
         server -> {
-          Routes routes = parts.routes(server, core);
+          Routes routes = parts.routes(core.controls().addTo(server), core);
           LogRoutes.addTo(routes, core, operator, IndexLink.addTo(routes, context, core));
           LogRoutes.addTrust(routes, context::trust);
           new LockedKeyRoute(lane, readers).addTo(routes);

@@ -28,8 +28,10 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.Routes.Access;
+import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.rpc.CallerRoundTrips;
+import org.tallyway.runtime.store.Act;
 
 /** The engine's and the operator's HTTP API. */
 public final class LogRoutes {
@@ -54,20 +56,25 @@ public final class LogRoutes {
   }
 
   static void addTo(Routes routes, LogCore core, Operator operator, Consumer<Exchange> search) {
-    routes.get("/v1/keys", Access.TOKEN, exchange -> exchange.respond(keys(operator)));
-    routes.post(DECISIONS_PATH, Access.TOKEN, exchange -> decide(exchange, core));
-    new PayoutRoutes(core.payouts(), search).addTo(routes, exchange -> introducing(exchange, core));
+    routes.get("/v1/keys", Access.CALLER, exchange -> exchange.respond(keys(operator)));
+    routes.post(DECISIONS_PATH, Access.PAY, exchange -> decide(exchange, core));
+    new PayoutRoutes(core.payouts(), core.acts(), search)
+        .addTo(routes, exchange -> introducing(exchange, core));
+    routes.get("/v1/lanes", Access.CALLER, exchange -> give(Control.Order.LOOK, exchange, core));
+    routes.post(
+        "/v1/pause", Access.MANAGE, exchange -> recordAndGive(Control.Order.PAUSE, exchange, core));
+    routes.post(
+        "/v1/resume",
+        Access.MANAGE,
+        exchange -> recordAndGive(Control.Order.RESUME, exchange, core));
     new BatchRoutes(core.batches()).addTo(routes);
-    routes.get("/v1/lanes", Access.TOKEN, exchange -> give(Control.Order.LOOK, exchange, core));
-    routes.post("/v1/pause", Access.TOKEN, exchange -> give(Control.Order.PAUSE, exchange, core));
-    routes.post("/v1/resume", Access.TOKEN, exchange -> give(Control.Order.RESUME, exchange, core));
     routes.post(
         "/v1/shutdown/begin",
-        Access.TOKEN,
-        exchange -> give(Control.Order.BEGIN_SHUTDOWN, exchange, core));
+        Access.MANAGE,
+        exchange -> recordAndGive(Control.Order.BEGIN_SHUTDOWN, exchange, core));
     routes.post(
         "/v1/shutdown/end",
-        Access.TOKEN,
+        Access.MANAGE,
         exchange -> give(Control.Order.END_SHUTDOWN, exchange, core));
   }
 
@@ -75,7 +82,7 @@ public final class LogRoutes {
   static void addTrust(Routes routes, Supplier<Trust> trust) {
     routes.get(
         "/v1/trust",
-        Access.TOKEN,
+        Access.CALLER,
         exchange ->
             exchange.respond(Response.json(200, JsonFiles.text(trust.get()).getBytes(UTF_8))));
   }
@@ -114,6 +121,12 @@ public final class LogRoutes {
   /** A rotation waits until every node lists the new key. */
   private static Response keys(Operator operator) {
     return Response.json(200, Json.list("keys", operator.publicKeys(), JsonGenerator::writeString));
+  }
+
+  private static void recordAndGive(Control.Order order, Exchange exchange, LogCore core) {
+    exchange.after(
+        core.acts().record(exchange.caller(), Codes.of(order), Act.reasonOf(exchange), _ -> {}),
+        _ -> give(order, exchange, core));
   }
 
   private static void give(Control.Order order, Exchange exchange, LogCore core) {

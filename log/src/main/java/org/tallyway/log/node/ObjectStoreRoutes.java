@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.tallyway.log.callers.Acts;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Terms;
@@ -18,6 +19,7 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Act;
 
 /**
  * Shows and changes where the log keeps its objects, and has this node follow that. The plan is
@@ -56,13 +58,14 @@ public final class ObjectStoreRoutes {
             });
   }
 
-  public void addTo(Routes routes) {
-    routes.on(replicaLoop).get(PATH, Routes.Access.TOKEN, this::show);
-    routes.on(replicaLoop).post(PATH, Routes.Access.TOKEN, this::change);
+  public void addTo(Routes routes, Acts acts) {
+    routes.on(replicaLoop).get(PATH, Routes.Access.MANAGE, this::show);
+    routes.on(replicaLoop).post(PATH, Routes.Access.MANAGE, call -> change(call, acts));
   }
 
-  private void change(Exchange exchange) {
-    JsonValue asked = exchange.json().only(Set.of("version", "stores", "drop_local_copies"));
+  private void change(Exchange exchange, Acts acts) {
+    JsonValue asked =
+        exchange.json().only(Set.of("version", "stores", "drop_local_copies", Act.REASON));
     List<StoreUrl> stores = asked.list("stores", url -> StoreUrl.parse(url.text()));
     long assumed = asked.number("version");
     follow();
@@ -73,8 +76,14 @@ public final class ObjectStoreRoutes {
     if (assumed != plan.version() && !next.equals(plan)) {
       throw outdated();
     }
-    lane.replica()
-        .submit(new Command.Agree(Terms.NONE.with(next)).toBytes())
+    acts.record(
+            exchange.caller(),
+            "set_object_stores",
+            Act.reasonOf(exchange),
+            out -> writeChoice(out, next))
+        .thenComposeAsync(
+            _ -> lane.replica().submit(new Command.Agree(Terms.NONE.with(next)).toBytes()),
+            replicaLoop)
         .whenCompleteAsync((_, _) -> confirm(exchange, next), replicaLoop);
   }
 

@@ -13,6 +13,7 @@ import org.tallyway.log.book.Tracked;
 import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.PayerRule.Step;
 
 /**
  * Goes round one group, asks the ledger about each decision, and enters what the rules make of it.
@@ -50,6 +51,11 @@ final class Checking implements Errand {
 
   @Override
   public CompletableFuture<Step> step() {
+    if (group.stage().isCarried()
+        && group.stage() != Stage.IN_DOUBT
+        && world.rules().clock().isFrozen(group.bank())) {
+      return FROZEN;
+    }
     long from = nextSlot;
     long readUtcMs = world.rules().clock().millis();
     return lane.consult(
@@ -91,7 +97,7 @@ final class Checking implements Errand {
               List<Note> news = new ArrayList<>();
               Set<Long> overdue = new HashSet<>();
               for (int i = 0; i < had.size(); i++) {
-                if (world.rules().isOlder(had.get(i), world.rules().maxAge())) {
+                if (world.rules().isTooOld(had.get(i))) {
                   overdue.add(had.get(i).slot());
                 }
                 world.rules().review(had.get(i), readUtcMs, words.get(i)).ifPresent(news::add);

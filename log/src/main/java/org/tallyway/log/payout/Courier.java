@@ -219,7 +219,7 @@ final class Courier {
       List<Load> part =
           loads.subList(from, Math.min(loads.size(), from + CancelRequest.MAX_RECEIPTS));
       var request = new CancelRequest(part.size());
-      gateways.from(loop).cancel(receipts(part), CANCEL_PATIENCE, request);
+      gateways.from(loop).cancelForLog(receipts(part), CANCEL_PATIENCE, request);
       requests.add(request.outcomes());
     }
     // The ledger's own word, which tells a rejection from a cancellation, reaches the book later.

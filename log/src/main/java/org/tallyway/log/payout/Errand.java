@@ -14,6 +14,12 @@ interface Errand {
 
   CompletableFuture<Step> NOTHING = CompletableFuture.completedFuture(new Step(false, false));
 
+  /**
+   * Such a step costs nothing, so it is taken at every beat, and the end of a freeze is seen at
+   * once.
+   */
+  CompletableFuture<Step> FROZEN = CompletableFuture.completedFuture(new Step(false, true));
+
   /** Never fails. The next step is not begun until this one has completed. */
   CompletableFuture<Step> step();
 }

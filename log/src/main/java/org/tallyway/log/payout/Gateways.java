@@ -7,8 +7,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tallyway.client.engine.Collector;
 import org.tallyway.client.engine.Endpoints;
@@ -19,13 +22,18 @@ import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Race;
+import org.tallyway.runtime.http.Problem;
 
 /** The way to the gateways from each of a log node's loops. It follows changes to their list. */
 public final class Gateways {
   static final Duration QUERY_PATIENCE = Duration.ofSeconds(3);
 
   private static final Duration REVIEW = Duration.ofSeconds(1);
+  private static final Duration SILENCE = Duration.ofMillis(300);
+  private static final int MOST_ASKED = 3;
 
   private record Opened(Endpoints.Service service, Sender sender) {}
 
@@ -56,6 +64,53 @@ public final class Gateways {
 
   boolean areKnown() {
     return !service.get().urls().isEmpty();
+  }
+
+  /** Throws the 503 unless this node can call them. */
+  public void require() {
+    if (!areKnown()) {
+      throw Problem.unavailable(
+          "This log node cannot call the gateways. Put their token in its keys/gateway.token.");
+    }
+  }
+
+  /**
+   * Makes a repeatable call in binary: a POST if it has a body. It asks a few more gateways while
+   * no answer is {@code enough}, and then gives the last. Any thread may call.
+   */
+  public <T> CompletableFuture<Optional<T>> exchange(
+      Loop loop,
+      String path,
+      Optional<Wire> body,
+      Function<Decoder, T> reader,
+      Predicate<T> enough) {
+    if (!areKnown()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    var last = new AtomicReference<Optional<T>>(Optional.empty());
+    var question =
+        new Race.Question<Optional<T>, T>() {
+          @Override
+          public void ask(int turn, Consumer<Optional<T>> done) {
+            from(loop)
+                .callGateway(
+                    path,
+                    body.map(Wire::toBytes),
+                    QUERY_PATIENCE,
+                    bytes -> Decoder.parse(bytes, reader),
+                    done);
+          }
+
+          @Override
+          public Optional<T> read(Optional<T> answer) {
+            last.updateAndGet(earlier -> answer.or(() -> earlier));
+            return answer.filter(enough);
+          }
+        };
+    int turns = Math.min(MOST_ASKED, service.get().urls().size());
+    return CompletableFuture.supplyAsync(() -> Race.run(loop, turns, 0, SILENCE, question), loop)
+        .thenCompose(race -> race)
+        .thenApply(end -> end.map(Race.Won::reply).or(last::get));
   }
 
   /** Call it on that loop, and only if {@link #areKnown}. */
@@ -96,8 +151,9 @@ public final class Gateways {
     }
     var heard = new CompletableFuture<Optional<FactPage>>();
     from(loop)
-        .readFromGateway(
+        .callGateway(
             FactPage.PATH + "?lane=" + lane + "&patient=" + (patient ? 1 : 0) + "&after=" + after,
+            Optional.empty(),
             QUERY_PATIENCE,
             body -> Decoder.parse(body, FactPage::decode),
             heard::complete);

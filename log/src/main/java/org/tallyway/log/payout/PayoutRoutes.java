@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -23,6 +22,7 @@ import org.tallyway.client.payout.PayoutQueries;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.callers.Acts;
 import org.tallyway.log.issue.WarmUp;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -34,8 +34,10 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.ResultSink;
 import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.http.Scope;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Act;
 
 /** The HTTP side of the one-call API. */
 public final class PayoutRoutes {
@@ -57,18 +59,21 @@ public final class PayoutRoutes {
   private static final ListRequest.Form<String, PaymentResult> CANCELLATIONS =
       new ListRequest.Form<>(
           "ids",
+          Set.of(Act.REASON),
           id -> Decision.checkId(id.text()),
           (_, detail) ->
               new PaymentResult.Refused(PaymentResult.Refusal.INVALID_RECEIPT, detail, true),
           PaymentJson::write);
 
   private final Payouts payouts;
+  private final Acts acts;
   private final Consumer<Exchange> search;
   private final OpenBatches openBatches;
 
   /** {@code search} answers what only the index can. */
-  public PayoutRoutes(Payouts payouts, Consumer<Exchange> search) {
+  public PayoutRoutes(Payouts payouts, Acts acts, Consumer<Exchange> search) {
     this.search = search;
+    this.acts = acts;
     this.payouts = payouts;
     openBatches = new OpenBatches(payouts);
   }
@@ -95,12 +100,12 @@ public final class PayoutRoutes {
 
   /** {@code amended} gives each answer to a payout its last touches. */
   public void addTo(Routes routes, UnaryOperator<Exchange> amended) {
-    routes.post(PATH, Routes.Access.TOKEN, call -> pay(amended.apply(call)));
-    routes.get(PATH, Routes.Access.TOKEN, this::look);
-    routes.post(PATH + "/resume", Routes.Access.TOKEN, this::resume);
-    routes.post(PATH + "/logged", Routes.Access.TOKEN, this::logged);
-    routes.post("/v1/cancellations", Routes.Access.TOKEN, this::cancel);
-    routes.get("/v1/events", Routes.Access.TOKEN, this::events);
+    routes.post(PATH, Routes.Access.PAY, call -> pay(amended.apply(call)));
+    routes.get(PATH, Routes.Access.READ, this::look);
+    routes.post(PATH + "/resume", Routes.Access.APPROVE, this::resume);
+    routes.post(PATH + "/logged", Routes.Access.CALLER, this::logged);
+    routes.post("/v1/cancellations", Routes.Access.CANCEL, this::cancel);
+    routes.get("/v1/events", Routes.Access.READ, this::events);
   }
 
   private void pay(Exchange call) {
@@ -138,31 +143,45 @@ public final class PayoutRoutes {
 
   private void cancel(Exchange call) {
     ListRequest<String, PaymentResult> request = CANCELLATIONS.read(call);
-    answer(call, payouts.cancel(call.loop(), request.items()), request::respond);
+    String reason = Act.reason(request.option(Act.REASON));
+    call.after(
+        acts.record(call.caller(), "cancel", reason, request.items())
+            .thenComposeAsync(_ -> payouts.cancel(call.loop(), request.items()), call.loop()),
+        request::respond);
   }
 
   private void resume(Exchange call) {
-    JsonValue body = Json.parse(call.body()).only(Set.of("ids", "bank", "over_limit"));
+    JsonValue body = Json.parse(call.body()).only(Set.of("ids", "bank", "over_limit", Act.REASON));
     if (body.has("ids") == body.has("bank")) {
       throw Problem.badRequest("Give either 'ids' or 'bank'.");
     }
     List<String> ids = body.has("ids") ? idsIn(body) : List.of();
-    answer(
-        call,
+    String bank = body.has("ids") ? "" : payouts.knownBank(body.text("bank"));
+    String reason = Act.reason(body.get(Act.REASON));
+    boolean overLimit = body.has("over_limit") && body.bool("over_limit");
+    call.after(
         body.has("ids")
-            ? payouts.resuming().ids(ids)
-            : payouts
-                .resuming()
-                .bank(
-                    payouts.knownBank(body.text("bank")),
-                    body.has("over_limit") && body.bool("over_limit")),
+            ? acts.record(call.caller(), "resume_payouts", reason, ids)
+                .thenComposeAsync(_ -> payouts.resuming().ids(ids), call.loop())
+            : acts.record(
+                    call.caller(),
+                    "resume_payouts",
+                    reason,
+                    out -> {
+                      out.writeStringField("bank", bank);
+                      out.writeBooleanField("over_limit", overLimit);
+                    })
+                .thenComposeAsync(_ -> payouts.resuming().bank(bank, overLimit), call.loop()),
         resumed -> call.respond(Response.json(resumed::writeFields)));
   }
 
   private void logged(Exchange call) {
+    // Paying a table starts with this call.
+    if (!call.caller().has(Scope.PAY)) {
+      call.caller().require(Scope.READ);
+    }
     List<String> ids = idsIn(Json.parse(call.body()).only(Set.of("ids")));
-    answer(
-        call,
+    call.after(
         payouts.loggedAmong(ids),
         found -> {
           List<String> logged = ids.stream().filter(found::contains).toList();
@@ -189,15 +208,13 @@ public final class PayoutRoutes {
     String id = call.parameter("id");
     if (id == null) {
       call.takesOnly("outcome", "needs_person", "older_than_s", "bank", "after");
-      answer(
-          call,
+      call.after(
           payouts.questions().list(filter(call), cursor(call), call::isAbandoned),
           page -> call.respond(Response.json(out -> page.writeFields(out, payouts.nowMs()))));
       return;
     }
     call.takesOnly("id");
-    answer(
-        call,
+    call.after(
         payouts.questions().lookUp(id),
         found -> {
           Payout payout = found.orElse(null);
@@ -227,8 +244,7 @@ public final class PayoutRoutes {
   private void events(Exchange call) {
     call.takesOnly("after", "wait_ms");
     Duration wait = waitOf(call.number("wait_ms", USUAL_EVENT_WAIT_MS));
-    answer(
-        call,
+    call.after(
         payouts.questions().events(cursor(call), wait, call::isAbandoned),
         page -> call.respond(Response.json(page::writeFields)));
   }
@@ -242,18 +258,5 @@ public final class PayoutRoutes {
       throw Problem.badRequest("'wait_ms' must be from 0 to " + LONGEST_WAIT_MS + ".");
     }
     return Duration.ofMillis(millis);
-  }
-
-  public static <T> void answer(Exchange call, CompletableFuture<T> answer, Consumer<T> respond) {
-    answer.whenComplete(
-        (_, _) ->
-            call.guard(
-                () -> {
-                  if (answer.isCompletedExceptionally()
-                      && answer.exceptionNow() instanceof Problem problem) {
-                    throw problem;
-                  }
-                  respond.accept(answer.join());
-                }));
   }
 }

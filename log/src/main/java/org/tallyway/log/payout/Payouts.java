@@ -391,9 +391,6 @@ public final class Payouts {
   }
 
   void requireGateways() {
-    if (!world.gateways().areKnown()) {
-      throw Problem.unavailable(
-          "This log node cannot call the gateways. Put their token in its keys/gateway.token.");
-    }
+    world.gateways().require();
   }
 }

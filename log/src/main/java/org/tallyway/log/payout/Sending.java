@@ -70,6 +70,9 @@ final class Sending implements Errand {
 
   @Override
   public CompletableFuture<Step> step() {
+    if (world.rules().clock().isFrozen(group.bank())) {
+      return FROZEN;
+    }
     long from = nextSlot;
     int room = Math.clamp(allowed - onTheWay.size(), 1, IN_READING);
     // Most of those that wait for a ref will not go, and so need no room.

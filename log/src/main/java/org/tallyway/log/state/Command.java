@@ -21,6 +21,7 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Level;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Act;
 import org.tallyway.spend.Fact;
 
 /** What a lane's leader replicates. Each is safe to apply twice. */
@@ -59,6 +60,7 @@ public sealed interface Command extends Wire {
       case Reserve.KIND -> new Reserve(in.list(in.remaining(), StoredReservations::decode));
       case EndReviews.KIND -> new EndReviews(Change.decodeAll(in));
       case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
+      case RecordAct.KIND -> new RecordAct(Act.decode(in));
       case Agree.KIND -> new Agree(Terms.decode(in));
       case Restore.KIND -> new Restore(in.list(Integer.MAX_VALUE, Restore.Run::decode));
       case AdoptTenure.KIND -> new AdoptTenure(Tenure.decode(in));
@@ -349,6 +351,21 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).number(utcMs).list(asks);
+    }
+  }
+
+  /** Adds a caller's order to the audit feed. */
+  record RecordAct(Act act) implements ForBook {
+    private static final int KIND = 21;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.record(index, act);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).put(act);
     }
   }
 

@@ -77,6 +77,10 @@ public record KeySchedule(List<Term> terms) implements Wire {
     return terms.reversed().stream().map(Term::key).dropWhile(key -> !key.equals(own)).toList();
   }
 
+  public PublicKey newest() {
+    return terms.getLast().key();
+  }
+
   public PublicKey keyFor(int lane, long window) {
     for (Term term : terms.reversed()) {
       if (lane >= 0

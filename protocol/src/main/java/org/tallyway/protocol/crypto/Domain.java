@@ -44,7 +44,8 @@ public enum Domain {
   PINNING,
   MARK,
   AMENDMENT,
-  JOURNAL;
+  JOURNAL,
+  FREEZES;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never handed out or changed.
   private final byte[] tag = ("tw1/" + name().toLowerCase(Locale.ROOT) + "\0").getBytes(US_ASCII);

@@ -24,6 +24,9 @@ final class ServerExchange implements Exchange {
   /** What one that only waits is charged, so that a node that is stopping sees it in hand. */
   private static final int WAITING_BYTES = 64;
 
+  /** A token may be revoked while its request waits, or sends its body slowly. */
+  private static final long TOKEN_CHECK_LIFE_NANOS = 100_000_000;
+
   private static final byte[] NOTHING = {};
 
   private final Connection connection;
@@ -36,6 +39,7 @@ final class ServerExchange implements Exchange {
   private volatile Charge charge = Charge.NONE;
   private @Nullable Requester requester;
   private Caller caller = Caller.ANYONE;
+  private long tokenCheckedAt;
   private boolean responded;
   private boolean unsent;
   private boolean leaving;
@@ -122,7 +126,7 @@ final class ServerExchange implements Exchange {
       case PROBE -> Charge.NONE;
       case PUBLIC -> admitPublic();
       default -> {
-        caller = connection.server.routes.admit(found, firstHeader(HttpHeaderNames.AUTHORIZATION));
+        requireToken(found);
         serverLimits.tokenHolderCalled();
         connection.recognise();
         yield serverLimits.chargeTokenHolder();
@@ -151,6 +155,11 @@ final class ServerExchange implements Exchange {
     } else if (unsent) {
       turn.breakOff();
     }
+  }
+
+  private void requireToken(RouteTable.Route found) {
+    caller = connection.server.routes.admit(found, firstHeader(HttpHeaderNames.AUTHORIZATION));
+    tokenCheckedAt = loop.nanoTime();
   }
 
   private static void requireFits(long bodyBytes) {
@@ -217,6 +226,10 @@ final class ServerExchange implements Exchange {
   }
 
   private void handle(RouteTable.Route found) {
+    if (charge instanceof Charge.OfTokenHolder
+        && loop.nanoTime() - tokenCheckedAt > TOKEN_CHECK_LIFE_NANOS) {
+      requireToken(found);
+    }
     handling = true;
     found.handler().accept(this);
   }

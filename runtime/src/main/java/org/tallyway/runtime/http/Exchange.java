@@ -2,6 +2,8 @@ package org.tallyway.runtime.http;
 
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
@@ -129,6 +131,21 @@ public interface Exchange {
   /** Like {@link #number(String)}, for a parameter that may be left out. */
   default long number(String name, long ifAbsent) {
     return parameter(name) == null ? ifAbsent : number(name);
+  }
+
+  /** Runs the rest of a handler once a value has come, answering for either if it fails. */
+  default <T> void after(CompletableFuture<T> value, Consumer<T> rest) {
+    var _ =
+        value.whenComplete(
+            (_, _) ->
+                guard(
+                    () -> {
+                      if (value.isCompletedExceptionally()
+                          && value.exceptionNow() instanceof Problem problem) {
+                        throw problem;
+                      }
+                      rest.accept(value.join());
+                    }));
   }
 
   /** Runs part of a handler, answering for it if it throws. */

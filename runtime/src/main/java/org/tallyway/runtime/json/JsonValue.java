@@ -1,5 +1,7 @@
 package org.tallyway.runtime.json;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -192,6 +194,31 @@ public final class JsonValue {
       read.add(reader.apply(element));
     }
     return read;
+  }
+
+  /** Writes a value that was read. What no format has, such as a fraction, becomes null. */
+  public static void write(JsonGenerator out, JsonValue value) throws IOException {
+    switch (value.content) {
+      case Members(List<JsonValue> fields) -> {
+        out.writeStartObject();
+        for (JsonValue field : fields) {
+          out.writeFieldName(field.name);
+          write(out, field);
+        }
+        out.writeEndObject();
+      }
+      case Elements(List<JsonValue> values) -> {
+        out.writeStartArray();
+        for (JsonValue each : values) {
+          write(out, each);
+        }
+        out.writeEndArray();
+      }
+      case String text -> out.writeString(text);
+      case Long number -> out.writeNumber(number);
+      case Boolean bool -> out.writeBoolean(bool);
+      case null, default -> out.writeNull();
+    }
   }
 
   private Members members() {

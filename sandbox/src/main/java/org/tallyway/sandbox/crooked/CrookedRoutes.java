@@ -1,15 +1,12 @@
 package org.tallyway.sandbox.crooked;
 
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.tallyway.log.node.LogRoutes;
 import org.tallyway.log.payout.PayoutRoutes;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.window.Windows;
-import org.tallyway.runtime.http.Caller;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
@@ -40,11 +37,6 @@ final class CrookedRoutes implements Routes {
   @Override
   public void add(String method, String path, Access access, Consumer<Exchange> honest) {
     server.add(method, path, access, honest);
-  }
-
-  @Override
-  public void recognise(Function<String, Optional<Caller>> namedCallers) {
-    server.recognise(namedCallers);
   }
 
   @Override

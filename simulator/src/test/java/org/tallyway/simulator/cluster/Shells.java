@@ -228,9 +228,9 @@ final class Shells {
                 life.random,
                 LogPayouts.of(life, operator, threads.readers()),
                 life.metrics));
-    Routes routes = life.listen(() -> core.lane().machine().isPresent());
+    Routes routes = core.controls().addTo(life.listen(() -> core.lane().machine().isPresent()));
     LogRoutes.addTo(routes, core, operator);
-    ObjectStoreRoutes.start(core.lane(), life.loop, objects).addTo(routes);
+    ObjectStoreRoutes.start(core.lane(), life.loop, objects).addTo(routes, core.acts());
     ObjectRoute.addTo(routes, objects, threads.readers(), 1);
     new LockedKeyRoute(core.lane(), threads.readers()).addTo(routes);
     ArchiveRoutes archives =

@@ -29,7 +29,8 @@ final class Fetching {
   private static final String BY_HAND =
       " Ask the bank. If it has none of the file's transfers, and `tallyway doubts` lists them all, send it yourself, once. Then delete it.";
   private static final Fetched SILENCE =
-      new Fetched.Unavailable("This gateway cannot reach the ledger's quorum.");
+      new Fetched.Unavailable(
+          "The bank is frozen, or this gateway cannot reach the ledger's quorum.");
 
   /** A hand-over that the ledger may have recorded, and whose file nobody has been given. */
   private record Begun(String messageId, byte[] xml, Map<Attempt, String> names, String ticket) {}
@@ -117,7 +118,7 @@ final class Fetching {
       return Optional.empty();
     }
     List<Attempt> attempts = TransferFile.read(xml).stream().map(Credit::attempt).toList();
-    Map<Attempt, String> names = register.name(Register.unnamed(attempts), Departure.UNNAMED);
+    Map<Attempt, String> names = register.namesIfFree(attempts);
     if (!names.keySet().containsAll(attempts)) {
       return Optional.of(SILENCE);
     }

@@ -36,7 +36,7 @@ final class Joining {
   enum Progress {
     UNFINISHED,
     DONE,
-    /** Some parts are left, because of the ledger's silence or another gateway. */
+    /** Some parts are left, because of a freeze, the ledger's silence or another gateway. */
     FAILED
   }
 
@@ -122,13 +122,17 @@ final class Joining {
         contents.put(part, its);
       }
     }
-    Map<Attempt, String> had =
-        tools
-            .outbox()
-            .register()
-            .nameFirst(
-                contents.values().stream().flatMap(List::stream).map(Credit::attempt).toList(),
-                Departure.UNNAMED);
+    var had =
+        new HashMap<>(
+            tools
+                .outbox()
+                .register()
+                .namesIfFree(
+                    contents.values().stream()
+                        .flatMap(List::stream)
+                        .map(Credit::attempt)
+                        .toList()));
+    had.replaceAll((_, name) -> Departure.withoutTicket(name));
     for (var each : contents.entrySet()) {
       if (each.getValue().stream().map(Credit::attempt).allMatch(had::containsKey)) {
         weigh(each.getKey(), each.getValue(), had);

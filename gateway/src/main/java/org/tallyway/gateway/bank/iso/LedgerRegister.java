@@ -161,7 +161,9 @@ public record LedgerRegister(Loop loop, LedgerApi ledger, Genesis genesis, Strin
           List<String> given = reply.orElse(List.of());
           for (int i = 0; i < given.size(); i++) {
             HeldAttempt held = asked.get(i).held();
-            names.put(new Attempt(held.slot().reference(genesis), held.attempt()), given.get(i));
+            if (!given.get(i).equals(Departure.FROZEN)) {
+              names.put(new Attempt(held.slot().reference(genesis), held.attempt()), given.get(i));
+            }
           }
           done.run();
         });

@@ -20,7 +20,7 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 public interface Register {
   /**
    * Makes a {@link Departure} in this file for each attempt, and gives the names that they have
-   * afterwards. It leaves out those that the ledger gave no answer for.
+   * afterwards. It leaves out those that the ledger gave no answer for, or that a freeze stops.
    *
    * @param expected the name that each must have for that
    */
@@ -47,6 +47,13 @@ public interface Register {
 
   /** Returns at once. Later gives, on any thread, each attempt's payment's outcome, in order. */
   void findOutcomes(List<Attempt> attempts, Consumer<List<PaymentOutcome>> found);
+
+  /** Their names, before a file is made or handed over. A frozen bank's are left out. */
+  default Map<Attempt, String> namesIfFree(Collection<Attempt> attempts) {
+    var asked = new HashMap<Attempt, String>();
+    attempts.forEach(attempt -> asked.put(attempt, Departure.FROZEN));
+    return name(asked, Departure.FROZEN);
+  }
 
   /** Names a file for those that have none yet. The answers do not show a hand-over. */
   default Map<Attempt, String> nameFirst(Collection<Attempt> attempts, String file) {

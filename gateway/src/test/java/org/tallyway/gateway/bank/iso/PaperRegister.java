@@ -55,7 +55,9 @@ final class PaperRegister implements Register {
                   ? had
                   : names.getOrDefault(attempt, Departure.UNNAMED));
         });
-    if (!file.equals(Departure.UNNAMED) && !file.equals(Departure.FREED)) {
+    if (!file.equals(Departure.UNNAMED)
+        && !file.equals(Departure.FREED)
+        && !file.equals(Departure.FROZEN)) {
       Runnable once = onceNamed;
       onceNamed = () -> {};
       once.run();

@@ -1,0 +1,2 @@
+/** The commands for tokens, freezes and the audit feed. */
+package org.tallyway.cli.control;

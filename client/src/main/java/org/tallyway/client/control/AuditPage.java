@@ -1,0 +1,31 @@
+package org.tallyway.client.control;
+
+import java.util.List;
+import org.tallyway.runtime.json.JsonValue;
+
+/**
+ * Part of the feed of what callers have ordered.
+ *
+ * @param complete false if a lane or shard gave no answer. Its events come in a later page.
+ */
+public record AuditPage(List<Event> events, String next, boolean complete) {
+  public static final String PATH = "/v1/audit-events";
+
+  /** {@code fields} is the whole event, with what it acted on. */
+  public record Event(String caller, String action, long atMs, String reason, JsonValue fields) {}
+
+  static AuditPage read(JsonValue json) {
+    return new AuditPage(
+        json.list(
+            "events",
+            event ->
+                new Event(
+                    event.text("caller"),
+                    event.text("action"),
+                    event.number("at_ms"),
+                    event.text("reason"),
+                    event)),
+        json.text("next"),
+        json.bool("complete"));
+  }
+}

@@ -1,0 +1,118 @@
+package org.tallyway.client.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URI;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.tallyway.client.gateway.InTurn;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Scope;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/**
+ * Tokens, freezes and the audit feed, through any log node. Calls block, so make them on no loop.
+ * Each throws a {@link Problem} if it is refused. If that has the reason {@link #UNKNOWN}, the
+ * order may have reached a part of the deployment, and then spreads by itself.
+ */
+public final class LogControls {
+  public static final String UNKNOWN = "unknown";
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private static final String SILENCE = "No log node answers.";
+
+  private final InTurn logs;
+
+  public LogControls(HttpClient http, List<URI> logs, String token) {
+    this.logs = new InTurn(http, logs, token);
+  }
+
+  /** Gives the new secret, which nothing can give again. */
+  public String createToken(
+      String name, Set<Scope> scopes, Optional<Instant> expires, String reason) {
+    // Chosen here, so that asking a second node is a repeat.
+    String secret = NamedToken.newSecret();
+    post(
+        NamedToken.PATH,
+        reason,
+        out -> {
+          out.writeStringField("name", name);
+          Json.writeList(out, "scopes", scopes, (to, scope) -> to.writeString(Codes.of(scope)));
+          out.writeStringField("token", secret);
+          if (expires.isPresent()) {
+            out.writeNumberField("expires_at_ms", expires.get().toEpochMilli());
+          }
+        });
+    return secret;
+  }
+
+  /** Expired and revoked ones too. */
+  public List<NamedToken> tokens() {
+    return get(NamedToken.PATH).list("tokens", NamedToken::read);
+  }
+
+  /** Returns once no node takes the token. */
+  public void revokeToken(String name, String reason) {
+    delete(NamedToken.PATH, name, reason);
+  }
+
+  /** Returns once no further claim will be granted for that bank, or for any. Safe to repeat. */
+  public Freeze.InForce freeze(Optional<String> bank, String reason) {
+    return Freeze.InForce.read(
+        post(
+            Freeze.PATH,
+            reason,
+            out -> {
+              if (bank.isPresent()) {
+                out.writeStringField("bank", bank.get());
+              }
+            }));
+  }
+
+  /** Those that stand. */
+  public List<Freeze> freezes() {
+    return get(Freeze.PATH).list("freezes", Freeze::read);
+  }
+
+  /** Safe to repeat. */
+  public void unfreeze(String id, String reason) {
+    delete(Freeze.PATH, id, reason);
+  }
+
+  /** The events after a cursor, or from the first. It does not wait for any. */
+  public AuditPage auditEvents(Optional<String> after) {
+    return AuditPage.read(
+        get(
+            AuditPage.PATH
+                + after.map(cursor -> "?after=" + URLEncoder.encode(cursor, UTF_8)).orElse("")));
+  }
+
+  private void delete(String path, String name, String reason) {
+    String target =
+        path + "/" + URLEncoder.encode(name, UTF_8) + "?reason=" + URLEncoder.encode(reason, UTF_8);
+    logs.ask(log -> new Request("DELETE", log, target, Map.of(), new byte[0], TIMEOUT), SILENCE);
+  }
+
+  private JsonValue post(String path, String reason, Json.Fields fields) {
+    byte[] body =
+        Json.object(
+            out -> {
+              fields.write(out);
+              out.writeStringField("reason", reason);
+            });
+    return logs.ask(log -> Request.post(log, path, body, TIMEOUT), SILENCE);
+  }
+
+  private JsonValue get(String path) {
+    return logs.ask(log -> Request.get(log, path, TIMEOUT), SILENCE);
+  }
+}

@@ -1,0 +1,108 @@
+package org.tallyway.gateway;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.tallyway.ledgerapi.FreezeOrder;
+import org.tallyway.ledgerapi.Freezes;
+import org.tallyway.ledgerapi.LedgerApi;
+import org.tallyway.ledgerapi.ShardFreezes;
+import org.tallyway.ledgerapi.ShardFreezes.Lack;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Countdown;
+
+/**
+ * Gives every shard the freezes that any shard or the log has. Shards do not call each other, so
+ * this is also how a new or resumed one inherits (journal/freezes.md). Used on one loop.
+ */
+public final class FreezeRelay {
+  /**
+   * The log repeats its freezes every second. One that is silent for longer has none, or is down.
+   */
+  private static final long WAIT_FOR_LOG_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** To hear the shards, to give each what the others had, and to meet a change made meanwhile. */
+  private static final int ROUNDS = 3;
+
+  private final Loop loop;
+  private final LedgerApi ledger;
+  private Freezes known = Freezes.NONE;
+  private OptionalLong lackSeenAt = OptionalLong.empty();
+
+  FreezeRelay(Loop loop, LedgerApi ledger) {
+    this.loop = loop;
+    this.ledger = ledger;
+  }
+
+  void start(Duration period) {
+    boolean waited = lackSeenAt.stream().anyMatch(at -> loop.nanoTime() - at > WAIT_FOR_LOG_NANOS);
+    round(
+        waited ? Lack.RESUMED : Lack.NONE,
+        "",
+        ledger.shards(),
+        ROUNDS,
+        _ -> loop.schedule(period, () -> start(period)));
+  }
+
+  /** Takes all of the log's freezes to the shards. */
+  public void relay(Freezes ofLog, String countFor, Consumer<FreezeOrder.Answer> done) {
+    known = known.with(ofLog);
+    round(Lack.RESUMED, countFor, ledger.shards(), ROUNDS, done);
+  }
+
+  /**
+   * A shard is told to go on only after the others have been heard, so never in the first round.
+   */
+  private void round(
+      Lack mends, String countFor, int shards, int roundsLeft, Consumer<FreezeOrder.Answer> done) {
+    var offer = new ShardFreezes.Offer(known, roundsLeft == ROUNDS ? Lack.NONE : mends, countFor);
+
+    List<ShardFreezes> answers = new ArrayList<>();
+    Runnable answered =
+        Countdown.of(
+            shards,
+            () -> {
+              answers.forEach(answer -> known = known.with(answer.freezes()));
+              boolean anyLacks = answers.stream().anyMatch(answer -> answer.lack() != Lack.NONE);
+              lackSeenAt =
+                  anyLacks
+                      ? OptionalLong.of(lackSeenAt.orElse(loop.nanoTime()))
+                      : OptionalLong.empty();
+              if (answers.stream().anyMatch(answer -> answer.lack() == Lack.ADDED)) {
+                known = new Freezes(known.settings().withGroups(shards));
+              }
+              boolean alike = answers.stream().allMatch(answer -> answer.freezes().covers(known));
+              if ((anyLacks || !alike) && roundsLeft > 1) {
+                round(mendedBy(answers, shards, mends), countFor, shards, roundsLeft - 1, done);
+                return;
+              }
+              done.accept(
+                  new FreezeOrder.Answer(
+                      known,
+                      alike && answers.size() >= Math.max(shards, known.settings().groups()),
+                      answers.stream()
+                          .map(ShardFreezes::granted)
+                          .reduce(ShardFreezes.Granted.NONE, ShardFreezes.Granted::plus)));
+            });
+    for (int shard = 0; shard < shards; shard++) {
+      ledger.freezes(
+          shard,
+          offer,
+          answer -> {
+            answer.ifPresent(answers::add);
+            answered.run();
+          });
+    }
+  }
+
+  private static Lack mendedBy(List<ShardFreezes> answers, int shards, Lack otherwise) {
+    return answers.stream()
+        .filter(ShardFreezes::whole)
+        .map(answer -> answer.freezes().settings().groups() >= shards ? Lack.ADDED : Lack.RESUMED)
+        .max(Comparator.naturalOrder())
+        .orElse(otherwise);
+  }
+}

@@ -1,0 +1,94 @@
+package org.tallyway.ledgerapi;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.client.control.Freeze;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Settings;
+
+/** Every freeze that there has been, read from the settings that carry them between groups. */
+public final class Freezes implements Wire {
+  public static final String PREFIX = "freeze/";
+  public static final Freezes NONE = new Freezes(Settings.NONE);
+
+  private static final long STANDING = 1;
+  private static final long LIFTED = 2;
+
+  private final Settings settings;
+  private final List<Freeze> oldestFirst;
+  private final List<Freeze> standing;
+
+  /** {@code settings} holds nothing else. */
+  public Freezes(Settings settings) {
+    this.settings = settings;
+    oldestFirst =
+        settings.values(Freeze::decode).stream()
+            .sorted(Comparator.comparingLong(Freeze::atMs))
+            .toList();
+    standing = oldestFirst.stream().filter(Freeze::stands).toList();
+  }
+
+  public static Freezes of(Freeze freeze) {
+    return new Freezes(
+        Settings.of(
+            PREFIX + freeze.id(),
+            freeze.stands() ? STANDING : LIFTED,
+            Bytes.wrap(freeze.toBytes())));
+  }
+
+  public static Freezes decode(Decoder in) {
+    Settings all = Settings.decode(in);
+    InvalidException.require(
+        all.under(PREFIX).withGroups(all.groups()).equals(all), "a setting is no freeze");
+    return new Freezes(all);
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.put(settings);
+  }
+
+  public Settings settings() {
+    return settings;
+  }
+
+  public Freezes with(Freezes news) {
+    return covers(news) ? this : new Freezes(settings.with(news.settings));
+  }
+
+  public boolean covers(Freezes others) {
+    return settings.covers(others.settings);
+  }
+
+  public Optional<Freeze> find(String id) {
+    return oldestFirst.stream().filter(freeze -> freeze.id().equals(id)).findFirst();
+  }
+
+  public List<Freeze> standing() {
+    return standing;
+  }
+
+  public boolean stop(String bank) {
+    return !standing.isEmpty() && standing.stream().anyMatch(freeze -> freeze.covers(bank));
+  }
+
+  /** For how long the bank was frozen between two times. */
+  public long frozenMs(String bank, long fromMs, long toMs) {
+    long sum = 0;
+    long countedTo = fromMs;
+    for (Freeze freeze : oldestFirst) {
+      long end = freeze.stands() ? toMs : Math.min(toMs, freeze.liftedAtMs());
+      long start = Math.max(countedTo, freeze.atMs());
+      if (end > start && freeze.covers(bank)) {
+        sum += end - start;
+        countedTo = end;
+      }
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,259 @@
+package org.tallyway.log.callers;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.control.AuditPage;
+import org.tallyway.ledgerapi.LedgerActs;
+import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.log.lanes.Leaders;
+import org.tallyway.log.payout.PayoutWorld;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.Outcome;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.Caller;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
+
+/**
+ * Records callers' orders before they are carried out, and serves the feed of them. Each is in one
+ * lane's book, or in one shard if it was given to the payment side. Any thread may call.
+ */
+public final class Acts {
+  private static final RpcMethod RECORD = RpcMethod.of("log.acts.record", Role.LOG);
+  private static final RpcMethod LIST = RpcMethod.of("log.acts.list", Role.LOG);
+  private static final Wire RECORDED = out -> out.bool(true);
+  private static final int IDS_IN_ACT = 500;
+
+  /** No decision has a longer one, and a command must not outgrow its limit. */
+  private static final int LONGEST_ID = 256;
+
+  /** How long an order that stops something waits for its record. */
+  private static final Duration URGENT_WAIT = Duration.ofMillis(150);
+
+  /** `pause` repeats its order until all is sealed, and that is one act. */
+  private static final long REPEAT_MS = 1000;
+
+  private final Lane lane;
+  private final Loop replicaLoop;
+  private final Leaders leaders;
+  private final PayoutWorld world;
+  private final IntSupplier lanes;
+  private final ActCipher cipher;
+  private volatile int lastTaker;
+
+  /** On the replica's loop. */
+  private @Nullable Act lastRecorded;
+
+  Acts(Controls.Parts parts, IntSupplier lanes) {
+    lane = parts.lane();
+    replicaLoop = parts.replicaLoop();
+    leaders = parts.leaders();
+    world = parts.payouts();
+    this.lanes = lanes;
+    cipher = new ActCipher(world.operator());
+    leaders.serve(
+        RECORD,
+        request -> {
+          Act act = Decoder.parse(request.body(), Act::decode);
+          replicaLoop.execute(() -> take(act, request));
+        });
+    leaders.serve(LIST, this::list);
+  }
+
+  /** Call it after the checks and before the deed. It fails with the 503 if no lane takes it. */
+  public CompletableFuture<Void> record(
+      Caller caller, String action, String reason, Json.Fields subject) {
+    return offer(act(caller, action, reason, subject), lastTaker, lanes.getAsInt())
+        .thenAccept(
+            taken -> {
+              if (!taken) {
+                throw Problem.unavailable(
+                    "No lane has a leader, so the order was not carried out.");
+              }
+            });
+  }
+
+  /** The same for an order about any number of decisions. */
+  public CompletableFuture<?> record(
+      Caller caller, String action, String reason, List<String> ids) {
+    return Controls.all(
+        ids.stream()
+            .filter(id -> id.length() <= LONGEST_ID)
+            .gather(Gatherers.windowFixed(IDS_IN_ACT))
+            .map(
+                some ->
+                    record(
+                        caller,
+                        action,
+                        reason,
+                        out -> Json.writeList(out, "ids", some, JsonGenerator::writeString))));
+  }
+
+  /** For an order that must not wait for an election. It goes on trying after it has completed. */
+  CompletableFuture<Void> recordUrgent(
+      Caller caller, String action, String reason, Json.Fields subject) {
+    var mayGo = new CompletableFuture<Void>();
+    leaders.loop().execute(() -> leaders.loop().schedule(URGENT_WAIT, () -> mayGo.complete(null)));
+    keepOffering(act(caller, action, reason, subject), mayGo);
+    return mayGo;
+  }
+
+  void addTo(Routes routes) {
+    routes.get(AuditPage.PATH, Routes.Access.READ, this::feed);
+  }
+
+  private Act act(Caller caller, String action, String reason, Json.Fields subject) {
+    return cipher.encrypt(
+        Act.of(world.rules().clock().millis(), caller.name(), action, reason, subject));
+  }
+
+  private void keepOffering(Act act, CompletableFuture<Void> done) {
+    offer(act, lastTaker, lanes.getAsInt())
+        .thenAcceptAsync(
+            taken -> {
+              if (taken) {
+                done.complete(null);
+              } else {
+                leaders.loop().schedule(URGENT_WAIT, () -> keepOffering(act, done));
+              }
+            },
+            leaders.loop());
+  }
+
+  private CompletableFuture<Boolean> offer(Act act, int to, int triesLeft) {
+    return Controls.ask(leaders, to, RECORD, act.toBytes(), Decoder::bool)
+        .thenCompose(
+            taken -> {
+              if (taken.isPresent()) {
+                lastTaker = to;
+              }
+              return taken.isPresent() || triesLeft == 1
+                  ? completedFuture(taken.isPresent())
+                  : offer(act, (to + 1) % lanes.getAsInt(), triesLeft - 1);
+            });
+  }
+
+  private void take(Act act, RpcRequest request) {
+    Act last = lastRecorded;
+    boolean repeat =
+        last != null
+            && Math.abs(act.atMs() - last.atMs()) < REPEAT_MS
+            && act.equals(new Act(act.atMs(), last.caller(), last.action(), last.details()));
+    CompletableFuture<Boolean> recording =
+        repeat
+            ? completedFuture(true)
+            : lane.replica()
+                .submit(new Command.RecordAct(act).toBytes())
+                .thenApply(Outcome.Applied.class::isInstance);
+    recording.thenAccept(
+        recorded -> {
+          lastRecorded = recorded ? act : null;
+          request.reply(recorded ? RECORDED.toBytes() : new byte[0]);
+        });
+  }
+
+  private void list(RpcRequest request) {
+    long place = Decoder.parse(request.body(), Decoder::number);
+    CompletableFuture.supplyAsync(lane.replica()::awaitCurrent, replicaLoop)
+        .thenCompose(current -> current)
+        .thenCompose(
+            current ->
+                lane.consult(
+                        book -> book.actsAfter(place),
+                        (_, page) -> LedgerActs.PAGE.encode(page),
+                        world.readers())
+                    .thenApply(page -> page.filter(_ -> current)))
+        .thenAccept(page -> request.reply(page.orElse(new byte[0])));
+  }
+
+  /** A cursor has a place for each lane, a dash, and one for each shard. */
+  private void feed(Exchange call) {
+    call.takesOnly("after");
+    String[] halves = Objects.requireNonNullElse(call.parameter("after"), "").split("-", 2);
+    List<Long> inLanes = LedgerActs.places(halves[0]);
+    List<Long> inShards = LedgerActs.places(halves.length > 1 ? halves[1] : "");
+    var ofLanes =
+        Controls.all(
+            IntStream.range(0, lanes.getAsInt())
+                .mapToObj(
+                    each ->
+                        Controls.ask(
+                            leaders,
+                            each,
+                            LIST,
+                            LedgerWire.NUMBER.encode(LedgerActs.placeOf(each, inLanes)),
+                            ActList.Placed::decodeAll)));
+    var ofShards =
+        world
+            .gateways()
+            .exchange(
+                world.loop(),
+                LedgerActs.PATH + "?after=" + next(inShards, List.of()),
+                Optional.empty(),
+                LedgerActs::decode,
+                _ -> true)
+            .thenApply(heard -> heard.map(LedgerActs::byShard).orElse(List.of(Optional.empty())));
+    Controls.answer(
+        call,
+        ofLanes.thenCombine(
+            ofShards,
+            (byLane, byShard) ->
+                out -> {
+                  var pages = Stream.concat(byLane.stream(), byShard.stream()).toList();
+                  List<Act> events =
+                      Stream.concat(
+                              actsIn(byLane)
+                                  .map(
+                                      each ->
+                                          new ActList.Placed(
+                                              each.place(), cipher.decrypt(each.act()))),
+                              actsIn(byShard))
+                          .sorted(Comparator.comparingLong(ActList.Placed::place))
+                          .map(ActList.Placed::act)
+                          .toList();
+                  Json.writeList(out, "events", events, (to, act) -> to.writeRawValue(act.json()));
+                  out.writeStringField(
+                      "next", next(inLanes, byLane) + "-" + next(inShards, byShard));
+                  out.writeBooleanField("complete", pages.stream().allMatch(Optional::isPresent));
+                }));
+  }
+
+  private static Stream<ActList.Placed> actsIn(List<Optional<List<ActList.Placed>>> pages) {
+    return pages.stream().flatMap(Optional::stream).flatMap(List::stream);
+  }
+
+  private static String next(List<Long> before, List<Optional<List<ActList.Placed>>> pages) {
+    return IntStream.range(0, Math.max(before.size(), pages.size()))
+        .mapToObj(
+            group -> {
+              List<ActList.Placed> page =
+                  group < pages.size() ? pages.get(group).orElse(List.of()) : List.of();
+              return Long.toString(
+                  page.isEmpty() ? LedgerActs.placeOf(group, before) : page.getLast().place());
+            })
+        .collect(Collectors.joining("."));
+  }
+}

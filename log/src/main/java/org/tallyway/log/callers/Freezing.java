@@ -1,0 +1,267 @@
+package org.tallyway.log.callers;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.tallyway.client.control.Freeze;
+import org.tallyway.client.control.LogControls;
+import org.tallyway.ledgerapi.FreezeOrder;
+import org.tallyway.ledgerapi.Freezes;
+import org.tallyway.log.payout.PayoutWorld;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.Operator;
+import org.tallyway.log.state.Terms;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Domain;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.http.Caller;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.http.Scope;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.Settings;
+
+/**
+ * Makes and lifts freezes. The ledger enforces them. The lanes keep a copy, by which they spare
+ * frozen payouts, and which their leaders give a restored shard back (journal/freezes.md).
+ */
+final class Freezing {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final int ID_DIGITS = 16;
+
+  private record Read(Settings heard, Settings inLane, Freezes freezes) {}
+
+  private final Lane lane;
+  private final PayoutWorld world;
+  private final Supplier<Optional<Status>> board;
+  private final SettingsExchange settings;
+  private final Acts acts;
+  private volatile Read read = new Read(Settings.NONE, Settings.NONE, Freezes.NONE);
+
+  Freezing(Controls.Parts parts, SettingsExchange settings, Acts acts) {
+    lane = parts.lane();
+    world = parts.payouts();
+    board = parts.board();
+    this.settings = settings;
+    this.acts = acts;
+    world.loop().execute(this::review);
+  }
+
+  /** Any thread may ask. */
+  @SuppressWarnings("ReferenceEquality") // Asked for each payout, and news makes a new one.
+  Freezes known() {
+    Settings heard = settings.known();
+    Settings inLane = lane.newestTerms().map(Terms::settings).orElse(Settings.NONE);
+    Read last = read;
+    if (last.heard() != heard || last.inLane() != inLane) {
+      last = new Read(heard, inLane, new Freezes(heard.with(inLane).under(Freezes.PREFIX)));
+      read = last;
+    }
+    return last.freezes();
+  }
+
+  List<String> concerns() {
+    return known().standing().stream()
+        .map(
+            freeze ->
+                "Payments to %s were frozen by %s. `tallyway unfreeze %s` lets them go."
+                    .formatted(
+                        freeze.bank().isEmpty() ? "every bank" : freeze.bank(),
+                        freeze.caller(),
+                        freeze.id()))
+        .toList();
+  }
+
+  void addTo(Routes routes) {
+    routes.post(Freeze.PATH, Routes.Access.FREEZE, this::freeze);
+    routes.get(Freeze.PATH, Routes.Access.CALLER, this::list);
+    routes.delete(Freeze.PATH + "/{id}", Routes.Access.APPROVE, this::lift);
+  }
+
+  /** Finishes what an order left half done, whichever side has it. */
+  private void review() {
+    CompletableFuture<?> round =
+        lane.replica().leading() ? relay(Freezes.NONE, "", _ -> true) : completedFuture(null);
+    var _ =
+        round.whenCompleteAsync(
+            (_, _) -> world.loop().schedule(PERIOD, this::review), world.loop());
+  }
+
+  private void freeze(Exchange call) {
+    JsonValue asked = call.json().only(Set.of("bank", Act.REASON));
+    String reason = Act.reason(asked.get(Act.REASON));
+    String bank = asked.has("bank") ? asked.text("bank") : "";
+    if (reason.isBlank()) {
+      throw Problem.badRequest("Give a 'reason', for whoever must decide to lift the freeze.");
+    } else if (asked.has("bank") && world.operator().bankKey(bank).isEmpty()) {
+      // A mistyped name would stop nothing, and pass for success.
+      throw Problem.badRequest(
+          "This log node has the key of no bank with that name, so nothing is frozen.");
+    }
+    world.gateways().require();
+    Controls.answer(call, freeze(call.caller(), bank, reason, known()));
+  }
+
+  private CompletableFuture<Json.Fields> freeze(
+      Caller caller, String bank, String reason, Freezes before) {
+    String id = idOf(caller, bank, reason, before);
+    Freeze freeze =
+        before
+            .find(id)
+            .orElse(new Freeze(id, bank, reason, caller.name(), world.rules().clock().millis(), 0));
+    CompletableFuture<?> recorded =
+        before.find(id).isPresent()
+            ? completedFuture(null)
+            : acts.recordUrgent(
+                caller, "freeze", reason, out -> freeze.writeSubject(out, "freeze"));
+    return recorded
+        .thenCompose(
+            _ -> {
+              // The money must stop even while a lane has no leader.
+              var _ = settings.spread(Freezes.of(freeze).settings());
+              return relay(Freezes.of(freeze), id, FreezeOrder.Answer::everywhere);
+            })
+        .thenCompose(
+            answer -> {
+              Freezes after = before.with(known()).with(answer.freezes());
+              if (isLifted(id, after)) {
+                return freeze(caller, bank, reason, after);
+              } else if (!answer.everywhere()) {
+                throw new Problem(
+                    503,
+                    LogControls.UNKNOWN,
+                    "A ledger shard has not confirmed freeze "
+                        + id
+                        + ", so money may still leave. Send the same order again.");
+              }
+              List<String> references =
+                  answer.granted().first().stream()
+                      .map(slot -> slot.reference(world.operator().genesis()))
+                      .toList();
+              return completedFuture(
+                  new Freeze.InForce(id, answer.granted().count(), references)::writeFields);
+            });
+  }
+
+  /** Every node gives a repeat of an order the same id, until that freeze has been lifted. */
+  private static String idOf(Caller caller, String bank, String reason, Freezes before) {
+    return LongStream.iterate(0, turn -> turn + 1)
+        .mapToObj(
+            turn ->
+                new Encoder().text(caller.name()).text(bank).text(reason).number(turn).toArray())
+        .map(order -> Domain.FREEZES.hash(order).hex().substring(0, ID_DIGITS))
+        .filter(id -> !isLifted(id, before))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean isLifted(String id, Freezes freezes) {
+    return freezes.find(id).filter(freeze -> !freeze.stands()).isPresent();
+  }
+
+  private void list(Exchange call) {
+    if (!call.caller().has(Scope.FREEZE) && !call.caller().has(Scope.APPROVE)) {
+      call.caller().require(Scope.READ);
+    }
+    Controls.answer(
+        call,
+        relay(Freezes.NONE, "", _ -> true)
+            .thenApply(
+                answer ->
+                    out -> {
+                      Json.writeList(
+                          out, "freezes", known().with(answer.freezes()).standing(), Freeze::write);
+                      out.writeBooleanField("complete", answer.everywhere());
+                    }));
+  }
+
+  private void lift(Exchange call) {
+    String id = String.valueOf(call.parameter("id"));
+    String reason = Act.reasonOf(call);
+    Controls.answer(
+        call,
+        relay(Freezes.NONE, "", _ -> true)
+            .thenCompose(
+                answer -> {
+                  Freeze freeze =
+                      known()
+                          .with(answer.freezes())
+                          .find(id)
+                          .orElseThrow(
+                              () ->
+                                  answer.everywhere()
+                                      ? Problem.notFound("No freeze has that id.")
+                                      : Problem.unavailable(
+                                          "This node knows no such freeze, and cannot ask every ledger shard."));
+                  return freeze.stands()
+                      ? acts.record(
+                              call.caller(),
+                              "unfreeze",
+                              reason,
+                              out -> freeze.writeSubject(out, "freeze"))
+                          .thenCompose(_ -> lift(freeze.liftedAt(world.rules().clock().millis())))
+                      : lift(freeze);
+                }));
+  }
+
+  private CompletableFuture<Json.Fields> lift(Freeze lifted) {
+    Freezes news = Freezes.of(lifted);
+    return settings
+        .spread(news.settings())
+        .thenCombine(
+            relay(news, "", FreezeOrder.Answer::everywhere),
+            (inLanes, answer) -> {
+              if (!inLanes || !answer.everywhere()) {
+                throw new Problem(
+                    503,
+                    LogControls.UNKNOWN,
+                    "A lane or shard has not confirmed that the freeze is lifted. Money may flow already. Send the same order again.");
+              }
+              return out -> out.writeStringField("id", lifted.id());
+            });
+  }
+
+  /** Gives the ledger this node's freezes, and the lanes whatever else the ledger has. */
+  private CompletableFuture<FreezeOrder.Answer> relay(
+      Freezes news, String countFor, Predicate<FreezeOrder.Answer> enough) {
+    Operator operator = world.operator();
+    Freezes all = known().with(news);
+    return operator
+        .signingKey(
+            board
+                .get()
+                .map(status -> status.keys().newest())
+                .orElse(operator.genesis().operator().signingKey()))
+        .map(key -> FreezeOrder.sign(all, countFor, operator.genesis(), key))
+        .map(
+            order ->
+                world
+                    .gateways()
+                    .exchange(
+                        world.loop(),
+                        FreezeOrder.PATH,
+                        Optional.of(order),
+                        FreezeOrder.Answer::decode,
+                        enough))
+        .orElse(completedFuture(Optional.empty()))
+        .thenApply(
+            heard -> {
+              FreezeOrder.Answer answer = heard.orElse(FreezeOrder.Answer.NONE);
+              Settings theirs = answer.freezes().settings().under(Freezes.PREFIX);
+              if (!all.settings().covers(theirs)) {
+                var _ = settings.spread(theirs);
+              }
+              return answer;
+            });
+  }
+}

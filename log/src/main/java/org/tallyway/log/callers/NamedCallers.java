@@ -1,0 +1,92 @@
+package org.tallyway.log.callers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.InstantSource;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.tallyway.client.control.NamedToken;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.Sha256;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.http.Caller;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.store.Settings;
+
+/** Says whose a token is. The settings hold each under its secret's hash. Any thread may ask. */
+final class NamedCallers {
+  private static final String PREFIX = "token/";
+  private static final long CREATED = 1;
+
+  /** The higher version, so that a revocation wins every merge. */
+  private static final long REVOKED = 2;
+
+  record Stored(Hash secretsHash, NamedToken token) implements Wire {
+    private static Stored decode(Decoder in) {
+      return new Stored(Hash.decode(in), NamedToken.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.put(secretsHash).put(token);
+    }
+
+    Settings asSetting() {
+      return Settings.of(
+          PREFIX + secretsHash.base64(),
+          token.revokedAtMs() == 0 ? CREATED : REVOKED,
+          Bytes.wrap(toBytes()));
+    }
+  }
+
+  private record Read(Settings from, Map<Hash, NamedToken> byHash) {}
+
+  private final SettingsExchange settings;
+  private final InstantSource clock;
+  private volatile Read read = new Read(Settings.NONE, Map.of());
+
+  NamedCallers(SettingsExchange settings, InstantSource clock) {
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  /** A secret has 256 random bits, so a slow hash would add nothing. */
+  static Hash hashOf(String secret) {
+    return Sha256.of(secret.getBytes(UTF_8));
+  }
+
+  /** Throws the 503 if this node may have missed a new token or a revocation. */
+  Optional<Caller> find(String secret) {
+    if (!secret.startsWith(NamedToken.PREFIX)) {
+      return Optional.empty();
+    }
+    boolean current = settings.isCurrent();
+    NamedToken token = byHash().get(hashOf(secret));
+    if (token != null && !token.isValidAt(token.expiresAtMs() == 0 ? 0 : clock.millis())) {
+      return Optional.empty();
+    } else if (!current) {
+      throw Problem.unavailable(
+          "This node has not heard lately which tokens are valid; ask another.");
+    }
+    return Optional.ofNullable(token).map(its -> new Caller(its.name(), its.scopes()));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Asked for each request, and news makes a new one.
+  Map<Hash, NamedToken> byHash() {
+    Settings now = settings.known();
+    Read last = read;
+    if (last.from() != now) {
+      var tokens = new LinkedHashMap<Hash, NamedToken>();
+      now.under(PREFIX)
+          .values(Stored::decode)
+          .forEach(each -> tokens.put(each.secretsHash(), each.token()));
+      last = new Read(now, tokens);
+      read = last;
+    }
+    return last.byHash();
+  }
+}

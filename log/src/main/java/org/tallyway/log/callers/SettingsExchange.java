@@ -1,0 +1,309 @@
+package org.tallyway.log.callers;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.control.LogControls;
+import org.tallyway.log.lanes.Leaders;
+import org.tallyway.log.lanes.WorkingLanes;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.Terms;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.Outcome;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.flow.Countdown;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.runtime.store.Settings;
+
+/**
+ * Gets {@link Settings} into every lane's log, and knows whether this node's copy is current. A
+ * change succeeds only once all lanes have it, so the word of any one lane's leader shows that a
+ * node has missed none (journal/callers.md). Any thread may call, and futures never fail.
+ */
+public final class SettingsExchange {
+  /** For how long after it asked a leader a node relies on the answer. */
+  static final Duration LEASE = Duration.ofMillis(1800);
+
+  private static final Duration PERIOD = Duration.ofMillis(300);
+  private static final RpcMethod OFFER = RpcMethod.of("log.settings.offer", Role.LOG);
+  private static final RpcMethod REFRESH = RpcMethod.of("log.settings.refresh", Role.LOG);
+  private static final byte[] NOTHING = {};
+
+  /** The caller's lane, and all that it has. */
+  private record Offer(int lane, Settings settings) implements Wire {
+    static Offer decode(Decoder in) {
+      return new Offer(Genesis.decodeLane(in), Settings.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(lane).put(settings);
+    }
+  }
+
+  private final Lane lane;
+  private final Loop replicaLoop;
+  private final Leaders leaders;
+  private final Loop loop;
+  private final WorkingLanes working;
+  private final Rpc rpc;
+  private final IntFunction<List<String>> nodesOfLane;
+  private final Genesis genesis;
+  private final InstantSource clock;
+  private final Map<String, RpcPeer> peers = new HashMap<>();
+
+  /** Only what some lane has committed. */
+  private volatile Settings known = Settings.NONE;
+
+  private volatile long confirmedAt;
+  private volatile boolean wanted;
+  private @Nullable CompletableFuture<?> survey;
+  private int turn;
+
+  SettingsExchange(Controls.Parts parts) {
+    lane = parts.lane();
+    replicaLoop = parts.replicaLoop();
+    leaders = parts.leaders();
+    loop = leaders.loop();
+    working = parts.working();
+    rpc = parts.rpc();
+    nodesOfLane = parts.nodesOfLane();
+    genesis = parts.payouts().operator().genesis();
+    clock = parts.payouts().rules().clock();
+    confirmedAt = loop.nanoTime() - LEASE.toNanos();
+    leaders.serve(OFFER, this::consider);
+    rpc.serve(
+        REFRESH,
+        loop,
+        request ->
+            refresh()
+                .thenAccept(
+                    current -> {
+                      if (current) {
+                        request.reply(NOTHING);
+                      } else {
+                        request.decline("no leader answers");
+                      }
+                    }));
+    loop.execute(() -> loop.every(PERIOD, this::review));
+  }
+
+  /** The answer to a change that has not reached every lane. */
+  public static Problem unknown() {
+    return new Problem(
+        503,
+        LogControls.UNKNOWN,
+        "A lane has not confirmed the change. If any has it, the others will get it. Send it again to be sure.");
+  }
+
+  /** All that this node has heard of. It is the same object until there is news. */
+  public Settings known() {
+    return known;
+  }
+
+  /** Whether {@link #known}, read after this, has every change that has succeeded. */
+  public boolean isCurrent() {
+    boolean current = isConfirmedWithin(LEASE);
+    if (!current) {
+      wanted = true;
+    }
+    return current;
+  }
+
+  /** Sets a key, over any earlier value. It gives the same as {@link #announce}. */
+  public CompletableFuture<Boolean> change(String key, Bytes value) {
+    // By the time, so that an earlier change whose fate is unknown loses too.
+    return refresh()
+        .thenCompose(
+            current ->
+                current
+                    ? announce(
+                        Settings.of(key, Math.max(known.versionOf(key) + 1, clock.millis()), value))
+                    : completedFuture(false));
+  }
+
+  /** True once {@link #known} has every change that had succeeded before this call. */
+  public CompletableFuture<Boolean> refresh() {
+    var current = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          int lanes = lanes();
+          Runnable ended = Countdown.of(lanes, () -> current.complete(false));
+          for (int each = 0; each < lanes; each++) {
+            offer(each, Settings.NONE)
+                .thenAccept(
+                    confirmed -> {
+                      if (confirmed) {
+                        current.complete(true);
+                      }
+                      ended.run();
+                    });
+          }
+        });
+    return current;
+  }
+
+  /** True once every lane has committed the news, and each node has it or is not current. */
+  CompletableFuture<Boolean> announce(Settings news) {
+    return spread(news).thenCompose(all -> all ? refreshAllNodes() : completedFuture(false));
+  }
+
+  /** True once every lane has committed the news. */
+  CompletableFuture<Boolean> spread(Settings news) {
+    int lanes = lanes();
+    return Controls.all(IntStream.range(0, lanes).mapToObj(each -> offer(each, news)))
+        .thenComposeAsync(
+            taken -> lanes() > lanes ? spread(news) : completedFuture(!taken.contains(false)),
+            loop);
+  }
+
+  int lanes() {
+    return Math.max(working.count(), known.groups());
+  }
+
+  private boolean isConfirmedWithin(Duration time) {
+    return loop.nanoTime() - confirmedAt < time.toNanos();
+  }
+
+  /** A deployment that has no settings pays nothing for them. */
+  private void review() {
+    lane.newestTerms().ifPresent(terms -> known = known.with(terms.settings()));
+    if (wanted || !known.isEmpty() || !known.reaches(lane.number(), genesis)) {
+      var _ = surveyed();
+      var _ = offer(lane.number(), Settings.NONE);
+      turn = (turn + 1) % lanes();
+      turn = turn == lane.number() ? (turn + 1) % lanes() : turn;
+      if (turn != lane.number()
+          && (lane.replica().leading() || !isConfirmedWithin(PERIOD.multipliedBy(2)))) {
+        var _ = offer(turn, Settings.NONE);
+      }
+    }
+  }
+
+  /**
+   * This node's disk may be from a backup, so it tries each other lane before it speaks for all.
+   */
+  private CompletableFuture<?> surveyed() {
+    if (survey == null) {
+      survey =
+          Controls.all(
+              IntStream.range(0, lanes())
+                  .filter(each -> each != lane.number())
+                  .mapToObj(each -> call(each, NOTHING)));
+    }
+    return survey;
+  }
+
+  /** Says whether that lane has the news, and every change that has succeeded. */
+  private CompletableFuture<Boolean> offer(int to, Settings news) {
+    long askedAt = loop.nanoTime();
+    return call(to, new Offer(lane.number(), known.with(news)).toBytes())
+        .thenApplyAsync(
+            theirs -> {
+              boolean whole = theirs.filter(settings -> settings.reaches(to, genesis)).isPresent();
+              if (whole && askedAt - confirmedAt > 0) {
+                confirmedAt = askedAt;
+              }
+              return whole;
+            },
+            loop);
+  }
+
+  private CompletableFuture<Optional<Settings>> call(int to, byte[] body) {
+    return Controls.ask(leaders, to, OFFER, body, Settings::decode)
+        .thenApplyAsync(
+            theirs -> {
+              theirs.ifPresent(settings -> known = known.with(settings));
+              return theirs;
+            },
+            loop);
+  }
+
+  /** A node that does not answer may only be cut off, and has then lost its lease by the end. */
+  private CompletableFuture<Boolean> refreshAllNodes() {
+    var done = new CompletableFuture<Boolean>();
+    loop.execute(
+        () -> {
+          List<String> nodes =
+              IntStream.range(0, lanes())
+                  .boxed()
+                  .flatMap(each -> nodesOfLane.apply(each).stream())
+                  .toList();
+          Runnable answered = Countdown.of(nodes.size(), () -> done.complete(true));
+          loop.schedule(LEASE, () -> done.complete(true));
+          for (String node : nodes) {
+            peers
+                .computeIfAbsent(node, _ -> rpc.connect(node, loop))
+                .call(
+                    REFRESH,
+                    NOTHING,
+                    LEASE,
+                    result -> {
+                      if (result instanceof RpcResult.Reply) {
+                        answered.run();
+                      }
+                    });
+          }
+        });
+    return done;
+  }
+
+  /**
+   * An empty call is a survey's, and is answered at once, or two surveys would wait for each other.
+   */
+  private void consider(RpcRequest request) {
+    if (request.body().length == 0) {
+      answer(request, true);
+      return;
+    }
+    Offer offer = Decoder.parse(request.body(), Offer::decode);
+    surveyed()
+        .thenRun(
+            () ->
+                replicaLoop.execute(
+                    () -> {
+                      Settings ours = lane.newestTerms().map(Terms::settings).orElse(Settings.NONE);
+                      Settings next = ours.with(known).with(offer.settings());
+                      if (ours.reaches(lane.number(), genesis)
+                          && !next.reaches(offer.lane(), genesis)) {
+                        next = next.withGroups(offer.lane() + 1);
+                      }
+                      CompletableFuture<Boolean> current =
+                          ours.covers(next)
+                              ? lane.replica().awaitCurrent()
+                              : lane.replica()
+                                  .submit(new Command.Agree(Terms.NONE.with(next)).toBytes())
+                                  .thenApply(Outcome.Applied.class::isInstance);
+                      current.thenAccept(is -> answer(request, is));
+                    }));
+  }
+
+  /** An empty reply sends the caller to look for the new leader. */
+  private void answer(RpcRequest request, boolean current) {
+    request.reply(
+        lane.machine()
+            .filter(_ -> current)
+            .map(machine -> machine.terms().settings().toBytes())
+            .orElse(NOTHING));
+  }
+}

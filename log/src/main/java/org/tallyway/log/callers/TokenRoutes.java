@@ -1,0 +1,193 @@
+package org.tallyway.log.callers;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.tallyway.client.control.NamedToken;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.http.Caller;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.Settings;
+
+/** Creates, lists and revokes callers' tokens. */
+record TokenRoutes(
+    SettingsExchange settings, NamedCallers callers, Acts acts, InstantSource clock) {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  private static final Pattern SECRET =
+      Pattern.compile(Pattern.quote(NamedToken.PREFIX) + "[A-Za-z0-9_-]{43}");
+
+  /** Every node compares all of them with a leader's three times a second. */
+  private static final int MAX_VALID = 500;
+
+  void addTo(Routes routes) {
+    routes.post(NamedToken.PATH, Routes.Access.MANAGE, this::create);
+    routes.get(NamedToken.PATH, Routes.Access.MANAGE, this::list);
+    routes.delete(NamedToken.PATH + "/{name}", Routes.Access.MANAGE, this::revoke);
+  }
+
+  private void create(Exchange call) {
+    JsonValue asked =
+        call.json().only(Set.of("name", "scopes", "expires_at_ms", "token", Act.REASON));
+    String reason = Act.reason(asked.get(Act.REASON));
+    String secret = asked.has("token") ? asked.text("token") : NamedToken.newSecret();
+    boolean expires = asked.has("expires_at_ms");
+    var token =
+        new NamedToken(
+            asked.text("name"),
+            NamedToken.scopesIn(asked),
+            call.caller().name(),
+            clock.millis(),
+            expires ? asked.number("expires_at_ms") : 0,
+            0);
+    if (!NAME.matcher(token.name()).matches()
+        || token.name().equalsIgnoreCase(Caller.OPERATOR.name())) {
+      throw Problem.badRequest(
+          "A token's name is up to 64 ASCII letters, digits, '.', '_' and '-', and is not 'operator'.");
+    } else if (token.scopes().isEmpty()) {
+      throw Problem.badRequest("Give at least one scope.");
+    } else if (expires
+        && (token.expiresAtMs() <= token.createdAtMs()
+            || token.expiresAtMs() > Decoder.MAX_NUMBER)) {
+      throw Problem.badRequest("A token's expiry must be a time in the future.");
+    } else if (!SECRET.matcher(secret).matches()) {
+      throw Problem.badRequest(
+          "Leave 'token' out, or give 'twk1.' and 32 random bytes in base64url.");
+    }
+    var stored = new NamedCallers.Stored(NamedCallers.hashOf(secret), token);
+    Controls.answer(
+        call,
+        current()
+            .thenCompose(
+                all ->
+                    isRepeat(stored, all)
+                        ? completedFuture(Settings.NONE)
+                        : acts.record(
+                                call.caller(),
+                                "create_token",
+                                reason,
+                                out -> {
+                                  out.writeStringField("name", token.name());
+                                  Json.writeList(
+                                      out,
+                                      "scopes",
+                                      token.scopeCodes(),
+                                      JsonGenerator::writeString);
+                                })
+                            .thenApply(_ -> stored.asSetting()))
+            .thenCompose(
+                news ->
+                    announce(
+                        news,
+                        out -> {
+                          out.writeStringField("name", token.name());
+                          out.writeStringField("token", secret);
+                        })));
+  }
+
+  /** Throws the 409 if it is neither a repeat nor may be added. */
+  private boolean isRepeat(NamedCallers.Stored wanted, Map<Hash, NamedToken> all) {
+    NamedToken token = wanted.token();
+    List<NamedToken> valid =
+        all.values().stream().filter(each -> each.isValidAt(clock.millis())).toList();
+    NamedToken earlier = all.get(wanted.secretsHash());
+    if (earlier != null) {
+      if (valid.contains(earlier)
+          && earlier.name().equals(token.name())
+          && earlier.scopes().equals(token.scopes())
+          && earlier.expiresAtMs() == token.expiresAtMs()) {
+        return true;
+      }
+      throw new Problem(409, "conflict", "That secret has been used before.");
+    } else if (valid.stream().anyMatch(each -> each.name().equalsIgnoreCase(token.name()))) {
+      throw new Problem(
+          409, "conflict", "A valid token has that name. Revoke it, or choose another name.");
+    } else if (valid.size() >= MAX_VALID) {
+      throw new Problem(409, "conflict", "There are " + MAX_VALID + " valid tokens. Revoke some.");
+    }
+    return false;
+  }
+
+  private void list(Exchange call) {
+    Controls.answer(
+        call,
+        current()
+            .thenApply(
+                all ->
+                    out ->
+                        Json.writeList(
+                            out,
+                            "tokens",
+                            all.values().stream()
+                                .sorted(Comparator.comparingLong(NamedToken::createdAtMs))
+                                .toList(),
+                            NamedToken::write)));
+  }
+
+  private void revoke(Exchange call) {
+    String name = String.valueOf(call.parameter("name"));
+    String reason = Act.reasonOf(call);
+    Json.Fields subject = out -> out.writeStringField("name", name);
+    Controls.answer(
+        call,
+        current()
+            .thenCompose(
+                all -> {
+                  if (all.values().stream().noneMatch(token -> token.name().equals(name))) {
+                    throw Problem.notFound("No token has that name.");
+                  }
+                  Settings news =
+                      all.entrySet().stream()
+                          .filter(
+                              each ->
+                                  each.getValue().name().equals(name)
+                                      && each.getValue().revokedAtMs() == 0)
+                          .map(
+                              each ->
+                                  new NamedCallers.Stored(
+                                          each.getKey(), each.getValue().revokedAt(clock.millis()))
+                                      .asSetting())
+                          .reduce(Settings.NONE, Settings::with);
+                  return news.isEmpty()
+                      ? announce(news, subject)
+                      : acts.recordUrgent(call.caller(), "revoke_token", reason, subject)
+                          .thenCompose(_ -> announce(news, subject));
+                }));
+  }
+
+  private CompletableFuture<Map<Hash, NamedToken>> current() {
+    return settings
+        .refresh()
+        .thenApply(
+            current -> {
+              if (!current) {
+                throw Problem.unavailable("No lane has a leader.");
+              }
+              return callers.byHash();
+            });
+  }
+
+  private CompletableFuture<Json.Fields> announce(Settings news, Json.Fields answer) {
+    return settings
+        .announce(news)
+        .thenApply(
+            everywhere -> {
+              if (!everywhere) {
+                throw SettingsExchange.unknown();
+              }
+              return answer;
+            });
+  }
+}

@@ -1,0 +1,312 @@
+package org.tallyway.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.log.DecisionJson;
+import org.tallyway.log.node.LogRoutes;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.testkit.SimulatedHttp;
+import org.tallyway.testkit.SimulatedNetwork;
+
+/** Tokens, freezes and the audit feed, through the routes of two lanes' nodes. */
+class CallersTest {
+  private static final String OPERATOR = "from-the-file";
+
+  private final Rig rig = new Rig(1, 2);
+
+  /** Callers still reach a node that is cut off from the others. */
+  private final SimulatedHttp http = new SimulatedHttp(new SimulatedNetwork(rig.clock, rig.random));
+
+  private final HttpClient client = http.client("caller", rig.clock.newLoop());
+
+  @Test
+  void aNewTokenWorksAtOnceOnEveryNodeWithinItsScopesAndUntilItIsRevoked() {
+    String engine = create("engine", "'pay', 'read'");
+    assertThat(statusesWith(engine)).containsOnly(200);
+    for (String path :
+        List.of(
+            "/v1/pause",
+            "/v1/resume",
+            "/v1/cancellations",
+            "/v1/payouts/resume",
+            "/v1/freezes",
+            "/v1/tokens",
+            "/v1/shutdown/begin")) {
+      assertThat(call(4, "POST", path, engine, "{}").status()).as(path).isEqualTo(403);
+    }
+    assertThat(call(4, "DELETE", "/v1/freezes/any", engine, "").status()).isEqualTo(403);
+
+    ok(5, "DELETE", "/v1/tokens/engine", OPERATOR, "");
+    assertThat(statusesWith(engine)).containsOnly(401);
+    assertThat(statusesWith(create("engine", "'read'"))).containsOnly(200);
+    assertThat(statusesWith(engine)).containsOnly(401);
+  }
+
+  @Test
+  void aNodeThatIsCutOffTakesNoTokenByTheEndOfARevocation() {
+    String engine = create("engine", "'read'");
+    create("leaked", "'read'");
+    cutOff(rig.node(2).name);
+    long began = rig.clock.nanoTime();
+    ok(0, "DELETE", "/v1/tokens/leaked", OPERATOR, "");
+
+    assertThat(statusesWith(engine)).containsExactly(200, 200, 503, 200, 200, 200);
+    assertThat(Duration.ofNanos(rig.clock.nanoTime() - began)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void aRevocationThatMissesALaneIsUnknownAndEndsByItselfWhileOtherTokensWork() {
+    String leaked = create("leaked", "'read'");
+    String engine = create("engine", "'read'");
+    cutOff("log-0-");
+    rig.run(5);
+
+    assertThat(Problem.from(call(3, "DELETE", "/v1/tokens/leaked", OPERATOR, "")).reason())
+        .isEqualTo("unknown");
+    assertThat(statusesWith(leaked).subList(3, 6)).containsOnly(401);
+    assertThat(statusesWith(engine)).containsOnly(200);
+
+    cutOff("nobody");
+    rig.run(2);
+    assertThat(statusesWith(leaked)).containsOnly(401);
+  }
+
+  @Test
+  void anAddedLaneInheritsTokensAndRevocations() {
+    String leaked = create("leaked", "'read'");
+    String engine = create("engine", "'read'");
+    ok(0, "DELETE", "/v1/tokens/leaked", OPERATOR, "");
+    rig.startLanes(3);
+    rig.run(2);
+
+    assertThat(statusesWith(engine)).hasSize(9).containsOnly(200);
+    assertThat(statusesWith(leaked)).containsOnly(401);
+    cutOff("log-2-");
+    assertThat(call(0, "DELETE", "/v1/tokens/engine", OPERATOR, "").status())
+        .as("the board does not show that lane yet")
+        .isEqualTo(503);
+  }
+
+  @Test
+  void aTokenExpiresAndNoCommandHoldsASecretOrAnId() {
+    var commands = new StringBuilder();
+    rig.commands =
+        command -> {
+          commands.append(new String(command, UTF_8));
+          return command;
+        };
+    create("first", "'read'");
+    long now =
+        ok(0, "GET", "/v1/tokens", OPERATOR, "")
+            .get("tokens")
+            .list()
+            .getFirst()
+            .number("created_at_ms");
+    String brief =
+        ok(
+                0,
+                "POST",
+                "/v1/tokens",
+                OPERATOR,
+                "{'name': 'brief', 'scopes': ['cancel'], 'expires_at_ms': " + (now + 9000) + "}")
+            .text("token");
+    ok(1, "POST", "/v1/cancellations", brief, "{'ids': ['guessable']}");
+    rig.run(9);
+
+    assertThat(statusesWith(brief)).containsOnly(401);
+    assertThat(commands).contains("brief").doesNotContain(brief, "guessable");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'name': 'Operator', 'scopes': ['read']",
+        "'name': 'a b', 'scopes': ['read']",
+        "'name': 'a', 'scopes': []",
+        "'name': 'a', 'scopes': ['root']",
+        "'name': 'a', 'scopes': ['read'], 'expires_at_ms': -1",
+        "'name': 'a', 'scopes': ['read'], 'token': 'twk1.short'"
+      })
+  void aBadTokenIsRefused(String fields) {
+    assertThat(call(0, "POST", "/v1/tokens", OPERATOR, "{" + fields + "}").status()).isEqualTo(400);
+    assertThat(ok(0, "GET", "/v1/tokens", OPERATOR, "").get("tokens").list()).isEmpty();
+  }
+
+  @Test
+  void everyDecisionKeepsItsCallerAndTimeAndOnlyAPayerGetsItsWholeReceipt() {
+    String engine = create("engine", "'pay', 'read'");
+    String support = create("support", "'read'");
+    for (int i = 0; i < 24; i++) {
+      JsonValue result = send(i % 6, i < 18 ? "/v1/payouts" : "/v1/decisions", engine, "id-" + i);
+      long slot = result.number("slot");
+      RigNode follower = rig.node(result.count("lane") * Rig.REPLICAS + 1);
+      rig.run(0.1);
+      var span =
+          rig.clock
+              .await(
+                  follower
+                      .core
+                      .lane()
+                      .readBook(
+                          _ -> true,
+                          (store, _) -> store.handlings().around(slot).orElseThrow(),
+                          follower.loop))
+              .orElseThrow();
+
+      assertThat(span.handling(slot).origin().caller()).isEqualTo("engine");
+      assertThat(Instant.ofEpochMilli(span.loggedAtMs()))
+          .isBetween("2027-01-01T00:00:00Z", "2027-01-02T00:00:00Z");
+      assertThat(ok(1, "GET", "/v1/payouts?id=id-" + i, engine, "").text("receipt"))
+          .isEqualTo(result.text("receipt"));
+      assertThat(ok(1, "GET", "/v1/payouts?id=id-" + i, support, "").text("receipt"))
+          .isEqualTo(Receipt.withoutPrivatePart(result.text("receipt")))
+          .isNotEqualTo(result.text("receipt"));
+    }
+  }
+
+  @Test
+  void theFeedHasEachActOnceThroughARestartAndGoesOnFromItsCursor() {
+    String ann = create("ann", "'admin', 'cancel'");
+    ok(1, "POST", "/v1/pause", ann, "{'reason': 'über nacht'}");
+    ok(1, "POST", "/v1/pause", ann, "{'reason': 'über nacht'}");
+    ok(4, "POST", "/v1/resume", ann, "");
+    rig.node(1).persist();
+    rig.node(1).crash();
+    rig.node(1).restart();
+    rig.run(1);
+    rig.node(1).lead();
+    rig.run(3);
+
+    JsonValue page = ok(3, "GET", "/v1/audit-events", OPERATOR, "");
+    assertThat(
+            page.list(
+                "events",
+                event ->
+                    event.text("caller") + " " + event.text("action") + " " + event.text("reason")))
+        .containsExactly("operator create_token ", "ann pause über nacht", "ann resume ");
+    ok(2, "POST", "/v1/cancellations", ann, "{'ids': ['a']}");
+    assertThat(
+            ok(0, "GET", "/v1/audit-events?after=" + page.text("next"), OPERATOR, "")
+                .list("events", event -> event.list("ids", JsonValue::text)))
+        .containsExactly(List.of("a"));
+    assertThat(call(0, "GET", "/v1/audit-events?after=x", OPERATOR, "").status()).isEqualTo(400);
+  }
+
+  @Test
+  void frozenPayoutsAreLeftInPeaceDoNotAgeAndGoSoonAfterTheFreezeIsLifted() {
+    String id = ok(1, "POST", "/v1/freezes", OPERATOR, "{'reason': 'too much'}").text("id");
+    assertThat(ok(4, "POST", "/v1/freezes", OPERATOR, "{'reason': 'too much'}").text("id"))
+        .isEqualTo(id);
+    for (int i = 0; i < 12; i++) {
+      assertThat(send(i % 6, "/v1/payouts", OPERATOR, "id-" + i).text("status"))
+          .isEqualTo("pending");
+    }
+    rig.run(5);
+    int calls = rig.gateway.presented + rig.gateway.askedAbout;
+    rig.node(1).lead();
+    rig.run(2.0 * RigNode.MAX_PAYOUT_AGE.toSeconds());
+    assertThat(rig.gateway.presented + rig.gateway.askedAbout).isEqualTo(calls);
+
+    ok(5, "DELETE", "/v1/freezes/" + id, OPERATOR, "");
+    rig.run(1);
+    assertThat(rig.gateway.paidSlots).hasSize(12);
+    assertThat(ok(1, "POST", "/v1/freezes", OPERATOR, "{'reason': 'too much'}").text("id"))
+        .isNotEqualTo(id);
+    assertThat(rig.gateway.freezes.standing()).hasSize(1);
+  }
+
+  @Test
+  void aFreezeThatTheLedgerMissedOrLostReachesItWithoutAnotherOrder() {
+    rig.gateway.ledgerDown = true;
+    assertThat(Problem.from(call(1, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x'}")).reason())
+        .isEqualTo("unknown");
+    rig.node(1).crash();
+    rig.gateway.ledgerDown = false;
+    rig.run(2);
+    assertThat(rig.gateway.freezes.standing()).hasSize(1);
+  }
+
+  @Test
+  void aFreezeNeedsNoLeaderAndTheLanesLearnItFromTheLedger() {
+    assertThat(
+            call(1, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x', 'bank': 'bnak-0'}").status())
+        .isEqualTo(400);
+    rig.node(0).leaveLaneWithoutLeader();
+    rig.node(3).leaveLaneWithoutLeader();
+    ok(1, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x'}");
+    rig.run(3);
+    rig.node(0).lead();
+    rig.node(3).lead();
+    rig.run(3);
+
+    assertThat(rig.nodes).allMatch(node -> node.core.controls().concerns().size() == 1);
+    assertThat(
+            ok(3, "GET", "/v1/audit-events", OPERATOR, "")
+                .list("events", event -> event.text("action")))
+        .containsOnly("freeze");
+  }
+
+  private void cutOff(String prefix) {
+    rig.network.setReachable((from, to) -> from.startsWith(prefix) == to.startsWith(prefix));
+  }
+
+  private String create(String name, String scopes) {
+    return ok(
+            1,
+            "POST",
+            "/v1/tokens",
+            OPERATOR,
+            "{'name': '%s', 'scopes': [%s]}".formatted(name, scopes))
+        .text("token");
+  }
+
+  private JsonValue send(int node, String path, String token, String id) {
+    byte[] body = Json.list("decisions", List.of(Rig.decision(id)), DecisionJson::write);
+    return ok(node, "POST", path, token, new String(body, UTF_8)).get("results").list().getFirst();
+  }
+
+  private List<Integer> statusesWith(String token) {
+    return IntStream.range(0, rig.nodes.size())
+        .mapToObj(node -> call(node, "GET", "/v1/keys", token, "").status())
+        .toList();
+  }
+
+  private JsonValue ok(int node, String method, String path, String token, String json) {
+    Response answer = call(node, method, path, token, json);
+    assertThat(answer.status()).as(new String(answer.body(), UTF_8)).isEqualTo(200);
+    return Json.parse(answer.body());
+  }
+
+  private Response call(int number, String method, String path, String token, String json) {
+    RigNode node = rig.node(number);
+    LogRoutes.addTo(
+        node.core.controls().addTo(http.listen(node.name, node.loop)), node.core, node.operator);
+    var request =
+        new Request(
+            method,
+            URI.create("http://" + node.name),
+            path,
+            Map.of(),
+            json.replace('\'', '"').getBytes(UTF_8),
+            Duration.ofSeconds(20));
+    return ((HttpResult.Answered) rig.clock.await(client.send(request.withToken(token))))
+        .response();
+  }
+}

@@ -1,0 +1,87 @@
+package org.tallyway.runtime.store;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * One group's acts, for ever and in the order of its log. An act's place is its time, or just after
+ * the last. So a group that was restored does not give a place again that a reader has passed. One
+ * thread uses it.
+ */
+public final class ActList {
+  private static final int PAGE_BYTES = 64 << 10;
+
+  /** An act, and the cursor that follows it. */
+  public record Placed(long place, Act act) implements Wire {
+    public static List<Placed> decodeAll(Decoder in) {
+      return in.list(in.remaining(), from -> new Placed(from.number(), Act.decode(from)));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(place).put(act);
+    }
+  }
+
+  private final KeyValue store;
+  private final byte prefix;
+  private final NavigableMap<Long, byte[]> unwritten = new TreeMap<>();
+  private long lastPlace = -1;
+
+  /** No other key in the store starts with {@code prefix}. */
+  public ActList(KeyValue store, byte prefix) {
+    this.store = store;
+    this.prefix = prefix;
+  }
+
+  public void add(Act act) {
+    if (lastPlace < 0) {
+      store.scanBackward(
+          key(0),
+          key(Long.MAX_VALUE),
+          (key, _) -> {
+            lastPlace = placeIn(key);
+            return false;
+          });
+    }
+    lastPlace = Math.max(Math.max(lastPlace, 0) + 1, act.atMs());
+    unwritten.put(lastPlace, act.toBytes());
+  }
+
+  /** The next page. */
+  public List<Placed> after(long place) {
+    List<Placed> page = new ArrayList<>();
+    var bytes = new AtomicInteger();
+    KeyValue.Visitor filling =
+        (key, act) ->
+            bytes.getAndAdd(act.length) < PAGE_BYTES
+                && page.add(new Placed(placeIn(key), Decoder.parse(act, Act::decode)));
+    store.scan(key(place + 1), key(Long.MAX_VALUE), filling);
+    for (var act : unwritten.tailMap(place, false).entrySet()) {
+      if (!filling.visit(key(act.getKey()), act.getValue())) {
+        break;
+      }
+    }
+    return page;
+  }
+
+  public void writeTo(Batch batch) {
+    unwritten.forEach((place, act) -> batch.put(key(place), act));
+    unwritten.clear();
+  }
+
+  private byte[] key(long place) {
+    return new Encoder(1 + Long.BYTES).u8(prefix).i64(place).toArray();
+  }
+
+  private static long placeIn(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+}

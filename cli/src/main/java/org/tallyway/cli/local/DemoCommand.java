@@ -108,7 +108,7 @@ public final class DemoCommand extends Subcommand {
         "drill double_receipt");
     trial.shell().run("pause").expect(0);
     Shutdown.stop(trial.cluster(), Set.of(Role.LOG));
-    trial.up("--crooked");
+    trial.up("--crooked", "--no-index");
     show(DrillCommand.play(Cheat.DOUBLE_RECEIPT, trial).story());
   }
 

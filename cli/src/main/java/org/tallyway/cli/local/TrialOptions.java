@@ -18,6 +18,7 @@ final class TrialOptions {
   /** Starts the cluster, with more options for {@code up}. */
   void start(Throwaway trial, List<String> more) throws IOException, InterruptedException {
     List<String> options = new ArrayList<>(more);
+    options.add("--no-index");
     if (port != null) {
       options.addAll(List.of("--port", port.toString()));
     }

@@ -12,18 +12,21 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.TrustFeed;
 import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.client.records.RecordQueries;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.Problem;
 
 /**
@@ -56,6 +59,7 @@ public final class TallywayClient implements AutoCloseable {
   private final AtomicInteger turn = new AtomicInteger();
   private final Set<Runnable> unfinished = ConcurrentHashMap.newKeySet();
   private final AtomicInteger unfinishedItems = new AtomicInteger();
+  private @Nullable HttpClient queries;
   private volatile boolean closed;
   private volatile Endpoints endpoints;
 
@@ -149,6 +153,14 @@ public final class TallywayClient implements AutoCloseable {
       List<Decision> decisions, Priority priority, Duration patience, Runnable underWay) {
     requireTrust();
     return receiptsFor(decisions, priority, patience, underWay);
+  }
+
+  /** Search, totals and export. They block, so call them from no callback of this client. */
+  public synchronized RecordQueries records() {
+    if (queries == null) {
+      queries = HttpClient.open(loops.newLoop("tallyway-queries"), endpoints.httpSettings());
+    }
+    return new RecordQueries(queries, endpoints.log().urls(), endpoints.log().token());
   }
 
   private void requireTrust() {

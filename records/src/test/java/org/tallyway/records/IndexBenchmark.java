@@ -1,0 +1,341 @@
+package org.tallyway.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.records.LanePage;
+import org.tallyway.client.records.LoggedDecision;
+import org.tallyway.client.records.PayoutSearch;
+import org.tallyway.client.records.PeriodTotals;
+import org.tallyway.client.records.Query;
+import org.tallyway.client.records.RecordQueries;
+import org.tallyway.client.records.SearchPage;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.receipt.Reference;
+import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.IndexSettings;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Tokens;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.HttpServer;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.store.RocksKeyValue;
+
+/**
+ * Takes the place of a local cluster's index, with made-up lanes beside the real one. It times each
+ * question through a log node, and checks each answer. {@code scripts/records-figures} runs it.
+ */
+final class IndexBenchmark {
+  private static final int MADE_UP = 4;
+
+  private final SplittableRandom dice = new SplittableRandom();
+  private final long startMs =
+      (System.currentTimeMillis() / MadeUpLane.DAY_MS - 32) * MadeUpLane.DAY_MS;
+  private final List<MadeUpLane> madeUp;
+  private final List<String> launcher;
+  private final Path scratch;
+  private final PartyDirectory files;
+  private final Trust trust;
+  private final String token;
+  private final HttpClient http;
+  private final RecordQueries library;
+
+  private IndexBenchmark(String tallyway, Path scratch, long payouts, Loop loop) {
+    this.scratch = scratch;
+    launcher = List.of(tallyway);
+    long each = payouts / MADE_UP / MadeUpLane.MIXED * MadeUpLane.MIXED;
+    madeUp =
+        IntStream.rangeClosed(1, MADE_UP)
+            .mapToObj(
+                lane -> new MadeUpLane(lane, MADE_UP + 1, each, startMs, dice.nextLong(1L << 40)))
+            .toList();
+    files = PartyDirectory.holding(scratch.resolve(".tallyway"), PartyDirectory::index);
+    trust = Trust.read(files.trust());
+    token = Tokens.read(files.token(Token.LOG)).newest();
+    http = HttpClient.open(loop, HttpClient.Settings.DEFAULT);
+    library =
+        new RecordQueries(http, trust.nodes(Role.LOG).stream().map(Node::url).toList(), token);
+  }
+
+  /**
+   * Takes the launcher, the cluster's parent folder, a number of payouts, a rate of real traffic,
+   * and formats.
+   */
+  public static void main(String[] args) throws IOException {
+    Halt.install();
+    var loops = new EventLoops();
+    var benchmark =
+        new IndexBenchmark(
+            args[0], Path.of(args[1]), Long.parseLong(args[2]), loops.newLoop("caller"));
+    benchmark.serve(loops);
+    Process traffic =
+        benchmark.start(
+            "traffic", "bench", "--rate", args[3], "--batch", "500", "--seconds", "100", "--json");
+    benchmark.timeQuestions();
+    benchmark.timeExports(List.of(args).subList(4, args.length));
+    traffic.onExit().join();
+    System.out.printf("traffic %.420s%n", Files.readString(benchmark.scratch.resolve("traffic")));
+    Runtime.getRuntime().halt(0);
+  }
+
+  private void serve(EventLoops loops) {
+    Tokens tokens = Tokens.read(files.token(Token.INDEX));
+    var log = new HttpLanes(trust, loops.newLoop("lanes"), tokens::newest);
+    long began = System.nanoTime();
+    var lanes =
+        new Lanes(
+            RocksKeyValue.openCompressed(scratch.resolve("index")),
+            lane -> lane == 0 ? withMadeUp(log.source(0)) : madeUp.get(lane - 1),
+            () -> 0,
+            Thread.ofPlatform().factory());
+    while (lanes.obstacle().isPresent()) {
+      LockSupport.parkNanos(100_000_000);
+    }
+    long payouts = MADE_UP * madeUp.getFirst().payouts();
+    System.out.printf(
+        "filled %,d in %.0f s, %.1f us of processor each%n",
+        payouts,
+        (System.nanoTime() - began) / 1e9,
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e3 / payouts);
+    var server = new HttpServer(new Metrics(), 1, _ -> tokens::accepts);
+    new IndexRoutes(new Answers(lanes, trust.genesis()), Executors.newCachedThreadPool())
+        .addTo(server.routes());
+    server.listen(IndexSettings.read(files).address(), null, List.of(loops.newLoop("index")));
+  }
+
+  private static LaneSource withMadeUp(LaneSource real) {
+    return new LaneSource() {
+      @Override
+      public LanePage page(LanePage.Place from, boolean advance) {
+        LanePage page = real.page(from, advance);
+        return new LanePage(
+            page.startCheck(),
+            page.decisions(),
+            page.changes(),
+            page.end(),
+            page.closedBeforeMs(),
+            MADE_UP + 1,
+            page.fromLeader());
+      }
+
+      @Override
+      public List<LoggedDecision> decisions(long slot) {
+        return real.decisions(slot);
+      }
+    };
+  }
+
+  private void timeQuestions() {
+    for (String way : List.of("http", "library", "command")) {
+      report("search, " + way, way.equals("command") ? 12 : 1000, () -> search(way));
+      report("totals, " + way, 8, () -> totals(way));
+    }
+  }
+
+  /** The first page must have the payout, unless it is full of newer ones. */
+  private long search(String way) {
+    MadeUpLane lane = madeUp.get(dice.nextInt(MADE_UP));
+    LoggedDecision wanted = lane.payout(dice.nextLong(lane.payouts()));
+    Decision decision = wanted.decision();
+    String reference = new Reference(lane.lane(), wanted.slot()).format(trust.genesis());
+    int by = dice.nextInt(wanted.batch().isEmpty() ? 3 : 4);
+    Map<String, String> terms =
+        List.of(
+                Map.of("worker", decision.worker(), "limit", "100"),
+                Map.of("bank", decision.bank(), "account", decision.account(), "limit", "100"),
+                Map.of("reference", reference),
+                Map.of("batch", wanted.batch(), "limit", "100"))
+            .get(by);
+    PayoutSearch search =
+        List.of(
+                PayoutSearch.ofWorker(decision.worker()),
+                PayoutSearch.ofAccount(decision.bank(), decision.account()),
+                PayoutSearch.ofReference(reference),
+                PayoutSearch.ofBatch(wanted.batch()))
+            .get(by);
+    long began = System.nanoTime();
+    List<PayoutEvent> found =
+        switch (way) {
+          case "http" -> SearchPage.read(get("/v1/payouts", terms)).payouts();
+          case "library" -> library.search(search, Optional.empty()).payouts();
+          default -> run("search", terms).stream().map(PayoutEvent::read).toList();
+        };
+    long took = System.nanoTime() - began;
+    Halt.check(
+        found.stream()
+                .anyMatch(
+                    each ->
+                        each.id().equals(decision.id()) && each.outcome() == PaymentOutcome.PAID)
+            || (found.size() == 100
+                && found.getLast().particulars().loggedAtMs() >= wanted.loggedAtMs()),
+        "a search misses " + wanted);
+    return took;
+  }
+
+  private long totals(String way) {
+    long fromMs = startMs + dice.nextLong(MadeUpLane.DAY_MS);
+    long toMs = startMs + 29 * MadeUpLane.DAY_MS + dice.nextLong(MadeUpLane.DAY_MS);
+    long began = System.nanoTime();
+    PeriodTotals totals =
+        switch (way) {
+          case "http" -> PeriodTotals.read(get(RecordQueries.TOTALS_PATH, period(fromMs, toMs)));
+          case "library" ->
+              library.totals(Instant.ofEpochMilli(fromMs), Instant.ofEpochMilli(toMs));
+          default -> PeriodTotals.read(run("totals", period(fromMs, toMs)).getFirst());
+        };
+    long took = System.nanoTime() - began;
+    long paid =
+        madeUp.stream()
+            .mapToLong(
+                lane -> between(lane, lane::paidAtMs, fromMs, toMs).map(lane::amountMinor).sum())
+            .sum();
+    Halt.check(
+        paid
+            == totals.totals().stream()
+                .filter(line -> line.outcome() == PaymentOutcome.PAID)
+                .mapToLong(line -> line.amountMinor().longValueExact())
+                .sum(),
+        "the totals are wrong");
+    return took;
+  }
+
+  /** Of the busy day, all at once. */
+  private void timeExports(List<String> formats) {
+    long fromMs = startMs + 29 * MadeUpLane.DAY_MS;
+    long toMs = fromMs + MadeUpLane.DAY_MS;
+    long expected =
+        madeUp.stream()
+            .mapToLong(
+                lane ->
+                    between(lane, lane::loggedAtMs, fromMs, toMs).count()
+                        + between(lane, lane::paidAtMs, fromMs, toMs).count())
+            .sum();
+    try (ExecutorService together = Executors.newCachedThreadPool()) {
+      formats.forEach(
+          format ->
+              together.execute(
+                  () -> {
+                    long began = System.nanoTime();
+                    Halt.check(
+                        export(format, fromMs, toMs) == expected, "an export has the wrong count");
+                    System.out.printf(
+                        "export, %s: %,d rows in %.1f s%n",
+                        format, expected, (System.nanoTime() - began) / 1e9);
+                  }));
+    }
+  }
+
+  private long export(String format, long fromMs, long toMs) {
+    Map<String, String> options = period(fromMs, toMs);
+    if (format.equals("library")) {
+      return library
+          .export(Instant.ofEpochMilli(fromMs), Instant.ofEpochMilli(toMs), Optional.empty())
+          .mapToLong(page -> page.rows().size())
+          .sum();
+    } else if (!format.equals("http")) {
+      options.put("out", "day." + format);
+      return run("export", options).getFirst().number("rows");
+    }
+    for (long rows = 0; ; ) {
+      JsonValue page = get(RecordQueries.EXPORT_PATH, options);
+      rows += page.get("rows").list().size();
+      options.put("after", page.text("next"));
+      if (!page.bool("more")) {
+        return rows;
+      }
+    }
+  }
+
+  private static LongStream between(
+      MadeUpLane lane, LongUnaryOperator time, long fromMs, long toMs) {
+    return LongStream.range(0, lane.payouts())
+        .filter(number -> time.applyAsLong(number) >= fromMs && time.applyAsLong(number) < toMs);
+  }
+
+  private static Map<String, String> period(long fromMs, long toMs) {
+    return new HashMap<>(
+        Map.of("from", "" + Instant.ofEpochMilli(fromMs), "to", "" + Instant.ofEpochMilli(toMs)));
+  }
+
+  private JsonValue get(String path, Map<String, String> parameters) {
+    var query = new Query(path);
+    for (Map.Entry<String, String> each : parameters.entrySet()) {
+      query = query.with(each.getKey(), each.getValue());
+    }
+    Request request =
+        Request.get(trust.nodes(Role.LOG).getLast().url(), query.text(), Duration.ofSeconds(30));
+    Response response =
+        ((HttpResult.Answered) http.send(request.withToken(token)).join()).response();
+    if (response.status() != 200) {
+      throw Problem.from(response);
+    }
+    return Json.parse(response.body());
+  }
+
+  private List<JsonValue> run(String command, Map<String, String> options) {
+    String output = options.getOrDefault("out", command) + ".out";
+    try {
+      Stream<String> given =
+          options.entrySet().stream().map(each -> "--" + each.getKey() + "=" + each.getValue());
+      Halt.check(
+          start(output, Stream.concat(Stream.of(command, "--json"), given).toArray(String[]::new))
+                  .onExit()
+                  .join()
+                  .exitValue()
+              == 0,
+          command + " failed: " + Files.readString(scratch.resolve(output + ".err")));
+      return Files.readAllLines(scratch.resolve(output)).stream()
+          .map(line -> Json.parse(line.getBytes(UTF_8)))
+          .toList();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private Process start(String output, String... arguments) throws IOException {
+    return new ProcessBuilder(Stream.concat(launcher.stream(), Stream.of(arguments)).toList())
+        .directory(scratch.toFile())
+        .redirectOutput(scratch.resolve(output).toFile())
+        .redirectError(scratch.resolve(output + ".err").toFile())
+        .start();
+  }
+
+  private static void report(String what, int times, LongSupplier nanos) {
+    long[] took = LongStream.generate(nanos).limit(times).sorted().toArray();
+    System.out.printf(
+        "%s: p50 %.1f ms, p99 %.1f ms, of %d%n",
+        what, took[times / 2] / 1e6, took[times * 99 / 100] / 1e6, times);
+  }
+}

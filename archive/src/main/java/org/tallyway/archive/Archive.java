@@ -258,6 +258,15 @@ public final class Archive implements AutoCloseable {
     packing.orElseThrow().packNow(sealedWindows());
   }
 
+  /**
+   * Lets packing pass the entries that cannot be read in the windows before this one. They can then
+   * never be put back, so only a person may decide it.
+   */
+  public Archive giveUpEntriesBefore(long window) {
+    packing.orElseThrow().packer.giveUpBelow(window);
+    return this;
+  }
+
   public PackedWindows packed() {
     return windows.packed;
   }

@@ -10,7 +10,7 @@ import org.tallyway.runtime.store.DamagedException;
 final class Packing {
   private static final System.Logger LOG = System.getLogger(Packing.class.getName());
 
-  private final Packer packer;
+  final Packer packer;
   private final WindowStore windows;
   private final Executor worker;
   private final AtomicBoolean busy = new AtomicBoolean();
@@ -48,6 +48,7 @@ final class Packing {
 
   private void step() {
     if (packNext()) {
+      warned = false;
       worker.execute(this::step);
     } else {
       busy.set(false);
@@ -57,7 +58,7 @@ final class Packing {
   private boolean packNext() {
     try {
       return windows.packed.hasRoom()
-          && !windows.hasRecentFlaws()
+          && (!warned || packer.mayGoOn())
           && packer.packNext(settledWindows, () -> !stopped);
     } catch (DamagedException damage) {
       if (!warned) {

@@ -239,6 +239,39 @@ class PackingTest {
     assertThat(lane.verifiedStatement(BUSY)).hasSameSizeAs(lane.entriesOf(BUSY));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {40, 9000, 45_000})
+  void packingPassesAnEntryThatIsGivenUpAndKeepsEveryOther(int damagedByte) {
+    lane.fill(300, 30);
+    lane.seal();
+    packed.directory.open("entries-0000000000000000.seg").damage(damagedByte);
+    fillAndPack();
+    assertThat(PackedLane.ids(lane.archive)).isEmpty();
+
+    lane.archive = packed.open().giveUpEntriesBefore(1);
+    packed.pack();
+    packed.pack();
+
+    assertThat(lane.archive.packed().saved().windows()).isEqualTo(10);
+    assertThat(lane.archive.flaws()).isEmpty();
+    List<Leaf> lost = new ArrayList<>();
+    for (Entry entry : lane.entriesIn(0)) {
+      packed
+          .prove(_ -> Optional.of(lane.archive.entries(entry.leaf().slot(), 1)))
+          .ifPresentOrElse(
+              read -> assertThat(read).containsExactly(RawEntry.of(entry)),
+              () -> lost.add(entry.leaf()));
+    }
+    assertThat(lost).hasSize(1);
+    Leaf leaf = lost.getFirst();
+    assertThat(packed.prove(prover -> prover.confirm(leaf.slot(), leaf.bytes()))).isPresent();
+    assertThat(packed.prove(prover -> prover.statement(leaf.tag(), 1, 1000))).isEmpty();
+    IntStream.range(0, 30)
+        .mapToObj(TestLane::tag)
+        .filter(tag -> !tag.equals(leaf.tag()))
+        .forEach(tag -> assertThat(lane.verifiedStatement(tag)).hasSameSizeAs(lane.entriesOf(tag)));
+  }
+
   @Test
   void lostRecentEntriesAreRefilledThoughTheirLinksLeadIntoAStore() {
     fillAndPack();

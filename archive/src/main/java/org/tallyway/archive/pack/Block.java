@@ -99,20 +99,22 @@ public final class Block {
         .toList();
   }
 
-  /** The slot whose entry includes a position. */
+  /**
+   * The slot whose entry includes a position, or else a slot near the entry that was lost there.
+   */
   synchronized PackedSlot around(long position) {
     require(
         position >= positions[0] && position < positions[positions.length - 1],
         "a block lacks a position");
     int tile =
         (int) Bisection.first(positions.length, each -> positions[(int) each] > position) - 1;
-    PlacedEntry entry =
+    return slot(
         tile(tile).entries().reversed().stream()
             .flatMap(Optional::stream)
             .filter(each -> each.position() <= position)
             .findFirst()
-            .orElseThrow();
-    return slot((int) (entry.slot() - firstSlot));
+            .map(entry -> (int) (entry.slot() - firstSlot))
+            .orElse(tile * Tile.WIDTH));
   }
 
   private PackedSlot slot(int index) {
@@ -145,6 +147,7 @@ public final class Block {
       if (kind == HASH_ONLY) {
         leaves.add(Hash.decode(in));
         entries.add(Optional.empty());
+        position += in.number();
         continue;
       }
       StoredEntry stored =

@@ -67,6 +67,7 @@ final class BlockFetcher {
     }
 
     CompletableFuture<Boolean> all(List<Want> wants) {
+      failed = wants.isEmpty();
       var byBlock = new LinkedHashMap<BlockPlace, List<Want>>();
       wants.forEach(
           want -> byBlock.computeIfAbsent(want.place(), _ -> new ArrayList<>()).add(want));

@@ -58,11 +58,16 @@ public final class BlockWriter {
     added(slots.size() - before, stored.span());
   }
 
-  /** Adds a leaf whose entry is not held. */
-  public void addHash(Hash leaf) {
+  /** Adds a leaf whose entry is not held. The next entry is at {@code nextPosition}. */
+  public void addHash(Hash leaf, long nextPosition) {
     int before = slots.size();
-    slots.number(Block.HASH_ONLY).put(leaf);
-    added(slots.size() - before, 0);
+    slots.number(Block.HASH_ONLY).put(leaf).number(nextPosition - position);
+    added(slots.size() - before, Math.toIntExact(nextPosition - position));
+  }
+
+  /** Where the next entry lies in the stream of entries. */
+  public long position() {
+    return position;
   }
 
   /**

@@ -27,9 +27,9 @@ public enum ColdRead {
   /** For demands, evidence and repairs, whose callers bound them. No crowd delays them. */
   OWN(256, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
-  private static final ScopedValue<ColdRead> RUNNING = ScopedValue.newInstance();
+  private static final ScopedValue<Tries> RUNNING = ScopedValue.newInstance();
 
-  private final int maxTries;
+  final int maxTries;
   final int maxWaitingBlocks;
   final int maxPinnedSlots;
 
@@ -41,7 +41,8 @@ public enum ColdRead {
 
   /** {@code readers} may wait for the disk, and run the later tries. */
   public <T> CompletableFuture<Optional<T>> run(Supplier<Optional<T>> read, Executor readers) {
-    return attempt(read, readers, maxTries);
+    var tries = new Tries(this);
+    return attempt(read, readers, tries).whenComplete((_, _) -> tries.release());
   }
 
   /** The same, where a failure is a bug, and is thrown on one of the readers. */
@@ -74,20 +75,26 @@ public enum ColdRead {
     }
   }
 
-  private <T> CompletableFuture<Optional<T>> attempt(
-      Supplier<Optional<T>> read, Executor readers, int triesLeft) {
+  /** The tries of the read that this thread is running, if it is. */
+  static Optional<Tries> running() {
+    return RUNNING.isBound() ? Optional.of(RUNNING.get()) : Optional.empty();
+  }
+
+  private static <T> CompletableFuture<Optional<T>> attempt(
+      Supplier<Optional<T>> read, Executor readers, Tries tries) {
+    CompletableFuture<Boolean> fetching;
     try {
-      return completedFuture(
-          triesLeft == 0 ? Optional.empty() : ScopedValue.where(RUNNING, this).call(read::get));
+      return completedFuture(ScopedValue.where(RUNNING, tries).call(read::get));
     } catch (BeingFetched missing) {
-      return missing.arrived.thenComposeAsync(
-          arrived -> attempt(read, readers, arrived ? triesLeft - 1 : 0), readers);
+      fetching = missing.arrived;
     } catch (NotFetched missing) {
-      var fetch = missing.fetcher.new Fetch(this, readers);
-      return fetch
-          .all(missing.wants)
-          .thenComposeAsync(fetched -> attempt(read, readers, fetched ? triesLeft - 1 : 0), readers)
-          .whenComplete((_, _) -> fetch.release());
+      fetching = tries.fetch(missing, readers);
     }
+    return fetching.thenComposeAsync(
+        fetched ->
+            fetched && tries.takeAnother()
+                ? attempt(read, readers, tries)
+                : completedFuture(Optional.empty()),
+        readers);
   }
 }

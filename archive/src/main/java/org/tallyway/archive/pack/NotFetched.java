@@ -38,11 +38,20 @@ public final class NotFetched extends RuntimeException {
   }
 
   /**
-   * Reads for each item of one archive's request, so that all they lack is fetched at once.
+   * Reads for each item of one archive's request, so that all they lack is fetched at once. A long
+   * list of {@link ColdRead#RECEIPTS} is read in parts, whose results serve the later tries.
    *
    * @throws NotFetched once every item has been tried
    */
   public static <T, R> List<R> each(List<T> items, Function<T, R> read) {
+    return ColdRead.running()
+        .filter(tries -> tries.isTooLongForOneTry(items))
+        .map(tries -> tries.inParts(items, read))
+        .orElseGet(() -> together(items, read));
+  }
+
+  static <T, R> List<R> together(List<T> items, Function<T, R> read) {
+    var coming = new ArrayList<CompletableFuture<Boolean>>();
     var results = new ArrayList<R>(items.size());
     var missed = new ArrayList<NotFetched>();
     for (T item : items) {
@@ -50,7 +59,14 @@ public final class NotFetched extends RuntimeException {
         results.add(read.apply(item));
       } catch (NotFetched missing) {
         missed.add(missing);
+      } catch (BeingFetched missing) {
+        coming.add(missing.arrived);
       }
+    }
+    if (!coming.isEmpty()) {
+      throw new BeingFetched(
+          CompletableFuture.allOf(coming.toArray(CompletableFuture[]::new))
+              .thenApply(_ -> coming.stream().allMatch(CompletableFuture::join)));
     }
     if (!missed.isEmpty()) {
       throw new NotFetched(

@@ -120,6 +120,25 @@ public final class PackedWindows implements Stored {
         .map(PlacedEntry::stored);
   }
 
+  /** Whether a position is packed, and lies in no entry that is held. */
+  public boolean isGivenUp(long position) {
+    return position >= 0
+        && position < saved.entriesEnd()
+        && slotAround(position, _ -> false)
+            .entry()
+            .filter(
+                its ->
+                    its.position() <= position && position < its.position() + its.stored().span())
+            .isEmpty();
+  }
+
+  /**
+   * For a read that needs an entry which was given up. No repair could help, so it is no damage.
+   */
+  public NotFetched neverComes() {
+    return new NotFetched(attached().fetcher(), List.of());
+  }
+
   public ObjectId object(long number) {
     return ObjectRow.parse(objects.get(number)).id(attached().home().lane());
   }

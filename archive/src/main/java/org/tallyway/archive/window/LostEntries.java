@@ -100,7 +100,12 @@ public final class LostEntries {
   }
 
   /** A bad record's length is not known, so the next sound one is searched for. */
-  private List<StoredLeaf> readableIn(LeafTile tile, long firstSlot) {
+  List<StoredLeaf> readableIn(LeafTile tile, long firstSlot) {
+    if (tile.end() > tile.start()
+        && store.entries.isInGap(tile.start())
+        && store.entries.isInGap(tile.end() - 1)) {
+      return List.of();
+    }
     var leaves = new ArrayList<StoredLeaf>();
     for (long position = tile.start(); position < tile.end(); ) {
       Optional<byte[]> record = store.entries.soundRecord(position);

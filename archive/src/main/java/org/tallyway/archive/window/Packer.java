@@ -1,7 +1,10 @@
 package org.tallyway.archive.window;
 
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.pack.BlockWriter;
@@ -36,6 +39,7 @@ public final class Packer {
 
   private final WindowStore store;
   private final long leastTileBytes;
+  private volatile long givenUpBelow;
 
   public Packer(WindowStore store, long leastTileBytes) {
     this.store = store;
@@ -77,6 +81,16 @@ public final class Packer {
     return true;
   }
 
+  /** Has the entries that cannot be read in the windows before this one packed as hashes alone. */
+  public void giveUpBelow(long window) {
+    givenUpBelow = window;
+  }
+
+  /** False while it would only meet a flaw that is known. */
+  public boolean mayGoOn() {
+    return !store.hasRecentFlaws() || store.packed.added().windows() < givenUpBelow;
+  }
+
   /** Where the object that begins at a window ends, if every window has so many entries. */
   public static long endOfObject(long firstWindow, int used) {
     long each = SealedWindow.tilesBytes(used);
@@ -98,19 +112,52 @@ public final class Packer {
             .map(LeafTile::new)
             .toList();
     long position = tiles.getFirst().start();
-    Iterator<byte[]> records = store.entries.readAll(position, tiles.getLast().end()).iterator();
     var block = new BlockWriter(firstSlot, position);
+    recordsOf(Windows.windowOf(firstSlot), position, tiles.getLast().end())
+        .ifPresentOrElse(
+            records -> addAll(tiles, records.iterator(), block),
+            () -> addReadable(tiles, firstSlot, block));
+    object.add(firstSlot, position, block.finish(sealed.used(), tree));
+    return tiles.getLast().end();
+  }
+
+  /** Empty if some are bad, and have been given up. */
+  private Optional<List<byte[]>> recordsOf(long window, long from, long to) {
+    try {
+      return Optional.of(store.entries.readAll(from, to));
+    } catch (DamagedException damage) {
+      if (window >= givenUpBelow) {
+        throw new DamagedException("An entry of window " + window + " cannot be read.", damage);
+      }
+      return Optional.empty();
+    }
+  }
+
+  private void addReadable(List<LeafTile> tiles, long firstSlot, BlockWriter block) {
+    long slot = firstSlot;
+    for (LeafTile tile : tiles) {
+      Queue<StoredLeaf> readable = new ArrayDeque<>(store.lost.readableIn(tile, slot));
+      for (int index = 0; index < tile.size(); index++, slot++) {
+        StoredLeaf next = readable.peek();
+        if (next != null && next.slot() == slot) {
+          block.add(checked(store.entries.read(readable.remove().position()), tile.hash(index)));
+        } else {
+          block.addHash(tile.hash(index), next == null ? tile.end() : next.position());
+        }
+      }
+    }
+  }
+
+  private static void addAll(List<LeafTile> tiles, Iterator<byte[]> records, BlockWriter block) {
     for (LeafTile tile : tiles) {
       for (int slot = 0; slot < tile.size(); slot++) {
         if (tile.entryOf(slot) < 0) {
-          block.addHash(tile.hash(slot));
+          block.addHash(tile.hash(slot), block.position());
         } else {
           block.add(checked(records.next(), tile.hash(slot)));
         }
       }
     }
-    object.add(firstSlot, position, block.finish(sealed.used(), tree));
-    return tiles.getLast().end();
   }
 
   /** The object will be the only form of the entry, so it must be sure to read back. */

@@ -144,7 +144,15 @@ public final class WindowStore implements Stored {
       var recent = new RecentWindow(window, used, entries, (_, tile) -> open.leafTile(tile));
       return new WindowReader(window, used, recent, packed).entries(index, limit);
     }
-    return window < sealedWindows() ? reader(window).entries(index, limit) : List.of();
+    if (window >= sealedWindows()) {
+      return List.of();
+    }
+    SealedWindow row = sealed(window);
+    List<RawEntry> found = reader(window, row).entries(index, limit);
+    if (found.size() < Math.min(limit, row.used() - index) && window < packed.saved().windows()) {
+      throw packed.neverComes();
+    }
+    return found;
   }
 
   /** Every leaf of a sealed window whose entry is held, in order. */
@@ -298,7 +306,11 @@ public final class WindowStore implements Stored {
 
   private StoredEntry follow(long link, Predicate<StoredEntry> wantsPrevious) {
     long position = StoredEntry.positionOf(link);
-    return find(position, wantsPrevious).orElseGet(() -> StoredEntry.parse(entries.read(position)));
+    Optional<StoredEntry> found = find(position, wantsPrevious);
+    if (found.isEmpty() && packed.isGivenUp(position)) {
+      throw packed.neverComes();
+    }
+    return found.orElseGet(() -> StoredEntry.parse(entries.read(position)));
   }
 
   /** Call it on the thread that seals. */

@@ -23,12 +23,20 @@ public final class IdIndex {
   /** A command's look-up is seldom older than this, and then its ids are read from the store. */
   private static final long OLDEST_LOOK_UP_SLOTS = 32L * Windows.SIZE;
 
+  /** Keeps a simulation's tiny generations from having every command looked up twice. */
+  private static final int LEAST_RUN = 1024;
+
   private final StoredIds stored;
   private final int generationSize;
   private final ArrayDeque<Generation> generations = new ArrayDeque<>();
 
   private final IdRing newest;
   private long bars;
+
+  /** The slots at which the last few runs of ids began, each run as long as a generation. */
+  private final ArrayDeque<Long> runStarts = new ArrayDeque<>(List.of(0L, 0L, 0L));
+
+  private int inRun;
 
   /** {@code generationSize} is a power of two. At least that many ids stay in memory. */
   public IdIndex(StoredIds stored, int generationSize) {
@@ -47,6 +55,14 @@ public final class IdIndex {
   /** The ids to keep with a durable point, whose next slot is given. */
   public RecentIds recent(long nextSlot) {
     return newest.since(nextSlot - OLDEST_LOOK_UP_SLOTS, nextSlot);
+  }
+
+  /**
+   * Whether a leader may still put a look-up in a command. At most three generations have then
+   * followed it, and every replica has four in memory, so none reads a volume to apply it.
+   */
+  public boolean isFresh(long absentBelow) {
+    return absentBelow >= runStarts.getFirst();
   }
 
   /** Makes {@link #claim} quicker for these ids, by fetching their memory all at once. */
@@ -84,6 +100,11 @@ public final class IdIndex {
     }
     generations.getLast().ids().add(id.high(), id.low(), 0, 0, 0);
     newest.add(id, slot);
+    if (++inRun == Math.max(generationSize, LEAST_RUN)) {
+      inRun = 0;
+      runStarts.remove();
+      runStarts.add(slot);
+    }
   }
 
   /**

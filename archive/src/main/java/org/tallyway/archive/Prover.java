@@ -47,6 +47,9 @@ public final class Prover {
   /** How far back a statement's count may lie. A log seals far fewer ahead of the board. */
   static final int MAX_DISPUTED_WINDOWS = 64;
 
+  /** So many ordinals fill a queue of requests to a store, and take no longer than one does. */
+  private static final int FETCHED_TOGETHER = 128 * OrdinalIndex.ANCHOR_EVERY;
+
   /** A window that this archive and the board agree on. */
   private record Agreed(WindowRecord record, WindowReader reader) {}
 
@@ -246,8 +249,9 @@ public final class Prover {
     try {
       return SideBySide.run(parts, helpers).stream().flatMap(List::stream).toList();
     } catch (NotFetched missing) {
-      // The next page is fetched with this one, so that its reader does not wait as long again.
-      var _ = byOrdinal.entries(tag, first, last + (last - first + 1));
+      // The next pages are fetched with this one, so that their reader does not wait as long again.
+      long ordinals = first % FETCHED_TOGETHER == 1 ? FETCHED_TOGETHER : 2 * (last - first + 1);
+      var _ = byOrdinal.entries(tag, first, first + ordinals - 1);
       return entries(tag, first, last);
     }
   }

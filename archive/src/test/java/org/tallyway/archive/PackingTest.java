@@ -129,8 +129,9 @@ class PackingTest {
     var _ = ArchiveCheck.verify(0, crashing.directory.copy(), crashing.index.copy());
   }
 
-  @Test
-  void aColdStatementOfTwoPagesWaitsForSixteenRequestsInTurn() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 256, 1000})
+  void aColdStatementWaitsForSixteenRequestsInTurn(int page) {
     for (int window = 0; window < 1500; window++) {
       lane.append(List.of(TestLane.tag(1), BUSY, TestLane.tag(2)));
       lane.board.accept(lane.archive.closeWindow().join());
@@ -141,9 +142,10 @@ class PackingTest {
     long began = packed.clock.nanoTime();
 
     List<ProvenEntry> entries = new ArrayList<>();
-    for (long first : List.of(1L, 1001L)) {
+    for (int pages = 0; pages * page < 1500; pages++) {
+      int first = 1 + pages * page;
       entries.addAll(
-          packed.prove(prover -> prover.statement(BUSY, first, 1000)).orElseThrow().entries());
+          packed.prove(prover -> prover.statement(BUSY, first, page)).orElseThrow().entries());
     }
 
     assertThat(entries)

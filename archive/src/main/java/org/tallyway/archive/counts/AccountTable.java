@@ -28,8 +28,7 @@ final class AccountTable {
     if (slots.length == 0) {
       return -1;
     }
-    int at =
-        (int) ((Integer.toUnsignedLong(hash) * (slots.length / LONGS)) >>> Integer.SIZE) * LONGS;
+    int at = homeOf(hash, slots);
     for (; slots[at + PACKED] != 0; at = at + LONGS == slots.length ? 0 : at + LONGS) {
       if (slots[at] == tag.w0()
           && slots[at + 1] == tag.w1()
@@ -39,6 +38,19 @@ final class AccountTable {
       }
     }
     return ~at;
+  }
+
+  /** A sum of where {@link #find} begins. It needs no lock, and means nothing. */
+  long touch(int hash) {
+    long[] now = slots;
+    int at = homeOf(hash, now);
+    return now.length == 0
+        ? 0
+        : now[at] + now[at + PACKED] + now[Math.min(at + LONGS + PACKED, now.length - 1)];
+  }
+
+  private static int homeOf(int hash, long[] slots) {
+    return (int) ((Integer.toUnsignedLong(hash) * (slots.length / LONGS)) >>> Integer.SIZE) * LONGS;
   }
 
   /** Whether an unsealed window uses it, or it was wanted in this generation or the last. */

@@ -206,15 +206,14 @@ final class Branch {
     return node(1);
   }
 
-  /** Brings what a change to a bucket needs into the processor's cache. */
-  void touch(int slot) {
-    long sum = rows().rows(slot);
+  /** A sum of what a change to a bucket needs, to bring that into the processor's cache. */
+  long touch(int slot) {
+    long sum = rows().touch(slot) + page.index();
     for (int node = Tile.WIDTH + slot; node > 1; node /= 2) {
       int left = (node & ~1) * Rows.HASH_LONGS;
       sum += hashes[left] + hashes[left + 2 * Rows.HASH_LONGS - 1];
     }
-    // No node is at 0. Without a use, the compiler would drop the reads.
-    hashes[0] = sum;
+    return sum;
   }
 
   /** What its parent must hold for it. */

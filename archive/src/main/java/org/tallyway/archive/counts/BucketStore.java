@@ -8,6 +8,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.store.Prefetch;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.protocol.crypto.Hash;
@@ -115,6 +116,17 @@ final class BucketStore implements Stored {
     return at >= 0 || view.records().baseRows() + view.records().patchRows() == 0
         ? new Found(Latest.at(view.unswept(), at), view.rowsAtOpen())
         : null;
+  }
+
+  /** See {@link TileTree#expect}. */
+  void expect(int[] buckets, int from, int to) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      Recent known = recent.get(buckets[i] % RECENT_BASES);
+      sum += known == null ? 0 : known.base().length;
+    }
+    Prefetch.keep(sum);
+    tree.expect(buckets, from, to);
   }
 
   long[] content(Page page) {

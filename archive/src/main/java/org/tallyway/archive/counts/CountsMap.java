@@ -1,6 +1,7 @@
 package org.tallyway.archive.counts;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -198,6 +199,13 @@ public final class CountsMap implements Stored {
   /** A tag's count and link as of the newest seal. */
   public Latest latest(Hash tag) {
     return checked(tag, find(tag).stored());
+  }
+
+  /** Makes {@link #find} quicker for a few tags. */
+  void expect(List<Hash> tags) {
+    int[] buckets = new int[tags.size()];
+    Arrays.setAll(buckets, i -> CountsTree.bucketOf(tags.get(i)));
+    store.expect(buckets, 0, buckets.length);
   }
 
   BucketStore.Found find(Hash tag) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.tallyway.archive.store.Prefetch;
 import org.tallyway.protocol.crypto.Hash;
 
 /**
@@ -60,9 +61,12 @@ public final class OpenAccounts {
   /** Those of the tags that are not in memory. */
   public List<Hash> absent(List<Hash> tags) {
     var absent = new ArrayList<Hash>();
-    for (Hash tag : tags) {
-      if (!isHeld(tag)) {
-        absent.add(tag);
+    for (int i = 0; i < tags.size(); i++) {
+      if (i % Prefetch.AT_ONCE == 0) {
+        expect(runFrom(i, tags));
+      }
+      if (!isHeld(tags.get(i))) {
+        absent.add(tags.get(i));
       }
     }
     return absent;
@@ -90,8 +94,34 @@ public final class OpenAccounts {
     age();
     List<Hash> absent = absent(tags);
     if (!absent.isEmpty()) {
-      var _ = Reads.each(absent.size(), 1, i -> read(absent.get(i)));
+      var _ =
+          Reads.each(
+              absent.size(),
+              1,
+              i -> {
+                if (i % Prefetch.AT_ONCE == 0) {
+                  sealed.expect(runFrom(i, absent));
+                }
+                return read(absent.get(i));
+              });
     }
+  }
+
+  /** Fetches the memory that some accounts would lie in, all at once. */
+  private void expect(List<Hash> tags) {
+    long[] hashes = new long[tags.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = spread(tags.get(i));
+    }
+    long sum = 0;
+    for (long hash : hashes) {
+      sum += tableOf(hash).touch((int) hash);
+    }
+    Prefetch.keep(sum);
+  }
+
+  private static List<Hash> runFrom(int first, List<Hash> tags) {
+    return tags.subList(first, Math.min(tags.size(), first + Prefetch.AT_ONCE));
   }
 
   /** For the thread that numbers. */

@@ -3,6 +3,7 @@ package org.tallyway.archive.counts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.tallyway.archive.store.Prefetch;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
@@ -22,7 +23,6 @@ final class Sealing {
   /** Roughly what a lone account's tiles take in their stream. */
   private static final int PATH_BYTES = 256;
 
-  private static final int TOUCHED_AT_ONCE = 64;
   private static final int GROUP_BITS = 2 * Tile.HEIGHT;
 
   private final BucketStore store;
@@ -73,6 +73,9 @@ final class Sealing {
     var undo = new Encoder(16 * (to - from));
     var missing = new ArrayList<Page>();
     for (int i = from; i < to; i++) {
+      if (i % Prefetch.AT_ONCE == 0) {
+        store.expect(buckets, i, Math.min(count, i + Prefetch.AT_ONCE));
+      }
       try {
         hashBucket(i, undo);
       } catch (MissingPages lacked) {
@@ -143,7 +146,7 @@ final class Sealing {
         gained += applyBucket(tile, slot, applied++, logged);
       } else {
         if (level == 2 && applied >= touched) {
-          touchNextBelow(tile);
+          touchNext();
         }
         Branch child = tile.child(slot);
         long below = applyBelow(child, undo, logged);
@@ -159,13 +162,14 @@ final class Sealing {
   }
 
   /** Hashing waits for each cache miss in turn. A plain loop has the misses overlap. */
-  private void touchNextBelow(Branch tile) {
-    int end = Math.min(count, applied + TOUCHED_AT_ONCE);
-    for (touched = applied;
-        touched < end && buckets[touched] >> GROUP_BITS == tile.page.index();
-        touched++) {
-      tile.child(buckets[touched] / Tile.WIDTH % Tile.WIDTH).touch(buckets[touched] % Tile.WIDTH);
+  private void touchNext() {
+    touched = Math.min(count, applied + Prefetch.AT_ONCE);
+    store.tree.expect(buckets, applied, touched);
+    long sum = 0;
+    for (int i = applied; i < touched; i++) {
+      sum += store.tree.branch(new Page(1, buckets[i] / Tile.WIDTH)).touch(buckets[i] % Tile.WIDTH);
     }
+    Prefetch.keep(sum);
   }
 
   private int applyBucket(Branch tile, int slot, int i, boolean logged) {

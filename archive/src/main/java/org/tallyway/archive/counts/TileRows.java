@@ -1,6 +1,7 @@
 package org.tallyway.archive.counts;
 
 import java.util.Arrays;
+import org.tallyway.archive.store.Bisection;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -17,6 +18,7 @@ final class TileRows {
 
   private static final int SPARE_LONGS = 12 * Rows.LONGS;
   private static final int SLOT_LONGS = 4;
+  private static final int MOST_WALKED_LONGS = 256 * Rows.LONGS;
 
   /** Packed, since a million objects for each lane would slow every collection. */
   private final long[] slots = new long[Tile.WIDTH * SLOT_LONGS];
@@ -108,7 +110,7 @@ final class TileRows {
   }
 
   void put(long[] rows, int rowAt) {
-    int at = Rows.search(unswept, unsweptEnd, rows, rowAt);
+    int at = search(rows, rowAt);
     if (at < 0) {
       at = ~at;
       if (unsweptEnd == unswept.length) {
@@ -150,21 +152,58 @@ final class TileRows {
     }
   }
 
+  /** A sum of some of what a read of a bucket needs. It takes no lock, and so means nothing. */
+  long touch(int slot) {
+    long[] rows = unswept;
+    int at = guess(slot);
+    int last = rows.length - 1;
+    return slots[slot * SLOT_LONGS]
+        + slots[slot * SLOT_LONGS + 3]
+        + (last < 0
+            ? 0
+            : rows[Math.clamp(at - 8L, 0, last)]
+                + rows[Math.min(at, last)]
+                + rows[Math.min(at + 8, last)]
+                + rows[Math.min(at + 16, last)]);
+  }
+
+  /** As {@link Rows#search}. A crooked log can crowd a bucket, so it does not walk far. */
+  private int search(long[] rows, int rowAt) {
+    int first = firstOf(Rows.bucket(rows, rowAt) % Tile.WIDTH);
+    for (int at = first; at < first + SPARE_LONGS; at += Rows.LONGS) {
+      int order = at == unsweptEnd ? 1 : Rows.compare(unswept, at, rows, rowAt);
+      if (order >= 0) {
+        return order == 0 ? at : ~at;
+      }
+    }
+    return Rows.search(unswept, unsweptEnd, rows, rowAt);
+  }
+
   /** Tags are random, so it begins near the answer, and seldom touches a third cache line. */
   private int firstOf(int slot) {
-    int at =
-        unsweptEnd
-            / Rows.LONGS
-            * Integer.bitCount(unsweptSlots & ~(-1 << slot))
-            / Integer.bitCount(unsweptSlots)
-            * Rows.LONGS;
+    if (unsweptEnd > MOST_WALKED_LONGS) {
+      return Rows.LONGS
+          * (int)
+              Bisection.first(
+                  unsweptEnd / Rows.LONGS, row -> slotAt((int) row * Rows.LONGS) >= slot);
+    }
+    int at = guess(slot);
     while (at > 0 && slotAt(at - Rows.LONGS) >= slot) {
       at -= Rows.LONGS;
     }
-    while (slotAt(at) < slot) {
+    while (at < unsweptEnd && slotAt(at) < slot) {
       at += Rows.LONGS;
     }
     return at;
+  }
+
+  private int guess(int slot) {
+    int held = unsweptSlots;
+    return unsweptEnd
+        / Rows.LONGS
+        * Integer.bitCount(held & ~(-1 << slot))
+        / Math.max(1, Integer.bitCount(held))
+        * Rows.LONGS;
   }
 
   private int slotAt(int at) {

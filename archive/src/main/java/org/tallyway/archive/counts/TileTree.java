@@ -7,10 +7,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.store.Prefetch;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.crypto.Hash;
@@ -30,6 +32,10 @@ final class TileTree {
 
   /** Records that have their positions, and wait for {@link #write}. */
   private final Queue<byte[]> unwritten = new ConcurrentLinkedQueue<>();
+
+  /** The lowest tiles that have been read. None is ever replaced after that. */
+  private final AtomicReferenceArray<@Nullable Branch> lowest =
+      new AtomicReferenceArray<>(Page.LOWEST_TILES);
 
   private long size;
 
@@ -99,6 +105,10 @@ final class TileTree {
   }
 
   private @Nullable Branch descend(Page tile, boolean mayRead) {
+    Branch known = tile.level() == 1 ? lowest.get(tile.index()) : null;
+    if (known != null) {
+      return known;
+    }
     Branch parent = holder;
     for (int level = Page.TOP; level >= tile.level(); level--) {
       Branch child = parent.child(tile.slotAt(level));
@@ -107,7 +117,29 @@ final class TileTree {
       }
       parent = child;
     }
+    if (tile.level() == 1) {
+      lowest.lazySet(tile.index(), parent);
+    }
     return parent;
+  }
+
+  /** Makes reading some buckets quicker, by fetching their tiles' memory all at once. */
+  void expect(int[] buckets, int from, int to) {
+    @Nullable TileRows[] rows = new TileRows[to - from];
+    for (int i = from; i < to; i++) {
+      Branch tile = lowest.get(buckets[i] / Tile.WIDTH);
+      rows[i - from] = tile == null ? null : tile.rows();
+    }
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      TileRows its = rows[i - from];
+      sum += its == null ? 0 : its.unsweptSlots();
+    }
+    for (int i = from; i < to; i++) {
+      TileRows its = rows[i - from];
+      sum += its == null ? 0 : its.touch(buckets[i] % Tile.WIDTH);
+    }
+    Prefetch.keep(sum);
   }
 
   /**
@@ -115,9 +147,9 @@ final class TileTree {
    * A tile that cannot be read is from then on missing, since its changes will leave the log.
    */
   int visit(int index, Consumer<Branch> sweep) {
-    var lowest = new Page(1, index);
+    var page = new Page(1, index);
     for (int level = Page.TOP; level >= 1; level--) {
-      Page tile = lowest.above(level);
+      Page tile = page.above(level);
       Place place = place(tile);
       boolean passed = place.isEmpty() || place.equals(Place.MISSING);
       if (!passed && ifReadable(tile).isEmpty()) {
@@ -129,7 +161,7 @@ final class TileTree {
         return ((tile.index() + 1) << ((level - 1) * Tile.HEIGHT)) - index;
       }
     }
-    sweep.accept(branch(lowest));
+    sweep.accept(branch(page));
     return 1;
   }
 

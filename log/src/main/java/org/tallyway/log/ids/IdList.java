@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.log.ids.prints.Prefetch;
+import org.tallyway.archive.store.Prefetch;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;

@@ -1,6 +1,7 @@
 package org.tallyway.log.ids.prints;
 
 import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.store.Prefetch;
 
 /**
  * A Bloom filter that gives each fingerprint five bits of one word, so a test reads memory once.

@@ -1,10 +1,13 @@
-package org.tallyway.log.ids.prints;
+package org.tallyway.archive.store;
 
 /**
  * Java cannot ask for memory ahead of its use. But a short loop that only sums scattered words has
  * the processor fetch many at once, which takes a fraction of the time of fetching them in turn.
  */
 public final class Prefetch {
+  /** For so many items, what is fetched is still in the nearest caches when it is used. */
+  public static final int AT_ONCE = 32;
+
   @SuppressWarnings("UnusedVariable")
   private static long kept;
 

@@ -1,6 +1,7 @@
 package org.tallyway.archive;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -316,6 +317,20 @@ public final class Archive implements AutoCloseable {
    */
   public List<Misnumbered> append(List<RawEntry> entries) {
     return writer.append(entries);
+  }
+
+  /** Has the accounts of entries that will soon be appended read in the background. Any thread. */
+  public void expect(List<RawEntry> entries, long firstSlot) {
+    background.execute(
+        () -> {
+          List<Hash> tags = new ArrayList<>(entries.size());
+          for (int i = 0; i < entries.size(); i++) {
+            Leaf.wellFormed(entries.get(i).leaf(), firstSlot + i)
+                .ifPresent(leaf -> tags.add(leaf.tag()));
+          }
+          // The append meets any damage again.
+          var _ = ordinals.tryFetch(tags, Runnable::run);
+        });
   }
 
   /**

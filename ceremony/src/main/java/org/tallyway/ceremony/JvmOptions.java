@@ -57,8 +57,8 @@ public final class JvmOptions {
               "-Xms48m -Xmx768m -XX:+UseG1GC -XX:MaxNewSize=48m\n-XX:ParallelGCThreads=2 -XX:ConcGCThreads=1\n";
           // The parallel collector lets promoted garbage fill the whole heap before it looks.
           case WATCH ->
-              "-Xms192m -Xmx%dg -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4\n-XX:+UseTransparentHugePages\n"
-                  .formatted(1 + lanes);
+              "%s -Xmx%dg -XX:+UseG1GC -XX:ParallelGCThreads=4\n-XX:+UseTransparentHugePages\n"
+                  .formatted(roomy ? "-Xms640m -Xmn512m" : "-Xms192m -Xmn128m", 1 + lanes);
           case LOG ->
               alone
                   ? pauseless(memory() >= AMPLE_BYTES_FOR_LOG ? "6g" : "3g")

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -35,9 +37,6 @@ final class Keeper {
   private static final System.Logger LOG = System.getLogger(Keeper.class.getName());
   private static final Duration IDLE = Duration.ofSeconds(1);
   private static final Duration MOST_BETWEEN_RETRIES = Duration.ofSeconds(16);
-
-  /** Keeps a short history from being read all the time. */
-  private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(30);
 
   /** With this many failures in hand, the walks wait. */
   private static final int MAX_RETRIES = 1000;
@@ -91,8 +90,8 @@ final class Keeper {
   void start() {
     chores.repeat(Duration.ZERO, this::placeNext);
     chores.repeat(IDLE, this::retryNext);
-    chores.repeat(BETWEEN_ROUNDS, () -> goRound(Walks::revisiting, this::revisit));
-    chores.repeat(BETWEEN_ROUNDS, () -> goRound(Walks::verifying, this::verify));
+    goRound(Walks::revisiting, this::revisit);
+    goRound(Walks::verifying, this::verify);
   }
 
   void keep(String list, Catalog whole) {
@@ -167,17 +166,33 @@ final class Keeper {
         .thenCompose(passed -> passed ? completedFuture(Duration.ZERO) : placeFirst(stops));
   }
 
-  private CompletableFuture<Duration> goRound(
+  private void goRound(
       Function<Walks, Walk> kind, Function<Walk.Stop, CompletableFuture<Duration>> step) {
-    List<Walk> round = walks.values().stream().map(kind).toList();
-    for (Walk walk : round) {
+    var passMs = new AtomicLong();
+    chores.repeat(
+        ScrubRest.LEAST,
+        () ->
+            nextInRound(walks.values().stream().map(kind).toList())
+                .map(
+                    stop ->
+                        step.apply(stop)
+                            .whenComplete((pause, _) -> passMs.addAndGet(pause.toMillis())))
+                .orElseGet(
+                    () ->
+                        completedFuture(ScrubRest.after(Duration.ofMillis(passMs.getAndSet(0))))));
+  }
+
+  /** Asking a catalog may read the disk, so those that have ended are asked last. */
+  private static Optional<Walk.Stop> nextInRound(List<Walk> round) {
+    for (Walk walk :
+        round.stream().sorted(Comparator.comparing(each -> each.remaining() == 0)).toList()) {
       Optional<Walk.Stop> stop = walk.peek();
       if (stop.isPresent()) {
-        return step.apply(stop.get());
+        return stop;
       }
     }
     round.stream().filter(walk -> walk.remaining() == 0).forEach(walk -> walk.moveTo(0, true));
-    return completedFuture(BETWEEN_ROUNDS);
+    return Optional.empty();
   }
 
   private CompletableFuture<Duration> revisit(Walk.Stop stop) {

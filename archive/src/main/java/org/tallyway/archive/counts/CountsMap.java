@@ -440,6 +440,9 @@ public final class CountsMap implements Stored {
       }
     }
     long bytes = SCRUB_BYTES_FOR_TILE;
+    if (store.sweep.isSound(store.tree.branch(lowest))) {
+      return bytes + store.tree.place(lowest).rows() * Rows.BYTES;
+    }
     for (int slot = 0; slot < Tile.WIDTH; slot++) {
       if (!store.tree.place(lowest.child(slot)).incomplete()) {
         bytes += (long) store.content(lowest.child(slot)).length * Long.BYTES;

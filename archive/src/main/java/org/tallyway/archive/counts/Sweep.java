@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.runtime.store.DamagedException;
@@ -82,6 +84,23 @@ final class Sweep {
     var drafts = new ArrayList<Supplier<Draft>>();
     tiles.forEach(tile -> drafts.add(() -> draft(tile, true, tile.rows().unsweptSlots())));
     store(drafts);
+  }
+
+  /** Whether a tile's records all read well and have been hashed, which two reads mostly show. */
+  boolean isSound(Branch tile) {
+    TileRows rows = tile.rows();
+    return IntStream.range(0, Tile.WIDTH).noneMatch(rows::isUnchecked)
+        && Stream.of(
+                read(
+                    bases,
+                    slot -> rows.records(slot).baseAt(),
+                    slot -> rows.records(slot).baseRows()),
+                read(
+                    patches,
+                    slot -> rows.records(slot).patchAt(),
+                    slot -> rows.records(slot).patchRows()))
+            .flatMap(Arrays::stream)
+            .noneMatch(Sweep::isUnreadable);
   }
 
   /** By then a bucket's patches have cost as much as its base, which keeps their sum least. */

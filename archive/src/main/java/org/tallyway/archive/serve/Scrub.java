@@ -3,6 +3,7 @@ package org.tallyway.archive.serve;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import org.tallyway.objects.ScrubRest;
 import org.tallyway.runtime.Loop;
 
 /** Has a node's archives check their files, slowly and for ever. */
@@ -12,13 +13,11 @@ final class Scrub {
   /** At most 4 MiB a second, which reads a year of the design load in two weeks. */
   private static final long STEP_BYTES = 1 << 20;
 
-  /** Keeps a small archive from being read all the time. */
-  private static final Duration PASS_PAUSE = Duration.ofSeconds(30);
-
   private final Loop loop;
   private final Shelf shelf;
   private final Executor worker;
   private int lane;
+  private long steps;
 
   Scrub(Loop loop, Shelf shelf, Executor worker) {
     this.worker = worker;
@@ -39,6 +38,8 @@ final class Scrub {
     if (done) {
       lane = (lane + 1) % shelf.lanes();
     }
-    after(done && lane == 0 ? PASS_PAUSE : STEP_PAUSE);
+    Duration pass = STEP_PAUSE.multipliedBy(++steps);
+    steps = done && lane == 0 ? 0 : steps;
+    after(steps == 0 ? ScrubRest.after(pass) : STEP_PAUSE);
   }
 }

@@ -2,6 +2,8 @@ package org.tallyway.cli.scale;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.tallyway.sandbox.scale.Findings;
 import org.tallyway.sandbox.scale.Restart;
 import org.tallyway.sandbox.scale.Site;
@@ -15,8 +17,8 @@ import picocli.CommandLine.Parameters;
         "Kill a log replica or a watch, start it, and time it until it proves the newest seal.",
     footer = "  tallyway scale restart log-0-1")
 final class RestartCommand extends ScenarioCommand {
-  @Parameters(paramLabel = "NAME", description = "The node.")
-  private String node = "";
+  @Parameters(paramLabel = "NAME", arity = "1..*", description = "The node, or all of a lane's.")
+  private List<String> nodes = new ArrayList<>();
 
   @Option(
       names = "--empty",
@@ -28,6 +30,6 @@ final class RestartCommand extends ScenarioCommand {
 
   @Override
   Findings runOn(Site site) throws IOException, InterruptedException {
-    return Restart.run(site, node, empty, Duration.ofSeconds(timeoutSeconds));
+    return Restart.run(site, nodes, empty, Duration.ofSeconds(timeoutSeconds));
   }
 }

@@ -3,7 +3,9 @@ package org.tallyway.log.book;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.tallyway.archive.pack.BeingFetched;
 import org.tallyway.log.ids.IdSecret;
 import org.tallyway.log.ids.Placement;
@@ -18,13 +20,14 @@ import org.tallyway.runtime.store.ObjectRead;
  * bytes, and are seldom read. Every replica makes the same objects. Any thread may read.
  */
 public final class PackedHandlings {
-  /** A read that has to fetch is run again for each block that it lacks, up to 256 times. */
+  /** A long list needs 128 at a time, and a leader works on two at once. */
   private static final int KEPT_BLOCKS = 320;
 
   private record Opened(long lastSlot, List<StoredHandlings.Span> spans) {}
 
   private final StoredIds ids;
   private final LinkedHashMap<Long, byte[]> fetched = new LinkedHashMap<>();
+  private final Map<Long, CompletableFuture<Boolean>> coming = new ConcurrentHashMap<>();
   private volatile Opened latest = new Opened(-1, List.of());
 
   public PackedHandlings(StoredIds ids) {
@@ -73,6 +76,10 @@ public final class PackedHandlings {
         return kept;
       }
     }
+    CompletableFuture<Boolean> underWay = coming.get(stub.lastSlot());
+    if (underWay != null) {
+      throw new BeingFetched(underWay);
+    }
     IdSecret secret = secret();
     CompletableFuture<ObjectRead<byte[]>> read =
         ids.world()
@@ -85,7 +92,9 @@ public final class PackedHandlings {
     if (read.isDone() && read.join() instanceof ObjectRead.Found<byte[]>(var text)) {
       return text;
     }
-    throw new BeingFetched(read.thenApply(result -> keep(stub, result)));
+    CompletableFuture<Boolean> arrived = read.thenApply(result -> keep(stub, result));
+    coming.put(stub.lastSlot(), arrived);
+    throw new BeingFetched(arrived.whenComplete((_, _) -> coming.remove(stub.lastSlot(), arrived)));
   }
 
   private boolean keep(BlockStub stub, ObjectRead<byte[]> read) {

@@ -57,14 +57,6 @@ public final class IdIndex {
     return newest.since(nextSlot - OLDEST_LOOK_UP_SLOTS, nextSlot);
   }
 
-  /**
-   * Whether a leader may still put a look-up in a command. At most three generations have then
-   * followed it, and every replica has four in memory, so none reads a volume to apply it.
-   */
-  public boolean isFresh(long absentBelow) {
-    return absentBelow >= runStarts.getFirst();
-  }
-
   /** Makes {@link #claim} quicker for these ids, by fetching their memory all at once. */
   public void expect(List<IdKey> ids) {
     generations.forEach(generation -> generation.ids().expect(ids));
@@ -104,6 +96,7 @@ public final class IdIndex {
       inRun = 0;
       runStarts.remove();
       runStarts.add(slot);
+      stored.freshFrom = runStarts.getFirst();
     }
   }
 

@@ -83,6 +83,9 @@ public final class StoredIds implements AutoCloseable {
   private volatile boolean opened;
   private volatile long completeBelow;
 
+  /** The {@link IdIndex} moves it. */
+  volatile long freshFrom;
+
   /** It answers nothing until it has been {@link #open}ed. */
   public StoredIds(KeyValue index, IdWorld world, Guard guard, long completeBelow) {
     this.index = index;
@@ -177,6 +180,14 @@ public final class StoredIds implements AutoCloseable {
   /** Every id with a slot below this one can be found. */
   public long completeBelow() {
     return completeBelow;
+  }
+
+  /**
+   * Whether a leader may still put a look-up in a command. At most three quarters of a volume have
+   * then followed it, so every replica applies it from memory.
+   */
+  public boolean isFresh(long absentBelow) {
+    return absentBelow >= freshFrom;
   }
 
   /** Says that every id below this slot has been added. */

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +30,7 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.windows.Obstacle;
 import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.Batcher;
 import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
@@ -43,9 +47,14 @@ public final class Issuer {
    * absentBelow}.
    *
    * @param held what it holds in {@link NewAccounts}
+   * @param ifStale runs in place of {@code ended} if its look-up grows too old in the queue
    */
   private record Submission(
-      Rows rows, long absentBelow, List<Hash> held, Consumer<Outcome<List<Fate>>> ended) {}
+      Rows rows,
+      long absentBelow,
+      List<Hash> held,
+      Consumer<Outcome<List<Fate>>> ended,
+      Runnable ifStale) {}
 
   /**
    * One round at a time. A round costs the same however little it carries, and so does each call
@@ -117,6 +126,7 @@ public final class Issuer {
       Priority priority,
       Executor front,
       Consumer<Outcome<List<Fate>>> ended) {
+    Runnable decline = () -> ended.accept(new Outcome.NotLeader<>(Optional.empty()));
     Runnable submit =
         () -> {
           LaneMachine machine = leadingMachine().orElse(null);
@@ -127,12 +137,12 @@ public final class Issuer {
             if (sorted.contested().isEmpty()
                 && sorted.shutOut().isEmpty()
                 && batcherFor(priority)
-                    .offer(new Submission(rows, absentBelow, sorted.rows(), ended))) {
+                    .offer(new Submission(rows, absentBelow, sorted.rows(), ended, decline))) {
               return;
             }
             newAccounts.release(sorted.rows());
           }
-          ended.accept(new Outcome.NotLeader<>(Optional.empty()));
+          decline.run();
         };
     afterWriters(
         store,
@@ -266,7 +276,11 @@ public final class Issuer {
               fit.size() == rows.size() ? rows : Rows.of(fit),
               absentBelow,
               sorted.rows(),
-              outcome -> front.execute(() -> ended(fit, outcome)));
+              outcome -> front.execute(() -> ended(fit, outcome)),
+              () ->
+                  machine
+                      .store()
+                      .whenWritten(() -> front.execute(() -> issue(fit, priority, front))));
       if (!fit.isEmpty() && !batcherFor(priority).offer(submission)) {
         newAccounts.release(sorted.rows());
         finishLater(fit, front, NoReceiptResults::overloaded);
@@ -378,6 +392,8 @@ public final class Issuer {
   }
 
   private final class Commands implements Batcher.Codec<Submission, List<Fate>> {
+    private final Set<Submission> stale = Collections.newSetFromMap(new IdentityHashMap<>());
+
     @Override
     public int size(Submission submission) {
       return submission.rows().bytes();
@@ -386,8 +402,14 @@ public final class Issuer {
     @Override
     public byte[] encode(List<Submission> submissions) {
       List<Command.IssueTracked.Part> parts = new ArrayList<>(submissions.size());
-      long absentBelow = Long.MAX_VALUE;
+      long absentBelow = Decoder.MAX_NUMBER;
       for (Submission submission : submissions) {
+        if (lane.machine()
+            .filter(its -> !its.store().ids().isFresh(submission.absentBelow()))
+            .isPresent()) {
+          stale.add(submission);
+          continue;
+        }
         absentBelow = Math.min(absentBelow, submission.absentBelow());
         parts.add(submission.rows().asPart());
       }
@@ -402,6 +424,10 @@ public final class Issuer {
       int first = 0;
       for (Submission submission : submissions) {
         newAccounts.release(submission.held());
+        if (!stale.isEmpty() && stale.remove(submission)) {
+          submission.ifStale().run();
+          continue;
+        }
         int end = first + submission.rows().size();
         submission
             .ended()

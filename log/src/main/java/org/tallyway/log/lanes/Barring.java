@@ -93,6 +93,9 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
 
   private CompletableFuture<?> submit(Command.Bar command) {
     return keeper.holdsWholeHistory()
+            && lane.machine()
+                .filter(its -> its.store().ids().isFresh(command.absentBelow()))
+                .isPresent()
         ? lane.replica().submit(command.toBytes())
         : CompletableFuture.completedFuture(null);
   }

@@ -9,6 +9,7 @@ import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.sandbox.cluster.Readiness;
@@ -30,35 +31,52 @@ public final class Restart {
   /**
    * @param empty whether the node loses its disk, and so must copy everything
    */
-  public static Report run(Site site, String name, boolean empty, Duration patience)
+  public static Report run(Site site, List<String> names, boolean empty, Duration patience)
       throws IOException, InterruptedException {
-    LocalNode local = site.node(name);
-    if (!site.archives().contains(local.node().url())) {
-      throw new ConfigException(name, "it keeps no archive", "Name a log node or a watch.");
+    List<LocalNode> nodes = names.stream().distinct().map(site::node).toList();
+    for (LocalNode local : nodes) {
+      if (!site.archives().contains(local.node().url())) {
+        throw new ConfigException(
+            local.node().name(), "it keeps no archive", "Name a log node or a watch.");
+      }
     }
-    local.process().ifPresent(ProcessHandle::destroyForcibly);
-    while (local.running()) {
+    if (empty && nodes.size() > 1) {
+      throw new ConfigException("--empty", "it could delete every copy", "Name one node.");
+    }
+    nodes.forEach(local -> local.process().ifPresent(ProcessHandle::destroyForcibly));
+    while (nodes.stream().anyMatch(LocalNode::running)) {
       Thread.sleep(POLL);
     }
     if (empty) {
-      FileTrees.delete(site.cluster().config(local.node()).dataDir());
+      FileTrees.delete(site.cluster().config(nodes.getFirst().node()).dataDir());
     }
-    int lane = local.node().group();
+    int lane = nodes.getFirst().node().group();
     LaneStatus sealed = site.board().status(0, false).join().status().lane(lane);
-    var lastSlot = LeavesRequest.of(lane, Windows.firstSlot(sealed.sealedWindows()) - 1);
-    var archive = new HttpArchive(site.http(), site.genesis(), _ -> List.of(local.node().url()));
+    // Several nodes may be a whole lane, which is back only once it seals again.
+    long windows = sealed.sealedWindows() + (nodes.size() > 1 ? 1 : 0);
+    var lastSlot = LeavesRequest.of(lane, Windows.firstSlot(windows) - 1);
+
     var clock = new Stopwatch();
-    local.start();
+    for (LocalNode local : nodes) {
+      local.start();
+    }
     site.cluster().describe();
     boolean back = false;
     while (!back && !clock.isPast(patience)) {
       Thread.sleep(POLL);
-      back =
-          Readiness.ask(site.http(), List.of(local.node())).getFirst().ready()
-              && archive.leaves(lastSlot).join().isPresent();
+      back = nodes.stream().allMatch(local -> proves(site, local.node(), lastSlot));
     }
+
     var faults = new Counts();
     faults.unless(back, "the node did not come back in time");
     return new Report(sealed.decisions(), sealed.sealedWindows(), clock.millis(), faults.byName());
+  }
+
+  private static boolean proves(Site site, Node node, LeavesRequest leaves) {
+    return Readiness.ask(site.http(), List.of(node)).getFirst().ready()
+        && new HttpArchive(site.http(), site.genesis(), _ -> List.of(node.url()))
+            .leaves(leaves)
+            .join()
+            .isPresent();
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
@@ -61,7 +62,7 @@ final class ChunkFetch {
   private final WindowRecord window;
   private final int first;
   private final int end;
-  private final Runnable onDone;
+  private final Consumer<ChunkFetch> onDone;
   private final List<RawEntry> entries = new ArrayList<>();
   private int source;
   private int limit = EntryPage.MAX_ENTRIES;
@@ -83,7 +84,7 @@ final class ChunkFetch {
       LostLeaves leaves,
       WindowRecord window,
       int first,
-      Runnable onDone) {
+      Consumer<ChunkFetch> onDone) {
     this.loop = loop;
     this.sources = sources;
     this.prosecutor = prosecutor;
@@ -127,6 +128,10 @@ final class ChunkFetch {
 
   WindowRecord window() {
     return window;
+  }
+
+  int size() {
+    return end - first;
   }
 
   int end() {
@@ -235,7 +240,7 @@ final class ChunkFetch {
       entries.addAll(run.subList(known, run.size()));
       if (isDone()) {
         stopDemanding();
-        onDone.run();
+        onDone.accept(this);
       }
     }
   }

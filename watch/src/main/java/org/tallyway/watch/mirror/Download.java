@@ -5,6 +5,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.store.Prefetch;
+import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.runtime.Loop;
@@ -14,6 +16,11 @@ import org.tallyway.watch.board.Prosecutor;
 public final class Download {
   /** Enough to keep a source, the checks and the writer all busy, in about 20 MB. */
   private static final int CHUNKS_AHEAD = 8;
+
+  /** An old window is small and comes from a store, so a new watch asks for more at once. */
+  private static final int OLD_CHUNKS_AHEAD = 32;
+
+  private static final int OLD_AFTER_WINDOWS = 1000;
 
   /** The next entries of a window, which may be none. */
   public record Chunk(WindowRecord window, List<RawEntry> entries, boolean endsWindow) {}
@@ -74,14 +81,30 @@ public final class Download {
   }
 
   private void fetchAhead() {
-    while (ahead.size() < CHUNKS_AHEAD && nextWindow < archive.mirroredWindows()) {
+    while (hasRoom() && nextWindow < archive.mirroredWindows()) {
       WindowRecord window = archive.record(nextWindow).orElseThrow();
       var fetch =
-          new ChunkFetch(loop, sources, prosecutor, lost, leaves, window, nextIndex, onReady);
+          new ChunkFetch(loop, sources, prosecutor, lost, leaves, window, nextIndex, this::arrived);
       ahead.add(fetch);
       nextWindow += fetch.endsWindow() ? 1 : 0;
       nextIndex = fetch.endsWindow() ? 0 : fetch.end();
       fetch.start();
     }
+  }
+
+  private boolean hasRoom() {
+    return ahead.size() < CHUNKS_AHEAD
+        || (ahead.size() < OLD_CHUNKS_AHEAD
+            && nextWindow + OLD_AFTER_WINDOWS < archive.mirroredWindows()
+            && ahead.stream().mapToInt(ChunkFetch::size).sum()
+                < CHUNKS_AHEAD * EntryPage.MAX_ENTRIES);
+  }
+
+  /** Reading accounts is half of the writer's work, so it is done while a chunk waits its turn. */
+  private void arrived(ChunkFetch chunk) {
+    if (!chunk.equals(ahead.peekFirst()) && chunk.size() >= Prefetch.AT_ONCE) {
+      archive.expect(chunk.entries(), chunk.window().firstSlot() + chunk.end() - chunk.size());
+    }
+    onReady.run();
   }
 }

@@ -66,8 +66,9 @@ public final class WatchNode {
   /** A watch further behind than this is not ready. */
   private static final Duration READY_LAG = Duration.ofSeconds(30);
 
-  /** One for seals and one for syncs, so that neither delays the other. */
-  private static final int ARCHIVE_THREADS = 2;
+  /** One for seals and one for syncs, so that neither delays the other, and some to read ahead. */
+  private static final int ARCHIVE_THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 3, 8);
 
   private static final int READER_THREADS = 2;
 

@@ -21,7 +21,7 @@ final class Release {
     return home;
   }
 
-  private static synchronized String folder() throws IOException, InterruptedException {
+  static synchronized String folder() throws IOException, InterruptedException {
     if (built == null) {
       Path folder = Files.createDirectories(Cluster.ROOT.resolve("e2e/target/archive"));
       FileTrees.delete(folder);

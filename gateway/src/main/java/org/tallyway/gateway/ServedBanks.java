@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.BankMeter;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.protocol.decision.BankKey;
@@ -140,7 +141,11 @@ final class ServedBanks {
             bank.settings().name(),
             keys.confirmed(bank.settings().name()).orElse(null),
             bank.settings().waitForSeal(),
-            new BankDesk(loop, bank.adapter().on(loop), bank.lacking()));
+            new BankDesk(
+                loop,
+                bank.adapter().on(loop),
+                bank.lacking(),
+                new BankMeter(context.metrics(), bank.settings().name())));
     onAllLoops.add(served);
     return served;
   }

@@ -2,9 +2,12 @@ package org.tallyway.replication;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.PrivateFiles;
@@ -29,11 +32,25 @@ public final class GroupMarker {
 
   /** Moves a founder's marker from where init and packs put it to the data directory in use. */
   public static void fetch(NodeConfig node) throws IOException {
-    Path usual = in(node.resolve(PartyDirectory.usualDataDir(node.name())));
-    if (Files.exists(usual)) {
-      PrivateFiles.createDirectory(node.dataDir());
-      // Moving a file onto itself does nothing.
-      Files.move(usual, in(node.dataDir()), StandardCopyOption.REPLACE_EXISTING);
+    PartyDirectory files = node.files();
+    for (Path base : List.of(files.root(), files.state())) {
+      Path usual = in(base.resolve(PartyDirectory.usualDataDir(node.name())));
+      if (Files.exists(usual)) {
+        PrivateFiles.createDirectory(node.dataDir());
+        move(usual, in(node.dataDir()));
+      }
+    }
+  }
+
+  /** Moving a file onto itself does nothing. */
+  private static void move(Path marker, Path to) throws IOException {
+    try {
+      Files.move(marker, to, StandardCopyOption.REPLACE_EXISTING);
+    } catch (FileSystemException readOnly) {
+      throw new ConfigException(
+          marker,
+          "it cannot be moved, and left there it would let a lost disk begin the group again",
+          "Move the pack's data folder into " + PartyDirectory.STATE_VARIABLE + ".");
     }
   }
 

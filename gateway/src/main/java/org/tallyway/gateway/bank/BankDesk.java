@@ -18,6 +18,7 @@ import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.runtime.flow.Countdown;
+import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.Deadlines;
 import org.tallyway.spend.OpenClaim;
@@ -70,6 +71,7 @@ public final class BankDesk {
 
   private final Loop loop;
   private final Bank bank;
+  private final BankMeter meter;
   private final Optional<String> lacking;
   private String railName = "";
   private long rail;
@@ -82,14 +84,15 @@ public final class BankDesk {
   private final Conveyor<Enquiry> fences;
 
   public BankDesk(Loop loop, Bank bank) {
-    this(loop, bank, Optional.empty());
+    this(loop, bank, Optional.empty(), new BankMeter(new Metrics(), ""));
   }
 
   /**
    * @param lacking what its settings must say before the bank is sent anything new. It is still
    *     asked about what it has.
    */
-  public BankDesk(Loop loop, Bank bank, Optional<String> lacking) {
+  public BankDesk(Loop loop, Bank bank, Optional<String> lacking, BankMeter meter) {
+    this.meter = meter;
     this.lacking = lacking;
     this.loop = loop;
     this.bank = bank;
@@ -390,6 +393,7 @@ public final class BankDesk {
         transfers,
         (answer, index) -> {
           bankHealth.heard(answer);
+          meter.answered(answer, loop.nanoTime() - now.nanos());
           oneMore.run();
           // A second answer for one transfer finds its caller gone.
           callers.set(index, BankDesk::answeredTwice).accept(answer);

@@ -29,6 +29,7 @@ import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.Gateway;
 import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.BankMeter;
 import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.board.BoardFollower;
 import org.tallyway.gateway.board.VouchFeed;
@@ -165,7 +166,10 @@ final class PaymentSide {
                     stage.bankKey,
                     patientBanks.contains(name),
                     new BankDesk(
-                        loop, line.adapterOn(loop), Optional.ofNullable(lacking.get(name))))));
+                        loop,
+                        line.adapterOn(loop),
+                        Optional.ofNullable(lacking.get(name)),
+                        new BankMeter(new Metrics(), name)))));
     var boardFollower =
         new BoardFollower(
             loop,

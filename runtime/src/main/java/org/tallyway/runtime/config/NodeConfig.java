@@ -71,13 +71,17 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
   }
 
   public Path dataDir() {
-    return resolve(settings.dataDir());
+    return resolve(files.state(), settings.dataDir());
   }
 
   /** A path from the settings, which may be relative to the party's directory. */
   public Path resolve(String path) {
+    return resolve(files.root(), path);
+  }
+
+  private Path resolve(Path from, String path) {
     try {
-      return files.root().resolve(path).toAbsolutePath();
+      return from.resolve(path).toAbsolutePath();
     } catch (InvalidPathException e) {
       throw new ConfigException(
           files.settings(name()), "a path holds a character that no file name may", "Correct it.");

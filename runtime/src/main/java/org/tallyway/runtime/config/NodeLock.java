@@ -36,7 +36,7 @@ public final class NodeLock implements AutoCloseable {
   /** Takes the lock for this process, or refuses because the node is in use. */
   public static NodeLock acquire(PartyDirectory files, String node) {
     Path file = file(files, node);
-    PrivateFiles.createDirectory(files.root().resolve("run"));
+    PrivateFiles.createDirectory(files.state().resolve("run"));
     try {
       FileChannel channel = FileChannel.open(file, CREATE, WRITE);
       if (channel.tryLock(CLAIMED, 1, false) == null) {
@@ -97,6 +97,6 @@ public final class NodeLock implements AutoCloseable {
   }
 
   private static Path file(PartyDirectory files, String node) {
-    return files.root().resolve("run").resolve(node + ".pid");
+    return files.state().resolve("run").resolve(node + ".pid");
   }
 }

@@ -13,6 +13,9 @@ import java.util.stream.Stream;
  * {@code data} holds state only.
  */
 public record PartyDirectory(Path root) {
+  /** Names the directory for all that a node writes, so that its party's can be read-only. */
+  public static final String STATE_VARIABLE = "TALLYWAY_STATE_DIR";
+
   private static final String PARTIES = "parties";
 
   /** Where a sandbox deployment, which holds every party's files, keeps one party's. */
@@ -39,6 +42,11 @@ public record PartyDirectory(Path root) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Where nodes write: the root, unless {@link #STATE_VARIABLE} is set. */
+  public Path state() {
+    return root.resolve(System.getenv().getOrDefault(STATE_VARIABLE, ""));
   }
 
   public Path trust() {
@@ -112,15 +120,15 @@ public record PartyDirectory(Path root) {
   }
 
   public Path knownReplicas(String node) {
-    return node(node).resolve("replicas.json");
+    return learntBy(node).resolve("replicas.json");
   }
 
   public Path retirements(String node) {
-    return node(node).resolve("retirements.json");
+    return learntBy(node).resolve("retirements.json");
   }
 
   public Path amendments(String node) {
-    return node(node).resolve("amendments.json");
+    return learntBy(node).resolve("amendments.json");
   }
 
   public Path credentials(String node) {
@@ -130,5 +138,9 @@ public record PartyDirectory(Path root) {
   /** A board node's signing key, or a watch's vouch key. */
   public Path nodeKey(String node) {
     return node(node).resolve("node.key");
+  }
+
+  private Path learntBy(String node) {
+    return state().resolve("nodes").resolve(node);
   }
 }

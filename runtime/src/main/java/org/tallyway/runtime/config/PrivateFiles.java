@@ -18,6 +18,11 @@ import java.util.Set;
 public final class PrivateFiles {
   private static final Set<PosixFilePermission> OWNER =
       PosixFilePermissions.fromString("rwx------");
+
+  /** A mounted secret belongs to root, and the node reads it through its group. */
+  private static final Set<PosixFilePermission> OWNER_AND_GROUP =
+      PosixFilePermissions.fromString("rwxr-----");
+
   private static final long MAX_BYTES = 16 << 20;
 
   private PrivateFiles() {}
@@ -39,11 +44,11 @@ public final class PrivateFiles {
     }
   }
 
-  /** Reads a secret, and refuses one that other users could have read. */
+  /** Reads a secret, and refuses one that users outside its group could have read. */
   public static String readSecret(Path file, String ifMissing) {
     byte[] content = read(file, ifMissing);
     try {
-      if (!OWNER.containsAll(Files.getPosixFilePermissions(file))) {
+      if (!OWNER_AND_GROUP.containsAll(Files.getPosixFilePermissions(file))) {
         throw new ConfigException(file, "other users have access to it", "Run chmod 600 on it.");
       }
     } catch (IOException e) {

@@ -79,6 +79,8 @@ class CallersTest {
               "--reason",
               "closed & gone")
           .expect(0);
+      Files.writeString(cluster.file("out.jsonl"), receiptsOut.out());
+      cluster.run("cancel", "out.jsonl", "--reason", "by hand").expect(0);
       cluster.run("token", "revoke", "engine").expect(0);
       assertThat(Web.get(cluster.url(Role.LOG), "/v1/payouts?id=kept", engine).status())
           .isEqualTo(401);
@@ -105,6 +107,7 @@ class CallersTest {
               "ann cancel 100 times",
               "bob unfreeze",
               "payment-side:admin record_return closed & gone",
+              "payment-side:gateway cancel by hand",
               "operator revoke_token");
 
       asDocumented(cluster, "/v1/tokens", "name");

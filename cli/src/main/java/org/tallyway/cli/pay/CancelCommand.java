@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
 import org.tallyway.client.gateway.PaymentResult;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 /** {@code tallyway cancel}. */
 @Command(
@@ -18,9 +20,11 @@ import picocli.CommandLine.Command;
     },
     footer = "  tallyway cancel unpaid.jsonl")
 public final class CancelCommand extends ReceiptsCommand {
+  @Mixin ReasonOption reason = new ReasonOption();
+
   @Override
   Pipeline.Job<String, PaymentResult> job(TallywayClient client) {
-    return new Cancelling(client);
+    return new Cancelling(client, reason.text());
   }
 
   static ResultLine line(long number, @Nullable String id, PaymentResult result) {
@@ -30,11 +34,12 @@ public final class CancelCommand extends ReceiptsCommand {
         : line;
   }
 
-  private record Cancelling(TallywayClient client) implements Pipeline.Job<String, PaymentResult> {
+  private record Cancelling(TallywayClient client, String reason)
+      implements Pipeline.Job<String, PaymentResult> {
     @Override
     public CompletableFuture<List<Outcome<PaymentResult>>> send(
         List<String> receipts, Duration patience, Runnable underWay) {
-      return client.cancel(receipts, patience, underWay);
+      return client.cancel(receipts, reason, patience, underWay);
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -21,11 +22,12 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
   private final String path;
   private final List<Server> servers;
   private final String token;
-  private boolean forLog;
+  private final UnaryOperator<Request> touch;
   private final Route anyGateway;
   private final Detours detours;
 
   PaymentsApi(String path, List<Server> servers, String token, int firstTurn) {
+    touch = UnaryOperator.identity();
     this.path = path;
     this.servers = servers;
     this.token = token;
@@ -33,10 +35,14 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
     detours = new Detours(servers);
   }
 
-  /** Tells the gateways that the log makes these requests. */
-  PaymentsApi forLog() {
-    forLog = true;
-    return this;
+  /** The same way to the gateways, with a last touch to each request. */
+  PaymentsApi(PaymentsApi plain, UnaryOperator<Request> touch) {
+    this.touch = touch;
+    path = plain.path;
+    servers = plain.servers;
+    token = plain.token;
+    anyGateway = plain.anyGateway;
+    detours = plain.detours;
   }
 
   boolean hasDetours() {
@@ -60,8 +66,7 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
   @Override
   public Request request(URI server, List<Presented> receipts, Duration timeout) {
     byte[] body = Json.list("receipts", receipts, Presented::write);
-    Request request = Request.post(server, path, body, timeout).withToken(token);
-    return forLog ? request.withHeader(Presented.FOR_LOG_HEADER, "1") : request;
+    return touch.apply(Request.post(server, path, body, timeout).withToken(token));
   }
 
   @Override

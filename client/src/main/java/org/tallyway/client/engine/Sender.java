@@ -1,5 +1,8 @@
 package org.tallyway.client.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -8,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -86,8 +90,8 @@ public final class Sender {
     cancellations =
         new PaymentsApi("/v1/cancellations", gateways, endpoints.gateways().token(), firstTurn);
     logsCancellations =
-        new PaymentsApi("/v1/cancellations", gateways, endpoints.gateways().token(), firstTurn)
-            .forLog();
+        new PaymentsApi(
+            cancellations, request -> request.withHeader(Presented.FOR_LOG_HEADER, "1"));
   }
 
   /** A sender over real sockets. */
@@ -286,6 +290,26 @@ public final class Sender {
 
   public void cancel(List<String> receipts, Duration patience, Progress<PaymentResult> progress) {
     cancel(cancellations, receipts, patience, progress);
+  }
+
+  /** The same, with a reason for the audit feed. */
+  void cancel(
+      List<String> receipts, String reason, Duration patience, Progress<PaymentResult> progress) {
+    String query = reason.isEmpty() ? "" : "?reason=" + URLEncoder.encode(reason, UTF_8);
+    UnaryOperator<Request> giving =
+        its ->
+            new Request(
+                its.method(),
+                its.server(),
+                its.path() + query,
+                its.headers(),
+                its.body(),
+                its.timeout());
+    cancel(
+        query.isEmpty() ? cancellations : new PaymentsApi(cancellations, giving),
+        receipts,
+        patience,
+        progress);
   }
 
   /** The same for the log, which has recorded who gave the order. */

@@ -246,10 +246,16 @@ public final class TallywayClient implements AutoCloseable {
    */
   public CompletableFuture<List<Outcome<PaymentResult>>> cancel(
       List<String> receipts, Duration patience, Runnable underWay) {
+    return cancel(receipts, "", patience, underWay);
+  }
+
+  /** The same, with a reason for the audit feed. */
+  public CompletableFuture<List<Outcome<PaymentResult>>> cancel(
+      List<String> receipts, String reason, Duration patience, Runnable underWay) {
     return toGateways(
         receipts,
         underWay,
-        (sender, sent, progress) -> sender.cancel(sent, patience, progress),
+        (sender, sent, progress) -> sender.cancel(sent, reason, patience, progress),
         _ -> {});
   }
 

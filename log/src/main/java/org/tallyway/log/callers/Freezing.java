@@ -39,6 +39,9 @@ final class Freezing {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int ID_DIGITS = 16;
 
+  /** For each caller, so that one which runs away does not take another's room. */
+  private static final int MAX_STANDING = 100;
+
   private record Read(Settings heard, Settings inLane, Freezes freezes) {}
 
   private final Lane lane;
@@ -115,6 +118,15 @@ final class Freezing {
   private CompletableFuture<Json.Fields> freeze(
       Caller caller, String bank, String reason, Freezes before) {
     String id = idOf(caller, bank, reason, before);
+    if (before.standing().stream()
+            .filter(its -> its.caller().equals(caller.name()) && !its.id().equals(id))
+            .count()
+        >= MAX_STANDING) {
+      throw new Problem(
+          409,
+          "conflict",
+          "This caller has " + MAX_STANDING + " freezes standing, so nothing more is frozen.");
+    }
     Freeze freeze =
         before
             .find(id)

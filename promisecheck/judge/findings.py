@@ -49,6 +49,7 @@ class Promise(Enum):
     PRIORITY = "cash-outs pass a file, and do not starve it"
     RATE_LIMIT = "gateways keep to a bank's rate limit"
     FUNDS = "an empty funding account only delays"
+    FREEZE = "a freeze stops all but what was granted"
     AGE_LIMIT = "a payout past its age waits for a person"
     PAID_ANEW = "paying anew when invited pays no worker twice"
     MEMORY = "memory is flat"
@@ -61,6 +62,7 @@ OCCASIONAL = {
     Promise.PRIORITY,
     Promise.RATE_LIMIT,
     Promise.FUNDS,
+    Promise.FREEZE,
     Promise.AGE_LIMIT,
     Promise.PAID_ANEW,
     Promise.KEYS,

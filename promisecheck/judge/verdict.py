@@ -10,6 +10,7 @@ from promisecheck.judge.claims import judge_strays
 from promisecheck.judge.client import Facts, Tally, judge_client
 from promisecheck.judge.doubts import judge_stranding
 from promisecheck.judge.findings import OCCASIONAL, Findings, Promise
+from promisecheck.judge.freezes import judge_freezes
 from promisecheck.judge.growth import Growth
 from promisecheck.judge.history import History
 from promisecheck.judge.lies import judge_lies
@@ -99,6 +100,7 @@ def judge(record: Record, timed: bool) -> Verdict:
     spans.finish(statuses, verdict.sights, findings)
     judge_lies(faults, statuses, findings)
     notes = list(play(record.notes)) if record.notes.exists() else []
+    judge_freezes(notes, findings)
     judge_rates(notes, findings)
     judge_retry_after(notes, findings)
     judge_funding(faults, notes, verdict.sights, findings)

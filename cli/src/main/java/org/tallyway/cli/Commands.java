@@ -1,4 +1,5 @@
 package org.tallyway.cli;
+import org.tallyway.cli.adapter.AdapterCommand;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -110,7 +111,8 @@ final class Commands {
     add(Section.OPERATE, "resume", ResumeCommand.class);
     add(Section.OPERATE, "init", InitCommand.class);
     add(Section.OPERATE, "node", NodeCommand.class);
-    add(Section.OPERATE, "amend", AmendCommand.class);
+    add(Section.OPERATE, "adapter", AdapterCommand.class);
+add(Section.OPERATE, "amend", AmendCommand.class);
     add(Section.OPERATE, "member", MemberCommand.class);
     add(Section.OPERATE, "recover", RecoverCommand.class);
     add(Section.OPERATE, "rotate", RotateCommand.class);

@@ -42,7 +42,7 @@ import org.tallyway.gateway.bank.iso.FileBank;
 import org.tallyway.gateway.bank.iso.FileExchange;
 import org.tallyway.gateway.bank.iso.Identifiers;
 import org.tallyway.gateway.bank.iso.LedgerRegister;
-import org.tallyway.gateway.bank.iso.PostalAddress;
+import org.tallyway.gateway.bank.iso.DebtorAddress;
 import org.tallyway.gateway.bank.iso.Share;
 import org.tallyway.gateway.bank.iso.ShareClock;
 import org.tallyway.gateway.bank.keyed.HttpProvider;
@@ -503,7 +503,7 @@ final class BankAdapters {
               Declarations.zone(bank, now()).orElse(ZoneOffset.UTC),
               flag(bank, "sepa_characters"),
               flag(bank, bank.options().containsKey("sepa") ? "sepa" : "sepa_characters"),
-              identifiers(bank));
+              isSet(bank, "sepa_instant"), identifiers(bank));
     } catch (InvalidException invalid) {
       throw wrong(bank, "options", invalid.getMessage(), "Give them as the bank does.");
     }
@@ -522,14 +522,14 @@ final class BankAdapters {
         new SecureRandom());
   }
 
-  private static @Nullable PostalAddress debtorsAddress(BankSettings bank) {
+  private static @Nullable DebtorAddress debtorsAddress(BankSettings bank) {
     List<String> parts =
         Stream.of("debtor_street", "debtor_postcode", "debtor_town", "debtor_country")
             .map(key -> bank.options().getOrDefault(key, ""))
             .toList();
     return parts.stream().allMatch(String::isEmpty)
         ? null
-        : new PostalAddress(parts.get(0), parts.get(1), parts.get(2), parts.get(3));
+        : new DebtorAddress(parts.get(0), parts.get(1), parts.get(2), parts.get(3));
   }
 
   private static Identifiers identifiers(BankSettings bank) {

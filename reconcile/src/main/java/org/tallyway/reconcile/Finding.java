@@ -63,7 +63,8 @@ public record Finding(
     UNREADABLE(
         Severity.BAD_INPUT,
         "Find out from the bank what the line means, mend it or the bank's profile, and run this again."),
-    PART_RETURNED(
+    SETTLED(Severity.NOTE, "They read as paid now."),
+PART_RETURNED(
         Severity.NOTE,
         "If the ledger's total lacks one of them, give the total to `tallyway returned --part`."),
     CUT_REFERENCE(

@@ -1,4 +1,5 @@
 package org.tallyway.reconcile;
+import org.tallyway.protocol.decision.BankCodes;
 
 import java.util.Optional;
 import org.tallyway.protocol.crypto.Hash;
@@ -16,6 +17,11 @@ record Opener(BankKey key, Books books) {
   boolean isFor(String account, Entry entry) {
     return tagOf(account).equals(entry.leaf().tag());
   }
+
+ /** A statement gives an account's number without the routing number that the decision has before it. */
+ String inFull(String account, SlotId slot, Entry entry) {
+   return isFor(account, entry) ? account : byLoggedKey(slot).map(Decision::account).filter(decided -> BankCodes.withoutRoutingNumber(decided).equalsIgnoreCase(account)).orElse(account);
+ }
 
   Optional<Entry> entry(SlotId slot) {
     return slot.lane() < books.lanes()
@@ -45,7 +51,7 @@ record Opener(BankKey key, Books books) {
   Optional<Decision> byLine(Booking line, SlotId slot) {
     return line.account().isEmpty()
         ? byLoggedKey(slot)
-        : entry(slot).flatMap(entry -> byAccount(line.account(), entry));
+        : entry(slot).flatMap(entry -> byAccount(inFull(line.account(), slot, entry), entry));
   }
 
   /** For a decision whose account the statement does not give. */

@@ -92,7 +92,14 @@ final class PaymentLines {
     return firstTransferLine != null || credits.size() + fees < lineCount;
   }
 
-  boolean hasOnlyFees() {
+  /** Whether the ledger still waits for the bank, and all that any statement shows is one clear debit of just what was decided, to its account. Call it after {@link #finish}. */
+ boolean isCleanlyBookedAndUnsettled() {
+   if (incomplete || lineCount - fees != 1 || debits.size() != 1 || claim().flatMap(HandOvers.Item::fate).isPresent()) { return false; }
+   Booking debit = debits.getFirst();
+   return debit.isClearDebit() && !debit.account().isEmpty() && remembered.stream().allMatch(other -> other.movesSameMoneyAs(debit) && other.day().equals(debit.day()));
+ }
+
+ boolean hasOnlyFees() {
     return fees == lineCount;
   }
 
@@ -286,11 +293,12 @@ final class PaymentLines {
       }
       return opened;
     }
-    if (!opener.isFor(line.account(), entry)) {
+    String account = opener.inFull(line.account(), slot, entry);
+ if (!opener.isFor(account, entry)) {
       toOtherAccounts.add(line);
       return Optional.empty();
     }
-    Optional<Decision> opened = opener.byAccount(line.account(), entry);
+    Optional<Decision> opened = opener.byAccount(account, entry);
     if (opened.isEmpty()) {
       report(
           Finding.Type.UNBACKED,

@@ -1,4 +1,6 @@
 package org.tallyway.reconcile;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -37,6 +39,7 @@ public final class Reconciliation {
   private final FileSums sums;
   private final StrayDebits strays = new StrayDebits();
   private final List<Return> returns = new ArrayList<>();
+ private final NavigableSet<SlotId> unsettled = new TreeSet<>();
   private final Set<String> currencies = new HashSet<>();
   private final Set<SlotId> listedOnlyByFees = new HashSet<>();
 
@@ -154,7 +157,10 @@ public final class Reconciliation {
     return List.copyOf(returns);
   }
 
-  public long matched() {
+  /** The payments that are cleanly booked, and for which the ledger still awaits the bank's answer. There are none if a line is unreadable, since it may be a return. */
+ public NavigableSet<SlotId> unsettled() { return someLineIsUnreadable ? new TreeSet<>() : unsettled; }
+
+ public long matched() {
     return matched;
   }
 
@@ -231,7 +237,8 @@ public final class Reconciliation {
       return;
     }
     payment.finish().ifPresent(back -> returns.add(new Return(payment.slot(), back, "")));
-    matched += payment.matched();
+    if (payment.isCleanlyBookedAndUnsettled()) { unsettled.add(payment.slot()); }
+matched += payment.matched();
     namesPayments = true;
     namesThisBanksPayments |= payment.wentToThisBank();
     if (payment.hasOnlyFees()) {

@@ -143,7 +143,7 @@ public final class BankDesk {
   }
 
   public Carriage carriageOf(Decision decision) {
-    return Carriage.of(decision.kind(), bank);
+    return Carriage.of(decision, bank);
   }
 
   /** The decision as its transfer is to have it. */

@@ -11,9 +11,12 @@ public enum Carriage {
   AS_PAYMENT,
   /** It is spent in the ledger, and the bank hears nothing. */
   RECORDED,
-  REFUSED;
+  /** The bank takes back the payment that the claw-back names. If it names no payment, it is recorded. */
+ REVERSAL,
+ REFUSED;
 
-  static Carriage of(Kind kind, Bank bank) {
+ static Carriage of(Decision decision, Bank bank) {
+ Kind kind = decision.kind();
     if (bank.carries(kind)) {
       return SENT;
     }
@@ -24,7 +27,8 @@ public enum Carriage {
         || bank.carries(Kind.RELEASE)) {
       return REFUSED;
     }
-    return kind == Kind.RELEASE ? AS_PAYMENT : RECORDED;
+    if (kind == Kind.CLAWBACK && decision.ref() != null && bank.reversesPayments()) { return REVERSAL; }
+return kind == Kind.RELEASE ? AS_PAYMENT : RECORDED;
   }
 
   /** The decision as the bank's adapter is to see it. */

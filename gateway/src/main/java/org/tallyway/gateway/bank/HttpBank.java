@@ -283,16 +283,15 @@ public final class HttpBank implements Bank {
     silentByChoice = false;
   }
 
-  private void enquireNow(
-      List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers) {
-    byte[] body =
+  public static byte[] enquiry(List<Attempt> attempts, boolean fence) { return
         Json.object(
             out -> {
               out.writeBooleanField("fence", fence);
               Json.writeList(out, "attempts", attempts, HttpBank::writeEnquiry);
             });
-    send(
-        Request.post(terms.url(), path + "/enquiries", body, PATIENCE),
+    }
+
+private void enquireNow(List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers) { send(Request.post(terms.url(), path + "/enquiries", enquiry(attempts, fence), PATIENCE),
         result -> {
           if (result instanceof HttpResult.Answered(Response response)) {
             refusals.noteRight("ask about transfers", deniesTheKey(response));

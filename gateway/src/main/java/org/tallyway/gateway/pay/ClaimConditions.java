@@ -31,7 +31,9 @@ final class ClaimConditions {
   /** Spend it in the ledger, and tell no bank. */
   record RecordOnly() implements Verdict {}
 
-  record ReadStatusAgain() implements Verdict {}
+  record FindRef() implements Verdict {}
+
+record ReadStatusAgain() implements Verdict {}
 
   record CompareWithSeal() implements Verdict {}
 
@@ -225,7 +227,10 @@ final class ClaimConditions {
     boolean payable =
         audit == Audit.VOUCHED
             || (audit == Audit.EXPECTED && payment.decision().kind().paysWorker());
-    return payable
+    if (payable && bank.desk().carriageOf(payment.decision()) == Carriage.REVERSAL) {
+ if (payment.named == null) { return new FindRef(); } else if (!payment.named.kind().paysWorker()) { return new RecordOnly(); }
+ }
+ return payable
         ? spendAt(bank, payment.decision(), ledger.shardOf(payment.slot))
         : awaitAudit(audit);
   }

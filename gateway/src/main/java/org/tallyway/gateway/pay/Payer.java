@@ -70,7 +70,8 @@ final class Payer {
       case ClaimConditions.Answer(PaymentResult result) -> payment.finish(result);
       case ClaimConditions.AnswerIfUnspent ifUnspent -> ask(payment, ifUnspent);
       case ClaimConditions.RecordOnly _ -> recordOnly(payment);
-      case ClaimConditions.Enrol _ -> enrol(payment);
+      case ClaimConditions.FindRef _ -> findRef(payment);
+case ClaimConditions.Enrol _ -> enrol(payment);
       case ClaimConditions.ReadStatusAgain _ -> readStatusAgain(payment);
       case ClaimConditions.CompareWithSeal _ -> compareWithSeal(payment, Answers.NO_PROOF);
       case ClaimConditions.Spend _ when payment.goal == Payment.Goal.CANCEL -> cancel(payment);
@@ -207,7 +208,7 @@ final class Payer {
     wait.add(0, bank);
     payment.onGrant.run();
     bank.handOver(
-        new Transfer(attempt, bank.asCarried(payment.decision()), payment.priority),
+        payment.transfer(attempt, bank),
         presentedAt,
         answer -> {
           wait.end(0);
@@ -226,7 +227,14 @@ final class Payer {
     }
   }
 
-  private void recordOnly(Payment payment) {
+  private void findRef(Payment payment) {
+ RefSearch.find(world, payment.decision()).thenAcceptAsync(found -> {
+   payment.named = found.orElse(null);
+   if (found.isPresent()) { advance(payment); } else { ask(payment, new ClaimConditions.AnswerIfUnspent(Answers.REF_NOT_FOUND)); }
+ }, world.loop());
+ }
+
+ private void recordOnly(Payment payment) {
     if (payment.unwanted.getAsBoolean()) {
       payment.finish(Answers.OVERLOADED);
       return;
@@ -421,7 +429,7 @@ final class Payer {
               if (shared) {
                 bank.resend(
                     resends,
-                    new Transfer(attempt, bank.asCarried(payment.decision()), payment.priority),
+                    payment.transfer(attempt, bank),
                     answer -> conclude(payment, attempt.number(), answer));
               } else {
                 bank.unbook(payment.priority);

@@ -1,4 +1,6 @@
 package org.tallyway.gateway.pay;
+import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.gateway.bank.Attempt;
 
 import java.time.Duration;
 import java.util.Objects;
@@ -58,7 +60,10 @@ final class Payment {
   /** Set if that comparison failed. */
   @Nullable Evidence contradiction;
 
-  /** When it last left for the ledger. */
+  /** For a reversal, the decision that it names, once that is found. */
+ RefSearch.@Nullable Found named;
+
+/** When it last left for the ledger. */
   @Nullable ClockReading presentedAt;
 
   /** Whether it is better given back to its sender than kept in line for a bank. */
@@ -148,7 +153,11 @@ final class Payment {
     return Objects.requireNonNull(decision);
   }
 
-  Presentation presentation(Presentation.Intent intent) {
+  Transfer transfer(Attempt attempt, BankDesk bank) {
+ return new Transfer(attempt, bank.asCarried(decision()), priority, named == null ? "" : named.reference());
+ }
+
+ Presentation presentation(Presentation.Intent intent) {
     return new Presentation(slot, leaf, sealCheck(), intent);
   }
 

@@ -45,6 +45,8 @@ final class BankLine {
 
   boolean fences = true;
   Set<Kind> kinds = Kind.ALL;
+ boolean reverses;
+ final List<Transfer> sent = new ArrayList<>();
   double requestLoss;
   double replyLoss;
 
@@ -107,7 +109,9 @@ final class BankLine {
         return setupAtStart + lateSetup;
       }
 
-      @Override
+      @Override public boolean reversesPayments() { return reverses; }
+
+@Override
       public boolean carries(Kind kind) {
         return kinds.contains(kind);
       }
@@ -136,6 +140,7 @@ final class BankLine {
       @Override
       public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
         lists.add(transfers.size());
+ sent.addAll(transfers);
         if (down) {
           loop.execute(
               () -> answers.accept(Collections.nCopies(transfers.size(), BankAnswer.NOT_EXECUTED)));

@@ -1,4 +1,5 @@
 package org.tallyway.gateway.scenarios;
+import org.tallyway.gateway.bank.Transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,7 +100,7 @@ class RecordedTest {
     Receipt receipt = issue(Kind.RELEASE, "hold");
 
     assertThat(side.pay(0, receipt)).isEqualTo("executed");
-    assertThat(side.executed()).hasSize(1);
+    assertThat(side.line(BANK).sent).map(each -> each.decision().kind()).containsExactly(Kind.PAY);
   }
 
   /** As a payment, it would come on top of money that the bank has frozen. */
@@ -110,9 +111,25 @@ class RecordedTest {
     assertThat(side.pay(0, issue(Kind.RELEASE, "hold"))).isEqualTo("refused wrong_bank");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"PAY", "HOLD"})
+  void whereTheBankReversesPaymentsOnlyTheClawBackOfAPaymentIsSent(Kind named) {
+    side.line(BANK).reverses = true;
+    Receipt first = issue(named, null);
+    Receipt clawBack = issue(Kind.CLAWBACK, named.code());
+    side.sealAndAudit();
+
+    side.stage.statementsShiftedBy = 1;
+    assertThat(side.pay(0, clawBack)).isEqualTo("retry awaiting_audit");
+    side.stage.statementsShiftedBy = 0;
+    assertThat(side.pay(0, clawBack)).isEqualTo("executed");
+
+    assertThat(side.line(BANK).sent).map(Transfer::reverses).isEqualTo(named == Kind.PAY ? List.of(SlotId.of(first.publicPart()).reference(side.stage.genesis)) : List.of());
+  }
+
   private Receipt issue(Kind kind, @Nullable String ref) {
     return side.stage
-        .issue(List.of(new Decision("id", "w", kind, 60, "EUR", BANK, "A1", null, null, ref)))
+        .issue(List.of(new Decision(kind.code(), "w", kind, 60, "EUR", BANK, "A1", null, null, ref)))
         .getFirst();
   }
 

@@ -1,4 +1,6 @@
 package org.tallyway.gateway.scenarios;
+import org.tallyway.protocol.statement.ProvenEntry;
+import java.util.TreeMap;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -98,7 +100,10 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   private final List<Vouch.Span> excluded = new ArrayList<>();
   private List<Signed<Vouch>> vouches = List.of();
   private final Map<Long, Receipt> issued = new HashMap<>();
-  private long height;
+  /** A lying server shows each body in another slot. */
+ long statementsShiftedBy;
+
+private long height;
   private int decisions;
 
   Stage(SimulatedLoop loop, RandomGenerator random, int shards) {
@@ -398,8 +403,12 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   @Override
   public CompletableFuture<Optional<StatementPage>> statement(
       Hash token, int lane, long firstOrdinal, int limit) {
-    return notForGateways();
-  }
+ List<ProvenEntry> entries = new ArrayList<>();
+ new TreeMap<>(issued).forEach((slot, receipt) -> leaves(LeavesRequest.of(lane, slot + statementsShiftedBy)).join()
+   .filter(_ -> receipt.publicPart().leaf().ordinal() >= firstOrdinal)
+   .ifPresent(proven -> entries.add(new ProvenEntry(proven.leaves(), receipt.body().published()))));
+ return CompletableFuture.completedFuture(Optional.of(new StatementPage(certificate(), lane, Optional.empty(), entries)));
+ }
 
   @Override
   public CompletableFuture<Certified<Funds>> funds() {

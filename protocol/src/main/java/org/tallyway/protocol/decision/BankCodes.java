@@ -35,7 +35,12 @@ public final class BankCodes {
         : Optional.empty();
   }
 
-  static Optional<String> faultOf(Decision decision) {
+  /** The account as its own bank writes it. */
+ public static String withoutRoutingNumber(String account) {
+ return routingNumberIn(account).isPresent() ? account.substring(ROUTING_DIGITS + 1) : account;
+ }
+
+ static Optional<String> faultOf(Decision decision) {
     String named = decision.details().payeeBank();
     Optional<String> inAccount = routingNumberIn(decision.account());
     if (named != null && !isBic(named) && !isRoutingNumber(named)) {

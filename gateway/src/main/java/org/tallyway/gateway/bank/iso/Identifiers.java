@@ -1,4 +1,5 @@
 package org.tallyway.gateway.bank.iso;
+import org.tallyway.protocol.decision.BankCodes;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
 
@@ -23,7 +24,7 @@ public record Identifiers(String initiator, String scheme, String issuer, String
         !initiator.isEmpty() || (scheme + issuer).isEmpty(),
         "initiator_scheme and initiator_issuer need initiator_id");
     require(
-        payeeBic.isEmpty() || Debtor.BIC.matcher(payeeBic).matches(),
+        payeeBic.isEmpty() || BankCodes.isBic(payeeBic),
         "payee_bic must be a BIC of 8 or 11 characters");
   }
 }

@@ -10,7 +10,9 @@ import org.tallyway.protocol.decision.Ibans;
 /** What a SEPA credit transfer can carry. One transfer beyond that gets a whole file refused. */
 final class Sepa {
   private static final long MAX_CENTS = 99_999_999_999L;
-  private static final int MAX_NAME_CHARS = 70;
+  
+/** SEPA allows a name half of what ISO 20022 does, in whatever characters. */
+static final int MAX_NAME_CHARS = 70;
 
   /** By the first letters of their IBANs, which dependent territories share with their states. */
   private static final Set<String> COUNTRIES =
@@ -51,14 +53,9 @@ final class Sepa {
   /** A name in SEPA's characters. The payee's bank compares it with the account's. */
   static String spell(String name) {
     String latin = AnyAscii.transliterate(PICTURE.matcher(name).replaceAll(" "));
-    String plain =
+    return
         NOT_IN_NAME.matcher(latin.replace('&', '+').replace('`', '\'')).replaceAll(" ").strip();
-    return shorten(plain);
+    
   }
 
-  /** SEPA allows a name half of what ISO 20022 does, in whatever characters. */
-  static String shorten(String name) {
-    int characters = Math.min(name.codePointCount(0, name.length()), MAX_NAME_CHARS);
-    return name.substring(0, name.offsetByCodePoints(0, characters));
-  }
 }

@@ -1,4 +1,8 @@
 package org.tallyway.gateway.bank.keyed;
+import java.util.ArrayList;
+import java.util.Set;
+import org.tallyway.protocol.wire.Decoder;
+import java.util.HashMap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -99,15 +103,34 @@ public final class HttpProvider implements Provider {
     call(
         get(query),
         () -> true,
-        json -> {
-          List<String> references = json.list("references", JsonValue::text);
-          return new Returns(references, json.text("next"), !references.isEmpty());
-        },
+        HttpProvider::returnsIn,
         done,
         failed);
   }
 
-  private Request get(String query) {
+  public static Returns returnsIn(JsonValue page) {
+ List<String> whole = page.has("returns") && !page.has("references") ? new ArrayList<>() : page.list("references", JsonValue::text);
+ List<Part> parts = new ArrayList<>();
+ Map<String, String> codes = new HashMap<>();
+ for (JsonValue each : page.has("returns") ? page.get("returns").list() : List.<JsonValue>of()) {
+   String reference = each.text("reference");
+   codes.put(reference, HttpBank.textOrEmpty(each, "code"));
+   if (!each.has("returned_minor") && !each.has("paid_minor")) {
+     // A misspelt amount must not pass for a whole return, which invites a second payment.
+     each.only(Set.of("reference", "code"));
+     whole.add(reference);
+     continue;
+   }
+   var part = new Part(reference, each.number("returned_minor"), each.number("paid_minor"));
+   if (part.minor() < 1 || part.minor() > part.paidMinor() || part.paidMinor() > Decoder.MAX_NUMBER) {
+     throw new JsonException("'returned_minor' must be from 1 to 'paid_minor'.");
+   }
+   parts.add(part);
+ }
+ return new Returns(whole, parts, codes, page.text("next"), !whole.isEmpty() || !parts.isEmpty());
+ }
+
+ private Request get(String query) {
     return Request.get(url, path + query, TIMEOUT).withToken(token.get());
   }
 

@@ -129,7 +129,9 @@ public final class KeyedBank implements Bank, Resends {
     return provider.terms().kinds().contains(kind);
   }
 
-  @Override
+  @Override public boolean reversesPayments() { return provider.reversesPayments(); }
+
+@Override
   public Optional<String> obstacleTo(Decision decision) {
     return provider.obstacleTo(decision);
   }
@@ -309,7 +311,7 @@ public final class KeyedBank implements Bank, Resends {
       return;
     }
     var keyed =
-        new Transfer(unshared(transfer.attempt()), transfer.decision(), transfer.priority());
+        new Transfer(unshared(transfer.attempt()), transfer.decision(), transfer.priority(), transfer.reverses());
     BooleanSupplier mayLeave = () -> inTime.getAsBoolean() && isOfRail(transfer.attempt());
     request(
         line,
@@ -368,7 +370,7 @@ public final class KeyedBank implements Bank, Resends {
       case Word.Rejected _, Word.Refused _, Word.NoFunds _, Word.Locked _ -> {}
       case Word.KeptFailure _ ->
           troubles.note("repeats its failure over " + reference, loop.nanoTime());
-      case Word.Returned _ -> returns.tellOfReturn(reference);
+      case Word.Returned _ -> returns.tellOfReturn(reference, "");
       case Word.Denied denied -> troubles.note(denied.why(), loop.nanoTime());
       case Word.Unrecognised(String why) -> {
         if (!reference.equals(NOBODYS.reference())) {

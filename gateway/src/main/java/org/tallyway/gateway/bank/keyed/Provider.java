@@ -1,4 +1,5 @@
 package org.tallyway.gateway.bank.keyed;
+import java.util.Map;
 
 import java.time.Duration;
 import java.util.List;
@@ -32,10 +33,13 @@ public interface Provider {
    * Payments that came back.
    *
    * @param references of those that came back whole
+   * @param codes the provider's reason for each reference that has one
    * @param next the cursor to go on from
    * @param more whether to go on at once
    */
-  record Returns(List<String> references, List<Part> parts, String next, boolean more) {
+  record Returns(List<String> references, List<Part> parts, Map<String, String> codes, String next, boolean more) {
+ public Returns(List<String> references, List<Part> parts, String next, boolean more) { this(references, parts, Map.of(), next, more); }
+
     public Returns(List<String> references, String next, boolean more) {
       this(references, List.of(), next, more);
     }
@@ -55,7 +59,10 @@ public interface Provider {
     return Optional.empty();
   }
 
-  /** See {@link Bank#obstacleTo}. */
+  /** See {@link Bank#reversesPayments}. */
+ default boolean reversesPayments() { return false; }
+
+/** See {@link Bank#obstacleTo}. */
   default Optional<String> obstacleTo(Decision decision) {
     return Optional.empty();
   }

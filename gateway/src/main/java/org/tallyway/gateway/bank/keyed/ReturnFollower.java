@@ -80,17 +80,13 @@ final class ReturnFollower {
   }
 
   /** Any of the process's adapters may call. */
-  void tellOfReturn(String reference) {
-    standing.untoldReturns.add(reference);
-    standing.news.returned(reference, () -> standing.untoldReturns.remove(reference));
+  void tellOfReturn(String reference, String code) { standing.untoldReturns.put(reference, code); standing.news.returned(reference, Return.WHOLE, code, () -> standing.untoldReturns.remove(reference));
   }
 
-  private void tellOfPart(Provider.Part part) {
-    standing.untoldParts.add(part);
+  private void tellOfPart(Provider.Part part, String code) { standing.untoldParts.put(part, code);
     standing.news.returned(
         part.reference(),
-        new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor()),
-        "",
+        new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor()), code,
         () -> standing.untoldParts.remove(part));
   }
 
@@ -142,8 +138,7 @@ final class ReturnFollower {
   }
 
   private void tellOf(Provider.Returns page) {
-    page.references().forEach(this::tellOfReturn);
-    page.parts().forEach(this::tellOfPart);
+    page.references().forEach(each -> tellOfReturn(each, page.codes().getOrDefault(each, ""))); page.parts().forEach(each -> tellOfPart(each, page.codes().getOrDefault(each.reference(), "")));
   }
 
   private void closeGap(Reading of) {

@@ -1,4 +1,6 @@
 package org.tallyway.gateway.bank.keyed;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 import java.time.Duration;
 import java.util.Comparator;
@@ -37,11 +39,10 @@ public final class Standing {
   /** When the provider last gave a list of returns. */
   volatile OptionalLong listedAt = OptionalLong.empty();
 
-  /** The returns that the ledger has yet to record. */
-  final Set<String> untoldReturns = new ConcurrentSkipListSet<>();
+  /** The returns that the ledger has yet to record, each with its code. */
+  final Map<String, String> untoldReturns = new ConcurrentSkipListMap<>();
 
-  final Set<Provider.Part> untoldParts =
-      new ConcurrentSkipListSet<>(
+  final Map<Provider.Part, String> untoldParts = new ConcurrentSkipListMap<>(
           Comparator.comparing(Provider.Part::reference).thenComparingLong(Provider.Part::minor));
 
   final ReadLimits reads;

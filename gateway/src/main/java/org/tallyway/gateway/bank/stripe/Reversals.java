@@ -1,4 +1,9 @@
 package org.tallyway.gateway.bank.stripe;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import java.util.Deque;
+import com.stripe.param.TransferReversalListParams;
+import com.stripe.model.TransferReversal;
 
 import com.stripe.exception.StripeException;
 import com.stripe.model.Event;
@@ -48,7 +53,38 @@ final class Reversals {
     Pass list(V1Services stripe, Pass pass) throws StripeException;
   }
 
-  private final boolean testMode;
+  /** A payment whose reversals are being added up, a page at a time. */
+ private static final class Reading {
+   final String reference;
+   final List<Transfer> transfers;
+   final Deque<Transfer> unlisted = new ArrayDeque<>();
+   String lastListed = "";
+   long clawedBackMinor;
+
+   Reading(String reference, List<Transfer> transfers) {
+     this.reference = reference;
+     this.transfers = transfers;
+     for (Transfer transfer : transfers) {
+       if (OwnReversals.areAllShown(transfer)) {
+         clawedBackMinor += OwnReversals.minorAmong(OwnReversals.shownBy(transfer));
+       } else {
+         unlisted.add(transfer);
+       }
+     }
+   }
+
+   void listNext(V1Services stripe) throws StripeException {
+     var params = TransferReversalListParams.builder().setLimit(IN_PAGE);
+     if (!lastListed.isEmpty()) { params.setStartingAfter(lastListed); }
+     StripeCollection<TransferReversal> page = stripe.transfers().reversals().list(unlisted.getFirst().getId(), params.build());
+     clawedBackMinor += OwnReversals.minorAmong(page.getData());
+     lastListed = page.getHasMore() ? page.getData().getLast().getId() : "";
+     if (lastListed.isEmpty()) { unlisted.removeFirst(); }
+   }
+ }
+
+ private final boolean testMode;
+ private @Nullable Reading reading;
   private final SequencedSet<String> groupsToRead = new LinkedHashSet<>();
 
   /** When each event was that the next pass will list again. */
@@ -71,6 +107,7 @@ final class Reversals {
   private Returns next(V1Services stripe, String cursor, Lister lister) throws StripeException {
     if (cursor.isEmpty()) {
       groupsToRead.clear();
+ reading = null;
       seen.clear();
     }
     Pass pass = Pass.parse(cursor);
@@ -79,8 +116,13 @@ final class Reversals {
     if (groupsToRead.isEmpty()) {
       pass = lister.list(stripe, pass);
     } else {
-      readGroup(stripe, groupsToRead.getFirst(), references, parts);
-      groupsToRead.removeFirst();
+      String group = groupsToRead.getFirst();
+ if (reading == null) { reading = new Reading(group, TransferGroup.read(stripe, group).originals()); } else { reading.listNext(stripe); }
+ if (reading.unlisted.isEmpty()) {
+   conclude(reading, references, parts);
+   groupsToRead.removeFirst();
+   reading = null;
+ }
     }
     return new Returns(
         references, parts, pass.format(), !groupsToRead.isEmpty() || !pass.before().isEmpty());
@@ -138,14 +180,13 @@ final class Reversals {
   }
 
   /** If two attempts were ever executed, the payment stands while either does. */
-  private static void readGroup(
-      V1Services stripe, String reference, List<String> references, List<Part> parts)
-      throws StripeException {
-    List<Transfer> own = TransferGroup.read(stripe, reference).originals();
-    if (!own.isEmpty() && own.stream().allMatch(Reversals::isReversed)) {
+  private static void conclude(Reading read, List<String> references, List<Part> parts) {
+ String reference = read.reference;
+ List<Transfer> own = read.transfers;
+ if (!own.isEmpty() && read.clawedBackMinor == 0 && own.stream().allMatch(Reversals::isReversed)) {
       references.add(reference);
     } else if (own.size() == 1) {
-      long back = reversedMinor(own.getFirst());
+      long back = reversedMinor(own.getFirst()) - read.clawedBackMinor;
       long paid = Objects.requireNonNullElse(own.getFirst().getAmount(), 0L);
       if (back > 0 && back <= paid) {
         parts.add(new Part(reference, back, paid));

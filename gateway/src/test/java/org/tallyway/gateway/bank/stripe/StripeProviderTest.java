@@ -1,4 +1,7 @@
 package org.tallyway.gateway.bank.stripe;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.gateway.bank.Fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -266,6 +269,54 @@ class StripeProviderTest {
 
     assertThat(found.references()).containsExactly(ATTEMPT.reference());
     assertThat(found.parts()).containsExactly(new Provider.Part("later-249", 7, 1250));
+  }
+
+  private Word clawBack(int number, long minor) {
+    var decision = new Decision("c", "worker", Kind.CLAWBACK, minor, "EUR", "stripe", "acct_1Nv0", null, null, "d-1");
+    var word = new CompletableFuture<Word>();
+    provider.send(new Transfer(new Attempt("TW000000-1-" + number, 4), decision, Priority.INSTANT, ATTEMPT.reference()), () -> true, word::complete);
+    return word.join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 25})
+  void aPaymentThatIsWhollyClawedBackHasNotComeBack(int parts) {
+    send();
+    for (int i = 0; i < parts; i++) {
+      assertThat(clawBack(i, 1250 / parts)).isEqualTo(new Word.Executed());
+    }
+
+    assertThat(lookUp()).isEqualTo(new Word.Executed());
+    Provider.Returns found = pass(provider::returns, "");
+    assertThat(found.references()).isEmpty();
+    assertThat(found.parts()).isEmpty();
+  }
+
+  @Test
+  void onlyWhatSomeoneElseReversedHasComeBack() {
+    send();
+    clawBack(0, 250);
+    stripe.reverse(stripe.made.getFirst(), 1250);
+
+    assertThat(pass(provider::returns, "").parts()).containsExactly(new Provider.Part(ATTEMPT.reference(), 1000, 1250));
+  }
+
+  @Test
+  void aReversalWhoseAnswerWasAFailureIsFoundByItsResend() {
+    send();
+    stripe.failsAfterPaying = true;
+
+    assertThat(clawBack(0, 250)).isInstanceOf(Word.Unknown.class);
+    assertThat(clawBack(0, 250)).isEqualTo(new Word.Executed());
+    assertThat(stripe.made.getFirst().reversedMinor).isEqualTo(250);
+  }
+
+  @Test
+  void aWorkerWhoseBalanceIsShortIsNoFaultOfThePayers() {
+    send();
+    stripe.funded = false;
+
+    assertThat(Fault.ofOwn(((Word.Rejected) clawBack(0, 250)).code(), provider.terms().payeeCodes())).isEqualTo(Fault.PAYEE);
   }
 
   @Test

@@ -42,6 +42,9 @@ final class StripeStandIn implements AutoCloseable {
     final String attempt;
     volatile long reversedMinor;
 
+/** Those made through the API, as JSON, newest first. */
+ final List<String> reversals = new CopyOnWriteArrayList<>();
+
     Made(int number, String group, String attempt) {
       this.number = number;
       this.group = group;
@@ -123,7 +126,10 @@ final class StripeStandIn implements AutoCloseable {
     if (!("Bearer " + SECRET).equals(call.getRequestHeaders().getFirst("Authorization"))) {
       return error(401, "invalid_request_error", "api_key_expired");
     }
-    if (call.getRequestMethod().equals("GET")) {
+    String path = call.getRequestURI().getPath();
+ Made reversed = path.endsWith("/reversals") ? made.get(Integer.parseInt(path.replaceAll(".*tr_|/reversals", ""))) : null;
+ if (reversed != null && call.getRequestMethod().equals("GET")) { return list(reversed.reversals.stream(), false); }
+ if (call.getRequestMethod().equals("GET")) {
       Map<String, String> query = form(call.getRequestURI().getRawQuery());
       return call.getRequestURI().getPath().equals("/v1/events") ? events(query) : find(query);
     }
@@ -137,7 +143,7 @@ final class StripeStandIn implements AutoCloseable {
     String key = call.getRequestHeaders().getFirst("Idempotency-Key");
     Kept kept = keys.get(key);
     if (kept == null) {
-      Reply reply = create(form(body));
+      Reply reply = reversed == null ? create(form(body)) : createReversal(reversed, form(body));
       keys.put(key, new Kept(body, reply));
       return reply;
     }
@@ -160,7 +166,15 @@ final class StripeStandIn implements AutoCloseable {
     return failsAfterPaying ? error(500, "api_error", "") : new Reply(200, json(transfer));
   }
 
-  private Reply find(Map<String, String> query) {
+  private Reply createReversal(Made transfer, Map<String, String> form) {
+ if (!funded) { return error(400, "invalid_request_error", "balance_insufficient"); }
+ long minor = Long.parseLong(form.get("amount"));
+ transfer.reversals.addFirst("{'id': 'trr_%s', 'object': 'transfer_reversal', 'amount': %s, 'metadata': {'clawback': '%s'}}".formatted(events.size(), minor, form.get("metadata[clawback]")));
+ reverse(transfer, transfer.reversedMinor + minor);
+ return failsAfterPaying ? error(500, "api_error", "") : new Reply(200, transfer.reversals.getFirst());
+ }
+
+ private Reply find(Map<String, String> query) {
     int before =
         Integer.parseInt(query.getOrDefault("starting_after", "tr_" + made.size()).substring(3));
     int limit = Integer.parseInt(query.getOrDefault("limit", "10"));
@@ -191,14 +205,14 @@ final class StripeStandIn implements AutoCloseable {
   }
 
   private String json(Made transfer) {
-    return "{'id': 'tr_%s', 'object': 'transfer', 'transfer_group': '%s', 'amount': 1250, 'amount_reversed': %s, 'livemode': %s, 'reversed': %s, 'metadata': {'attempt': '%s'}}"
+    return "{'id': 'tr_%s', 'object': 'transfer', 'transfer_group': '%s', 'amount': 1250, 'amount_reversed': %s, 'livemode': %s, 'reversed': %s, 'metadata': {'attempt': '%s'}, 'reversals': %s}"
         .formatted(
             transfer.number,
             transfer.group,
             transfer.reversedMinor,
             live,
             transfer.reversedMinor == 1250,
-            transfer.attempt);
+            transfer.attempt, list(transfer.reversals.stream().limit(10), transfer.reversals.size() > 10).body());
   }
 
   private static Reply list(Stream<String> items, boolean more) {

@@ -1,4 +1,5 @@
 package org.tallyway.gateway.bank.iso;
+import org.tallyway.protocol.decision.PostalAddress;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
 
@@ -10,8 +11,8 @@ import java.util.Locale;
  * @param street with the house number; may be empty
  * @param postcode may be empty
  */
-public record PostalAddress(String street, String postcode, String town, String country) {
-  public PostalAddress {
+public record DebtorAddress(String street, String postcode, String town, String country) {
+  public DebtorAddress {
     require(
         !town.isBlank()
             && Locale.getISOCountries(Locale.IsoCountryCode.PART1_ALPHA2).contains(country),
@@ -19,9 +20,16 @@ public record PostalAddress(String street, String postcode, String town, String 
     requireFits("debtor_street", street, 70);
     requireFits("debtor_postcode", postcode, 16);
     requireFits("debtor_town", town, 35);
+ var _ = inParts(street, postcode, town, country);
   }
 
-  private static void requireFits(String option, String text, int most) {
+  PostalAddress inParts() { return inParts(street, postcode, town, country); }
+
+ private static PostalAddress inParts(String street, String postcode, String town, String country) {
+ return new PostalAddress(street.isEmpty() ? null : street, null, postcode.isEmpty() ? null : postcode, town, null, country);
+ }
+
+ private static void requireFits(String option, String text, int most) {
     require(
         Math.max(text.length(), Sepa.spell(text).length()) <= most,
         option + " may have " + most + " characters at most");

@@ -1,0 +1,39 @@
+package org.tallyway.gateway.bank.stripe;
+import java.util.List;
+import org.tallyway.gateway.bank.keyed.Provider;
+import org.tallyway.gateway.bank.Attempt;
+import com.stripe.param.TransferReversalCreateParams;
+import com.stripe.model.TransferReversal;
+import com.stripe.model.Transfer;
+
+/** Tells the reversals that were claw-backs from those that are returns, by their metadata. */
+final class OwnReversals {
+  private static final String CLAWBACK = "clawback";
+
+  private OwnReversals() {}
+
+  static TransferReversalCreateParams of(Attempt attempt, long minor, String description) {
+    return TransferReversalCreateParams.builder().setAmount(minor).setDescription(description).putMetadata(CLAWBACK, Provider.keyOf(attempt)).build();
+  }
+
+  /** Whether the transfer shows all of its reversals. It shows the newest ten. */
+  static boolean areAllShown(Transfer transfer) {
+    return transfer.getReversals() == null || !Boolean.TRUE.equals(transfer.getReversals().getHasMore());
+  }
+
+  static List<TransferReversal> shownBy(Transfer transfer) {
+    return transfer.getReversals() == null ? List.of() : transfer.getReversals().getData();
+  }
+
+  static boolean shows(Transfer transfer, Attempt attempt) {
+    return shownBy(transfer).stream().anyMatch(each -> keyOf(each).equals(Provider.keyOf(attempt)));
+  }
+
+  static long minorAmong(List<TransferReversal> reversals) {
+    return reversals.stream().filter(each -> !keyOf(each).isEmpty()).mapToLong(TransferReversal::getAmount).sum();
+  }
+
+  private static String keyOf(TransferReversal reversal) {
+    return reversal.getMetadata() == null ? "" : reversal.getMetadata().getOrDefault(CLAWBACK, "");
+  }
+}

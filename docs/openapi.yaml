@@ -1373,7 +1373,7 @@ components:
     Receipt: {type: string, pattern: '^tw1\.[\w-]+\.[\w-]+$'}
     PublicPart: {type: string, pattern: '^tw1\.[\w-]+$', description: A receipt cut at its second dot. The rest would open the decision.}
     Attempt: {type: string, pattern: "^[0-9a-f]{16}$"}
-    Kind: {enum: [pay, hold, clawback]}
+    Kind: {enum: [pay, hold, release, clawback]}
     Offence: {enum: [missed_seal, missed_demand, double_receipt, receipt_contradicts_seal, receipt_outside_window, malformed_leaf, ordinal_misuse, count_too_low]}
     Problem:
       description: RFC 9457.
@@ -1405,11 +1405,25 @@ components:
         amount_minor: {type: integer, minimum: 1, maximum: 9007199254740991, description: "In the currency's ISO 4217 minor unit."}
         currency: {type: string, description: "An ISO 4217 code."}
         bank: {type: string}
-        account: {type: string, description: "An IBAN, in which spaces and letter case are ignored. Or, if the log has the form of the bank's accounts, 1 to 34 ASCII letters, digits and _ that match it."}
+        account: {type: string, description: "An IBAN, in which spaces and letter case are ignored. Or, if the log has the form of the bank's accounts, up to 128 ASCII characters that match it."}
         reason: {type: [string, "null"], maxLength: 512, description: "Up to 512 bytes."}
         payee_name: {type: [string, "null"], maxLength: 140, description: "Up to 140 bytes."}
-        ref: {type: [string, "null"], maxLength: 128, description: "The id of the decision that this one follows. A hold or claw-back waits until that is executed, and so does a payment that names a hold. See payouts.md."}
-    Outcome: {enum: [paid, at_bank, not_sent, in_doubt, cancelled, rejected, returned, unknown]}
+        ref: {type: [string, "null"], maxLength: 128, description: "The id of the decision that this one follows. A release needs it. See holds.md."}
+        replaces: {type: [string, "null"], maxLength: 128, description: "The id of a payout that was rejected, cancelled or wholly returned. Only one decision can replace it."}
+        payee_bank: {type: [string, "null"], description: "A BIC or a routing number."}
+        descriptor: {type: [string, "null"], maxLength: 140, description: "Text for the worker's bank line, after the reference."}
+        payee_address:
+          type: [object, "null"]
+          additionalProperties: false
+          required: [town, country]
+          properties:
+            street: {type: [string, "null"], maxLength: 140}
+            building: {type: [string, "null"], maxLength: 32}
+            post_code: {type: [string, "null"], maxLength: 32}
+            town: {type: string, maxLength: 70}
+            region: {type: [string, "null"], maxLength: 70}
+            country: {type: string, pattern: "^[A-Z]{2}$"}
+    Outcome: {enum: [paid, recorded, at_bank, not_sent, in_doubt, cancelled, rejected, returned, unknown]}
     CountsByName: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
 
     NamedBatch:
@@ -1430,7 +1444,7 @@ components:
 
     WaitReason:
       description: Why a payout needs a person.
-      enum: [too_old, awaiting_ref, refused, invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, in_doubt, long_at_bank, ref_returned, return_disputed, over_limit, unknown]
+      enum: [too_old, awaiting_ref, refused, invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, in_doubt, long_at_bank, ref_returned, over_ref, paid_and_replaced, return_disputed, over_limit, unknown]
     PayoutBankCode: {type: string, description: "The bank's own code for a rejection or a return."}
     PayoutReturnedMinor: {type: integer, minimum: 1, description: "The part that came back, while the outcome stays `paid`."}
     PayoutResult:
@@ -1545,7 +1559,7 @@ components:
         window: {$ref: "#/components/schemas/Count"}
         receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/PublicPart"}], description: "Only the public part while it is `pending`."}
         needs_person: {type: boolean}
-        reason: {enum: [invalid, id_conflict, batch_closed, over_limit, in_batch, over_ref, no_window, suspended, overloaded, no_leader, disk_low, awaiting_ref, leader_changed, key_missing]}
+        reason: {enum: [invalid, id_conflict, batch_closed, over_limit, in_batch, over_ref, already_replaced, not_replaceable, no_window, suspended, overloaded, no_leader, disk_low, awaiting_ref, leader_changed, key_missing]}
         detail: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
         second_receipt: {$ref: "#/components/schemas/Receipt", description: "From the crooked log only."}
@@ -1630,7 +1644,7 @@ components:
       required: [status]
       properties:
         status: {enum: [executed, already_spent, in_doubt, cancelled, barred, refused, retry], description: "Only a log answers barred: no decision had the id, and now none can."}
-        outcome: {enum: [at_bank], description: "With in_doubt: the bank has accepted it and not settled it."}
+        outcome: {enum: [at_bank, recorded], description: "With in_doubt: the bank has accepted it and not settled it. With executed: no money moved."}
         attempt: {type: string, description: "With in_doubt: the attempt that was made for this caller."}
         reference: {type: string, description: "As on the bank statement."}
         spendable: {type: boolean, description: "Issue a payment anew only when this is false."}
@@ -1847,7 +1861,7 @@ components:
             required: [slot, outcome]
             properties:
               slot: {$ref: "#/components/schemas/Count"}
-              outcome: {enum: [paid, at_bank, not_sent, in_doubt, cancelled, rejected, returned, unknown]}
+              outcome: {enum: [paid, recorded, at_bank, not_sent, in_doubt, cancelled, rejected, returned, unknown]}
     Status:
       type: object
       required: [fingerprint, height, time_ms, utc_ms, block_hash, signing_key, standing, bond, bond_number, convictions, open_demands, lanes, certificate]

@@ -18,7 +18,7 @@ that took the payout, and by the leader before every trip. The leader reads the 
 person resumes, are held to it with no migration. A list with no `ref` pays one comparison for each decision.
 
 Waiting payouts have a group of their own for each bank, so a slow look-up holds up no other payout. The leader looks at 512 of them every 250 ms at
-most, unless some can go. A later cap on claw-backs fits as one more question to the named lane, between "go" and the trip.
+most, unless some can go. The later [cap on claw-backs](reserving-parts.md) fitted as one more question to the named lane, between "go" and the trip.
 
 ## Every way to a gateway
 

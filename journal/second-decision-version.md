@@ -13,9 +13,9 @@ served by watches that other parties upgrade, so a log that issued a new form fi
 | Write every decision in the new form | The salt comes from a decision's bytes, so a retry across the upgrade would be an `id_conflict`. |
 
 **Chosen.** One version 2 has every new field. A decision takes the lowest version that can hold it, and any other is refused, so it still has one encoding and one commitment. The limit of 1,200 bytes of ciphertext
-stays, since the board enforces it. So a decision cannot have every field at its longest, and the log will have to refuse that.
+stays, since the board enforces it. So a decision cannot have every field at its longest, and the log refuses that.
 
-Readers have it now. The log and the gateways open bodies by a method that still takes only version 1, so a dishonest log cannot have a gateway pay a field that it would ignore. The first plan was one method and a
+Readers had it first. Until the rules were there, the log and the gateways opened bodies by a method that took only version 1, so a dishonest log could not have a gateway pay a field that it would ignore. The first plan was one method and a
 check in the gateway. That fails open wherever a caller forgets the check.
 
 **What is still held** is derived by the reader, since the ledger has no amounts. An unknown outcome makes the sum `null`. Taking it for zero would tell a worker that nothing is held whenever the ledger is down.

@@ -1,9 +1,9 @@
 package org.tallyway.cli;
-import org.tallyway.cli.adapter.AdapterCommand;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.tallyway.cli.adapter.AdapterCommand;
 import org.tallyway.cli.amend.AmendCommand;
 import org.tallyway.cli.board.BoardCommand;
 import org.tallyway.cli.board.BondCommand;
@@ -112,7 +112,7 @@ final class Commands {
     add(Section.OPERATE, "init", InitCommand.class);
     add(Section.OPERATE, "node", NodeCommand.class);
     add(Section.OPERATE, "adapter", AdapterCommand.class);
-add(Section.OPERATE, "amend", AmendCommand.class);
+    add(Section.OPERATE, "amend", AmendCommand.class);
     add(Section.OPERATE, "member", MemberCommand.class);
     add(Section.OPERATE, "recover", RecoverCommand.class);
     add(Section.OPERATE, "rotate", RotateCommand.class);

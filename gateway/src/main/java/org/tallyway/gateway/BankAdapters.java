@@ -38,11 +38,11 @@ import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.bank.Refusals;
 import org.tallyway.gateway.bank.RequestPacer;
 import org.tallyway.gateway.bank.iso.Debtor;
+import org.tallyway.gateway.bank.iso.DebtorAddress;
 import org.tallyway.gateway.bank.iso.FileBank;
 import org.tallyway.gateway.bank.iso.FileExchange;
 import org.tallyway.gateway.bank.iso.Identifiers;
 import org.tallyway.gateway.bank.iso.LedgerRegister;
-import org.tallyway.gateway.bank.iso.DebtorAddress;
 import org.tallyway.gateway.bank.iso.Share;
 import org.tallyway.gateway.bank.iso.ShareClock;
 import org.tallyway.gateway.bank.keyed.HttpProvider;
@@ -503,7 +503,8 @@ final class BankAdapters {
               Declarations.zone(bank, now()).orElse(ZoneOffset.UTC),
               flag(bank, "sepa_characters"),
               flag(bank, bank.options().containsKey("sepa") ? "sepa" : "sepa_characters"),
-              isSet(bank, "sepa_instant"), identifiers(bank));
+              isSet(bank, "sepa_instant"),
+              identifiers(bank));
     } catch (InvalidException invalid) {
       throw wrong(bank, "options", invalid.getMessage(), "Give them as the bank does.");
     }

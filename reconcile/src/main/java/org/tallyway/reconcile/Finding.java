@@ -64,7 +64,7 @@ public record Finding(
         Severity.BAD_INPUT,
         "Find out from the bank what the line means, mend it or the bank's profile, and run this again."),
     SETTLED(Severity.NOTE, "They read as paid now."),
-PART_RETURNED(
+    PART_RETURNED(
         Severity.NOTE,
         "If the ledger's total lacks one of them, give the total to `tallyway returned --part`."),
     CUT_REFERENCE(

@@ -1,8 +1,8 @@
 package org.tallyway.reconcile;
-import org.tallyway.protocol.decision.BankCodes;
 
 import java.util.Optional;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.BankCodes;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.payment.SlotId;
@@ -18,10 +18,18 @@ record Opener(BankKey key, Books books) {
     return tagOf(account).equals(entry.leaf().tag());
   }
 
- /** A statement gives an account's number without the routing number that the decision has before it. */
- String inFull(String account, SlotId slot, Entry entry) {
-   return isFor(account, entry) ? account : byLoggedKey(slot).map(Decision::account).filter(decided -> BankCodes.withoutRoutingNumber(decided).equalsIgnoreCase(account)).orElse(account);
- }
+  /**
+   * A statement gives an account's number without the routing number that the decision has before
+   * it.
+   */
+  String inFull(String account, SlotId slot, Entry entry) {
+    return isFor(account, entry)
+        ? account
+        : byLoggedKey(slot)
+            .map(Decision::account)
+            .filter(decided -> BankCodes.withoutRoutingNumber(decided).equalsIgnoreCase(account))
+            .orElse(account);
+  }
 
   Optional<Entry> entry(SlotId slot) {
     return slot.lane() < books.lanes()

@@ -92,14 +92,25 @@ final class PaymentLines {
     return firstTransferLine != null || credits.size() + fees < lineCount;
   }
 
-  /** Whether the ledger still waits for the bank, and all that any statement shows is one clear debit of just what was decided, to its account. Call it after {@link #finish}. */
- boolean isCleanlyBookedAndUnsettled() {
-   if (incomplete || lineCount - fees != 1 || debits.size() != 1 || claim().flatMap(HandOvers.Item::fate).isPresent()) { return false; }
-   Booking debit = debits.getFirst();
-   return debit.isClearDebit() && !debit.account().isEmpty() && remembered.stream().allMatch(other -> other.movesSameMoneyAs(debit) && other.day().equals(debit.day()));
- }
+  /**
+   * Whether the ledger still waits for the bank, and all that any statement shows is one clear
+   * debit of just what was decided, to its account. Call it after {@link #finish}.
+   */
+  boolean isCleanlyBookedAndUnsettled() {
+    if (incomplete
+        || lineCount - fees != 1
+        || debits.size() != 1
+        || claim().flatMap(HandOvers.Item::fate).isPresent()) {
+      return false;
+    }
+    Booking debit = debits.getFirst();
+    return debit.isClearDebit()
+        && !debit.account().isEmpty()
+        && remembered.stream()
+            .allMatch(other -> other.movesSameMoneyAs(debit) && other.day().equals(debit.day()));
+  }
 
- boolean hasOnlyFees() {
+  boolean hasOnlyFees() {
     return fees == lineCount;
   }
 
@@ -294,7 +305,7 @@ final class PaymentLines {
       return opened;
     }
     String account = opener.inFull(line.account(), slot, entry);
- if (!opener.isFor(account, entry)) {
+    if (!opener.isFor(account, entry)) {
       toOtherAccounts.add(line);
       return Optional.empty();
     }

@@ -1,6 +1,4 @@
 package org.tallyway.reconcile;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,8 +8,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.Return;
@@ -39,7 +39,7 @@ public final class Reconciliation {
   private final FileSums sums;
   private final StrayDebits strays = new StrayDebits();
   private final List<Return> returns = new ArrayList<>();
- private final NavigableSet<SlotId> unsettled = new TreeSet<>();
+  private final NavigableSet<SlotId> unsettled = new TreeSet<>();
   private final Set<String> currencies = new HashSet<>();
   private final Set<SlotId> listedOnlyByFees = new HashSet<>();
 
@@ -157,10 +157,15 @@ public final class Reconciliation {
     return List.copyOf(returns);
   }
 
-  /** The payments that are cleanly booked, and for which the ledger still awaits the bank's answer. There are none if a line is unreadable, since it may be a return. */
- public NavigableSet<SlotId> unsettled() { return someLineIsUnreadable ? new TreeSet<>() : unsettled; }
+  /**
+   * The payments that are cleanly booked, and for which the ledger still awaits the bank's answer.
+   * There are none if a line is unreadable, since it may be a return.
+   */
+  public NavigableSet<SlotId> unsettled() {
+    return someLineIsUnreadable ? new TreeSet<>() : unsettled;
+  }
 
- public long matched() {
+  public long matched() {
     return matched;
   }
 
@@ -237,8 +242,10 @@ public final class Reconciliation {
       return;
     }
     payment.finish().ifPresent(back -> returns.add(new Return(payment.slot(), back, "")));
-    if (payment.isCleanlyBookedAndUnsettled()) { unsettled.add(payment.slot()); }
-matched += payment.matched();
+    if (payment.isCleanlyBookedAndUnsettled()) {
+      unsettled.add(payment.slot());
+    }
+    matched += payment.matched();
     namesPayments = true;
     namesThisBanksPayments |= payment.wentToThisBank();
     if (payment.hasOnlyFees()) {

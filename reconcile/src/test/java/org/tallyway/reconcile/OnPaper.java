@@ -133,6 +133,13 @@ abstract class OnPaper {
     return Files.writeString(directory.resolve("statement"), content.replace("@", PREFIX));
   }
 
+  List<Long> unsettled = List.of();
+
+  /** The kind of all but the holds, and what stands before each account's number. */
+  Kind paying = Kind.PAY;
+
+  String routing = "";
+
   BookedSlots booked(Path file, Profile by) throws IOException {
     var otherBank = new BankKey(new ReceiptPrinter(2).genesis().fingerprint());
     try (var statement = BankStatement.open(file, by, answers)) {
@@ -158,6 +165,7 @@ abstract class OnPaper {
       var _ = reconciliation.finish(coverage, asked.map(Period::from), asked.map(Period::to));
     }
     matched = reconciliation.matched();
+    unsettled = reconciliation.unsettled().stream().map(SlotId::slot).toList();
     returns =
         reconciliation.returns().stream()
             .map(
@@ -203,7 +211,7 @@ abstract class OnPaper {
     public Logged logged(SlotId slot) {
       long n = slot.slot();
       Body body = body(n).published();
-      var leaf = new Leaf(n, KEY.passbook("00" + n).tag(), 1, body.commitment());
+      var leaf = new Leaf(n, KEY.passbook(routing + "00" + n).tag(), 1, body.commitment());
       return new Logged.Sealed(Optional.of(new Entry(leaf, body)), sealedAt(n));
     }
 
@@ -252,11 +260,20 @@ abstract class OnPaper {
     }
 
     private KeyedBody body(long n) {
-      Kind kind = holds.contains(n) ? Kind.HOLD : Kind.PAY;
-      return KEY.passbook("00" + n)
+      Kind kind = holds.contains(n) ? Kind.HOLD : paying;
+      return KEY.passbook(routing + "00" + n)
           .encrypt(
               Decision.of(
-                  "id-" + n, "w", kind, 100 * n, "EUR", "bank-0", "00" + n, null, null, null));
+                  "id-" + n,
+                  "w",
+                  kind,
+                  100 * n,
+                  "EUR",
+                  "bank-0",
+                  routing + "00" + n,
+                  null,
+                  null,
+                  null));
     }
   }
 }

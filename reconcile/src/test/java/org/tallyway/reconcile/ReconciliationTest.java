@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.csv.DecimalMark;
 import org.tallyway.csv.UnusableFileException;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 
@@ -69,6 +71,29 @@ class ReconciliationTest extends OnPaper {
             "unchecked 15 @13",
             "awaited null @6",
             "in_doubt null @9");
+  }
+
+  @Test
+  void onlyASoleDebitOfWhatWasDecidedToItsAccountMaySettleAPayment() throws IOException {
+    LongStream.rangeClosed(1, 6).forEach(slot -> ledger.put(slot, Optional.empty()));
+    String table =
+        "reference,amount,currency,account\n@1,-1,EUR,001\n@2,-2,EUR,002\n@2,-2,EUR,002\n@3,-3,EUR,003\n@3,3,EUR,003\n@4,-9,EUR,004\n@5,-5,EUR,001\n@6,-6,EUR,";
+
+    csv(table);
+    assertThat(unsettled).containsExactly(1L);
+
+    csv(table + "\n@7,x,EUR,007");
+    assertThat(unsettled).isEmpty();
+  }
+
+  @Test
+  void aReleaseIsBookedAsAPaymentAndAnAccountWithoutItsRoutingNumber() throws IOException {
+    paying = Kind.RELEASE;
+    routing = "021000021/";
+    execute(1, 2);
+
+    assertThat(csv("reference,amount,currency,account\n@1,-1,EUR,001\n@2,-2,EUR,001"))
+        .containsExactly("altered 3 @2");
   }
 
   @Test

@@ -1,15 +1,16 @@
 package org.tallyway.cli.adapter;
-import org.tallyway.cli.shell.Exit;
+
 import java.security.SecureRandom;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.tallyway.cli.shell.Exit;
 import org.tallyway.gateway.bank.Attempt;
 
 /** Does to a bank what gateways do after a lost answer, and says which of its promises it kept. */
@@ -19,7 +20,9 @@ final class ContractCheck {
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final String TAKEN = "executed|pending";
 
-  /** @param result {@code kept}, {@code broken} or {@code unchecked} */
+  /**
+   * @param result {@code kept}, {@code broken} or {@code unchecked}
+   */
   record Found(String result, String promise, String detail) {}
 
   private final TrialBank bank;
@@ -48,18 +51,31 @@ final class ContractCheck {
     expect("a repeat of its key gets the same answer", bank.order(once).join(), TAKEN);
 
     Attempt raced = next();
-    List<String> answers = Stream.generate(() -> bank.order(raced)).limit(COPIES).toList().stream().map(CompletableFuture::join).distinct().sorted().toList();
+    List<String> answers =
+        Stream.generate(() -> bank.order(raced)).limit(COPIES).toList().stream()
+            .map(CompletableFuture::join)
+            .distinct()
+            .sorted()
+            .toList();
     // Any other failure only leaves the payment in doubt.
-    note("of copies that race, one is taken and none is refused", answers.stream().anyMatch(said -> said.matches(TAKEN)) && answers.stream().noneMatch(said -> said.matches("rejected|no_funds")), "it gave " + answers);
+    note(
+        "of copies that race, one is taken and none is refused",
+        answers.stream().anyMatch(said -> said.matches(TAKEN))
+            && answers.stream().noneMatch(said -> said.matches("rejected|no_funds")),
+        "it gave " + answers);
     awaitExecution("a look-up finds that too", raced, bank::lookUp);
-    expect("another attempt at a paid reference is not called executed", bank.lookUp(new Attempt(once.reference(), random.nextLong())), "not_seen|HTTP 4..");
+    expect(
+        "another attempt at a paid reference is not called executed",
+        bank.lookUp(new Attempt(once.reference(), random.nextLong())),
+        "not_seen|HTTP 4..");
     expect("returns are listed", bank.listReturns(), "listed");
     return compareWithRecords();
   }
 
   Exit ofFences() {
     Attempt once = next();
-    if (!expect("a transfer that was never sent is not seen", bank.enquire(once, false), "not_seen") || !expect("it is taken after an enquiry with no fence", bank.transfer(once), TAKEN)) {
+    if (!expect("a transfer that was never sent is not seen", bank.enquire(once, false), "not_seen")
+        || !expect("it is taken after an enquiry with no fence", bank.transfer(once), TAKEN)) {
       return Exit.REFUSED;
     }
     expect("a fence that comes too late fences nothing", bank.enquire(once, true), TAKEN);
@@ -98,7 +114,13 @@ final class ContractCheck {
     String promise = "each transfer was executed once";
     bank.executions(prefix)
         .filter(counts -> !unchecked || counts.values().stream().anyMatch(count -> count > 1))
-        .ifPresentOrElse(counts -> note(promise, counts.equals(expected), "its list has " + counts), () -> leave(promise, "no answer can show it. Serve GET /v1/transfers as the sandbox bank does, or see in the bank's records that each of these was paid once: " + String.join(", ", expected.keySet())));
+        .ifPresentOrElse(
+            counts -> note(promise, counts.equals(expected), "its list has " + counts),
+            () ->
+                leave(
+                    promise,
+                    "no answer can show it. Serve GET /v1/transfers as the sandbox bank does, or see in the bank's records that each of these was paid once: "
+                        + String.join(", ", expected.keySet())));
     if (broken) {
       return Exit.REFUSED;
     }

@@ -1,66 +1,93 @@
 package org.tallyway.cli.adapter;
-import org.tallyway.runtime.json.JsonException;
-import org.tallyway.runtime.http.HttpResult;
-import org.tallyway.protocol.decision.Kind;
-import org.tallyway.runtime.http.Request;
-import java.util.TreeMap;
-import org.tallyway.runtime.http.Response;
-import org.tallyway.runtime.http.HttpClient;
-import org.tallyway.protocol.decision.Decision;
-import java.util.Optional;
-import java.net.URI;
-import org.tallyway.runtime.json.JsonValue;
-import org.tallyway.runtime.json.Json;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
+
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.util.Map;
-import java.util.Set;
-import java.util.List;
 import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Bank;
+import org.tallyway.gateway.bank.HttpBank;
+import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.keyed.HttpProvider;
 import org.tallyway.gateway.bank.keyed.Provider;
-import org.tallyway.gateway.bank.Transfer;
-import org.tallyway.gateway.bank.HttpBank;
-import org.tallyway.gateway.bank.Bank;
-import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
 
-/** Single requests of the two HTTP protocols. Each gives the bank's status, or else words for what came in its place. */
+/**
+ * Single requests of the two HTTP protocols. Each gives the bank's status, or else words for what
+ * came in its place.
+ */
 record TrialBank(HttpClient http, URI url, String token, Decision payment) {
   CompletableFuture<String> order(Attempt attempt) {
-    return statusOf(post("/orders", Json.write(attempt, this::write)).withHeader("idempotency-key", Provider.keyOf(attempt)), json -> json);
+    return statusOf(
+        post("/orders", Json.write(attempt, this::write))
+            .withHeader("idempotency-key", Provider.keyOf(attempt)),
+        json -> json);
   }
 
   String lookUp(Attempt attempt) {
-    return statusOf(get("/orders?reference=" + attempt.reference() + "&attempt=" + attempt.numberInHex()), json -> json).join();
+    return statusOf(
+            get("/orders?reference=" + attempt.reference() + "&attempt=" + attempt.numberInHex()),
+            json -> json)
+        .join();
   }
 
   /** It gives {@code listed} for a sound page. */
   String listReturns() {
-    return ask(get("/returns?after="), page -> {
-      var _ = HttpProvider.returnsIn(page);
-      return "listed";
-    }).join();
+    return ask(
+            get("/returns?after="),
+            page -> {
+              var _ = HttpProvider.returnsIn(page);
+              return "listed";
+            })
+        .join();
   }
 
   String transfer(Attempt attempt) {
-    return statusOf(post("/transfers", Json.list("transfers", List.of(attempt), this::write)), TrialBank::onlyResult).join();
+    return statusOf(
+            post("/transfers", Json.list("transfers", List.of(attempt), this::write)),
+            TrialBank::onlyResult)
+        .join();
   }
 
   String enquire(Attempt attempt, boolean fence) {
-    return statusOf(post("/enquiries", HttpBank.enquiry(List.of(attempt), fence)), TrialBank::onlyResult).join();
+    return statusOf(
+            post("/enquiries", HttpBank.enquiry(List.of(attempt), fence)), TrialBank::onlyResult)
+        .join();
   }
 
-  /** How often each reference with this beginning was executed, if the bank lists its transfers as the sandbox does. */
+  /**
+   * How often each reference with this beginning was executed, if the bank lists its transfers as
+   * the sandbox does.
+   */
   Optional<Map<String, Long>> executions(String prefix) {
     Map<String, Long> counts = new TreeMap<>();
     for (String from = "", next = "0"; !next.equals(from); ) {
       from = next;
-      next = ask(Request.get(url, "/v1/transfers?from=" + from, Bank.PATIENCE), page -> {
-        page.list("transfers", each -> each.text("reference")).stream().filter(each -> each.startsWith(prefix)).forEach(each -> counts.merge(each, 1L, Long::sum));
-        return String.valueOf(page.number("next"));
-      }).join();
+      next =
+          ask(
+                  Request.get(url, "/v1/transfers?from=" + from, Bank.PATIENCE),
+                  page -> {
+                    page.list("transfers", each -> each.text("reference")).stream()
+                        .filter(each -> each.startsWith(prefix))
+                        .forEach(each -> counts.merge(each, 1L, Long::sum));
+                    return String.valueOf(page.number("next"));
+                  })
+              .join();
       if (!next.matches("[0-9]+") || Long.parseLong(next) < Long.parseLong(from)) {
         return Optional.empty();
       }
@@ -69,7 +96,18 @@ record TrialBank(HttpClient http, URI url, String token, Decision payment) {
   }
 
   private void write(JsonGenerator out, Attempt attempt) throws IOException {
-    var own = Decision.of(attempt.reference(), payment.worker(), Kind.PAY, 1, payment.currency(), payment.bank(), payment.account(), null, payment.payeeName(), null);
+    var own =
+        Decision.of(
+            attempt.reference(),
+            payment.worker(),
+            Kind.PAY,
+            1,
+            payment.currency(),
+            payment.bank(),
+            payment.account(),
+            null,
+            payment.payeeName(),
+            null);
     HttpBank.writeTransfer(out, new Transfer(attempt, own), Set.of(Kind.PAY));
   }
 
@@ -96,16 +134,20 @@ record TrialBank(HttpClient http, URI url, String token, Decision payment) {
   private CompletableFuture<String> ask(Request request, Function<JsonValue, String> read) {
     var ended = new CompletableFuture<HttpResult>();
     http.send(request.withToken(token), ended::complete);
-    return ended.thenApply(result -> {
-      try {
-        return switch (result) {
-          case HttpResult.Answered(Response response) -> response.status() == 200 ? read.apply(Json.parse(response.body())) : "HTTP " + response.status();
-          case HttpResult.NotSent(String why) -> "no connection (" + why + ")";
-          case HttpResult.Unknown(String why) -> "no answer (" + why + ")";
-        };
-      } catch (JsonException unreadable) {
-        return "an unreadable answer (" + unreadable.detail() + ")";
-      }
-    });
+    return ended.thenApply(
+        result -> {
+          try {
+            return switch (result) {
+              case HttpResult.Answered(Response response) ->
+                  response.status() == 200
+                      ? read.apply(Json.parse(response.body()))
+                      : "HTTP " + response.status();
+              case HttpResult.NotSent(String why) -> "no connection (" + why + ")";
+              case HttpResult.Unknown(String why) -> "no answer (" + why + ")";
+            };
+          } catch (JsonException unreadable) {
+            return "an unreadable answer (" + unreadable.detail() + ")";
+          }
+        });
   }
 }

@@ -1,13 +1,10 @@
 package org.tallyway.cli.reconcile;
-import java.util.ArrayList;
-import java.util.NavigableSet;
-import org.tallyway.protocol.payment.SlotId;
-import java.util.TreeSet;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -15,8 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +30,7 @@ import org.tallyway.cli.shell.Target;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.reconcile.Answers;
 import org.tallyway.reconcile.BankStatement;
@@ -111,11 +111,16 @@ public final class ReconcileCommand extends Subcommand {
           "Record the returns that a camt codes as such, as `tallyway returned` does. Needs the admin token.")
   boolean record;
 
-  // Off by default, since it changes the ledger. It spares a person one ruling for each payment. Turn it on for a bank that never reports a settlement. See journal/real-rails.md.
- @Option(names = "--settle", order = 3, description = "Record as paid each payment that is still at the bank or in doubt, and whose sole line is a clear debit of what was decided. Needs the admin token.")
- boolean settle;
+  // Off by default, since it changes the ledger. It spares a person one ruling for each payment.
+  // Turn it on for a bank that never reports a settlement. See journal/real-rails.md.
+  @Option(
+      names = "--settle",
+      order = 3,
+      description =
+          "Record as paid each payment that is still at the bank or in doubt, and whose sole line is a clear debit of what was decided. Needs the admin token.")
+  boolean settle;
 
- @Option(names = "--check", order = 3, description = "Do not remember the statement.")
+  @Option(names = "--check", order = 3, description = "Do not remember the statement.")
   boolean check;
 
   @Option(
@@ -131,15 +136,16 @@ public final class ReconcileCommand extends Subcommand {
   private final Map<Finding.Type, Long> counts = new EnumMap<>(Finding.Type.class);
 
   /** With {@code --settle}, these wait until it is known which still hold. */
- private final List<Finding> doubts = new ArrayList<>();
+  private final List<Finding> doubts = new ArrayList<>();
 
- private record Summary(
+  private record Summary(
       long matched, Map<String, Long> findings, String from, String to, boolean confirmed) {}
 
   @Override
   protected Exit run() throws IOException {
     if (check && (record || settle)) {
-      throw new Failure(Exit.USAGE, "--check changes nothing, and --record and --settle do", "Give one.");
+      throw new Failure(
+          Exit.USAGE, "--check changes nothing, and --record and --settle do", "Give one.");
     }
     var _ = forPeriod(() -> Period.ALWAYS.between(start(), end()));
     Trust trust = target.canvass().trust();
@@ -200,11 +206,17 @@ public final class ReconcileCommand extends Subcommand {
               profile,
               new StatementMemory(memory, confirmed && !check),
               sorted,
-              finding -> { if (settle && finding.finding() == Finding.Type.IN_DOUBT) { doubts.add(finding); } else { print(finding); } });
+              finding -> {
+                if (settle && finding.finding() == Finding.Type.IN_DOUBT) {
+                  doubts.add(finding);
+                } else {
+                  print(finding);
+                }
+              });
       Coverage coverage = statement.read(otherBanks, reconciliation::add);
       Period period = forPeriod(() -> reconciliation.finish(coverage, start(), end()));
       settle(settle && confirmed ? reconciliation.unsettled() : new TreeSet<>(), network);
-summarise(reconciliation.matched(), period, confirmed);
+      summarise(reconciliation.matched(), period, confirmed);
       if (keys.someLaneWasSilent()) {
         err()
             .println(
@@ -246,23 +258,37 @@ summarise(reconciliation.matched(), period, confirmed);
   }
 
   private void settle(NavigableSet<SlotId> booked, Network network) {
- Set<String> settled = new HashSet<>();
- try {
-   if (!booked.isEmpty()) { new Settling(asAdmin(network)).settle(booked, settled::add); }
- } catch (Problem | Failure failure) {
-   err().println("Not all was settled (" + failure.getMessage() + "). Run this again where the payment side's admin token is.");
- }
- for (Finding doubt : doubts) {
-   print(settled.contains(doubt.reference()) ? new Finding(Finding.Type.SETTLED, doubt.reference(), doubt.line(), doubt.id(), "it was booked as decided") : doubt);
- }
- }
+    Set<String> settled = new HashSet<>();
+    try {
+      if (!booked.isEmpty()) {
+        new Settling(asAdmin(network)).settle(booked, settled::add);
+      }
+    } catch (Problem | Failure failure) {
+      err()
+          .println(
+              "Not all was settled ("
+                  + failure.getMessage()
+                  + "). Run this again where the payment side's admin token is.");
+    }
+    for (Finding doubt : doubts) {
+      print(
+          settled.contains(doubt.reference())
+              ? new Finding(
+                  Finding.Type.SETTLED,
+                  doubt.reference(),
+                  doubt.line(),
+                  doubt.id(),
+                  "it was booked as decided")
+              : doubt);
+    }
+  }
 
- private GatewayQueries asAdmin(Network network) {
- String token = target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
- return new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
- }
+  private GatewayQueries asAdmin(Network network) {
+    String token = target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
+    return new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
+  }
 
- /** The findings stand whether or not this works, so it changes no exit code. */
+  /** The findings stand whether or not this works, so it changes no exit code. */
   private void record(List<Return> returns, Network network) {
     try {
       GatewayQueries gateways = asAdmin(network);

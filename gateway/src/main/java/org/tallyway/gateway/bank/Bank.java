@@ -48,10 +48,15 @@ public interface Bank {
    */
   boolean carries(Kind kind);
 
-  /** Whether a rail that carries only payments can take one back. Its {@link Transfer} then says which. */
- default boolean reversesPayments() { return false; }
+  /**
+   * Whether a rail that carries only payments can take one back. Its {@link Transfer} then says
+   * which.
+   */
+  default boolean reversesPayments() {
+    return false;
+  }
 
- /** Why the rail cannot carry a decision of a kind that it does. Also asked before any claim. */
+  /** Why the rail cannot carry a decision of a kind that it does. Also asked before any claim. */
   default Optional<String> obstacleTo(Decision decision) {
     return Optional.empty();
   }

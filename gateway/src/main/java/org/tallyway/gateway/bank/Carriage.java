@@ -11,12 +11,15 @@ public enum Carriage {
   AS_PAYMENT,
   /** It is spent in the ledger, and the bank hears nothing. */
   RECORDED,
-  /** The bank takes back the payment that the claw-back names. If it names no payment, it is recorded. */
- REVERSAL,
- REFUSED;
+  /**
+   * The bank takes back the payment that the claw-back names. If it names no payment, it is
+   * recorded.
+   */
+  REVERSAL,
+  REFUSED;
 
- static Carriage of(Decision decision, Bank bank) {
- Kind kind = decision.kind();
+  static Carriage of(Decision decision, Bank bank) {
+    Kind kind = decision.kind();
     if (bank.carries(kind)) {
       return SENT;
     }
@@ -27,8 +30,10 @@ public enum Carriage {
         || bank.carries(Kind.RELEASE)) {
       return REFUSED;
     }
-    if (kind == Kind.CLAWBACK && decision.ref() != null && bank.reversesPayments()) { return REVERSAL; }
-return kind == Kind.RELEASE ? AS_PAYMENT : RECORDED;
+    if (kind == Kind.CLAWBACK && decision.ref() != null && bank.reversesPayments()) {
+      return REVERSAL;
+    }
+    return kind == Kind.RELEASE ? AS_PAYMENT : RECORDED;
   }
 
   /** The decision as the bank's adapter is to see it. */

@@ -283,15 +283,18 @@ public final class HttpBank implements Bank {
     silentByChoice = false;
   }
 
-  public static byte[] enquiry(List<Attempt> attempts, boolean fence) { return
-        Json.object(
-            out -> {
-              out.writeBooleanField("fence", fence);
-              Json.writeList(out, "attempts", attempts, HttpBank::writeEnquiry);
-            });
-    }
+  public static byte[] enquiry(List<Attempt> attempts, boolean fence) {
+    return Json.object(
+        out -> {
+          out.writeBooleanField("fence", fence);
+          Json.writeList(out, "attempts", attempts, HttpBank::writeEnquiry);
+        });
+  }
 
-private void enquireNow(List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers) { send(Request.post(terms.url(), path + "/enquiries", enquiry(attempts, fence), PATIENCE),
+  private void enquireNow(
+      List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers) {
+    send(
+        Request.post(terms.url(), path + "/enquiries", enquiry(attempts, fence), PATIENCE),
         result -> {
           if (result instanceof HttpResult.Answered(Response response)) {
             refusals.noteRight("ask about transfers", deniesTheKey(response));

@@ -46,8 +46,12 @@ final class Answers {
   static final Retry NO_PROOF =
       new Retry(
           Delay.AWAITING_AUDIT, "No watch or log node gave a proof for this receipt's slot.", 250);
-  static final Retry REF_NOT_FOUND = new Retry(Delay.AWAITING_AUDIT, "No watch or log node shows a sealed decision of this account with the id that ref names.", 1000);
-static final Retry LEDGER_UNREACHABLE =
+  static final Retry REF_NOT_FOUND =
+      new Retry(
+          Delay.AWAITING_AUDIT,
+          "No watch or log node shows a sealed decision of this account with the id that ref names.",
+          1000);
+  static final Retry LEDGER_UNREACHABLE =
       new Retry(
           Delay.LEDGER_UNREACHABLE,
           "This gateway cannot reach the ledger's quorum, or no pinned watch witnesses it.",

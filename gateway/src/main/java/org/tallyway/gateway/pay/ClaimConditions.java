@@ -33,7 +33,7 @@ final class ClaimConditions {
 
   record FindRef() implements Verdict {}
 
-record ReadStatusAgain() implements Verdict {}
+  record ReadStatusAgain() implements Verdict {}
 
   record CompareWithSeal() implements Verdict {}
 
@@ -228,9 +228,13 @@ record ReadStatusAgain() implements Verdict {}
         audit == Audit.VOUCHED
             || (audit == Audit.EXPECTED && payment.decision().kind().paysWorker());
     if (payable && bank.desk().carriageOf(payment.decision()) == Carriage.REVERSAL) {
- if (payment.named == null) { return new FindRef(); } else if (!payment.named.kind().paysWorker()) { return new RecordOnly(); }
- }
- return payable
+      if (payment.named == null) {
+        return new FindRef();
+      } else if (!payment.named.kind().paysWorker()) {
+        return new RecordOnly();
+      }
+    }
+    return payable
         ? spendAt(bank, payment.decision(), ledger.shardOf(payment.slot))
         : awaitAudit(audit);
   }

@@ -9,7 +9,6 @@ import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.gateway.bank.Resends;
-import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.payment.Fate;
@@ -71,7 +70,7 @@ final class Payer {
       case ClaimConditions.AnswerIfUnspent ifUnspent -> ask(payment, ifUnspent);
       case ClaimConditions.RecordOnly _ -> recordOnly(payment);
       case ClaimConditions.FindRef _ -> findRef(payment);
-case ClaimConditions.Enrol _ -> enrol(payment);
+      case ClaimConditions.Enrol _ -> enrol(payment);
       case ClaimConditions.ReadStatusAgain _ -> readStatusAgain(payment);
       case ClaimConditions.CompareWithSeal _ -> compareWithSeal(payment, Answers.NO_PROOF);
       case ClaimConditions.Spend _ when payment.goal == Payment.Goal.CANCEL -> cancel(payment);
@@ -228,13 +227,20 @@ case ClaimConditions.Enrol _ -> enrol(payment);
   }
 
   private void findRef(Payment payment) {
- RefSearch.find(world, payment.decision()).thenAcceptAsync(found -> {
-   payment.named = found.orElse(null);
-   if (found.isPresent()) { advance(payment); } else { ask(payment, new ClaimConditions.AnswerIfUnspent(Answers.REF_NOT_FOUND)); }
- }, world.loop());
- }
+    RefSearch.find(world, payment.decision())
+        .thenAcceptAsync(
+            found -> {
+              payment.named = found.orElse(null);
+              if (found.isPresent()) {
+                advance(payment);
+              } else {
+                ask(payment, new ClaimConditions.AnswerIfUnspent(Answers.REF_NOT_FOUND));
+              }
+            },
+            world.loop());
+  }
 
- private void recordOnly(Payment payment) {
+  private void recordOnly(Payment payment) {
     if (payment.unwanted.getAsBoolean()) {
       payment.finish(Answers.OVERLOADED);
       return;

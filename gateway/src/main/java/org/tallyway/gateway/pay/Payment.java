@@ -1,6 +1,4 @@
 package org.tallyway.gateway.pay;
-import org.tallyway.gateway.bank.Transfer;
-import org.tallyway.gateway.bank.Attempt;
 
 import java.time.Duration;
 import java.util.Objects;
@@ -12,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.bank.ClockReading;
+import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.BankKey;
@@ -61,9 +61,9 @@ final class Payment {
   @Nullable Evidence contradiction;
 
   /** For a reversal, the decision that it names, once that is found. */
- RefSearch.@Nullable Found named;
+  RefSearch.@Nullable Found named;
 
-/** When it last left for the ledger. */
+  /** When it last left for the ledger. */
   @Nullable ClockReading presentedAt;
 
   /** Whether it is better given back to its sender than kept in line for a bank. */
@@ -154,10 +154,11 @@ final class Payment {
   }
 
   Transfer transfer(Attempt attempt, BankDesk bank) {
- return new Transfer(attempt, bank.asCarried(decision()), priority, named == null ? "" : named.reference());
- }
+    return new Transfer(
+        attempt, bank.asCarried(decision()), priority, named == null ? "" : named.reference());
+  }
 
- Presentation presentation(Presentation.Intent intent) {
+  Presentation presentation(Presentation.Intent intent) {
     return new Presentation(slot, leaf, sealCheck(), intent);
   }
 

@@ -45,8 +45,8 @@ final class BankLine {
 
   boolean fences = true;
   Set<Kind> kinds = Kind.ALL;
- boolean reverses;
- final List<Transfer> sent = new ArrayList<>();
+  boolean reverses;
+  final List<Transfer> sent = new ArrayList<>();
   double requestLoss;
   double replyLoss;
 
@@ -109,9 +109,12 @@ final class BankLine {
         return setupAtStart + lateSetup;
       }
 
-      @Override public boolean reversesPayments() { return reverses; }
+      @Override
+      public boolean reversesPayments() {
+        return reverses;
+      }
 
-@Override
+      @Override
       public boolean carries(Kind kind) {
         return kinds.contains(kind);
       }
@@ -140,7 +143,7 @@ final class BankLine {
       @Override
       public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
         lists.add(transfers.size());
- sent.addAll(transfers);
+        sent.addAll(transfers);
         if (down) {
           loop.execute(
               () -> answers.accept(Collections.nCopies(transfers.size(), BankAnswer.NOT_EXECUTED)));

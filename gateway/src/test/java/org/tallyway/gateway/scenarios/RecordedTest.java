@@ -1,5 +1,4 @@
 package org.tallyway.gateway.scenarios;
-import org.tallyway.gateway.bank.Transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.doubt.FactFeed;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.ledgerapi.FactPage;
@@ -124,12 +124,18 @@ class RecordedTest {
     side.stage.statementsShiftedBy = 0;
     assertThat(side.pay(0, clawBack)).isEqualTo("executed");
 
-    assertThat(side.line(BANK).sent).map(Transfer::reverses).isEqualTo(named == Kind.PAY ? List.of(SlotId.of(first.publicPart()).reference(side.stage.genesis)) : List.of());
+    assertThat(side.line(BANK).sent)
+        .map(Transfer::reverses)
+        .isEqualTo(
+            named == Kind.PAY
+                ? List.of(SlotId.of(first.publicPart()).reference(side.stage.genesis))
+                : List.of());
   }
 
   private Receipt issue(Kind kind, @Nullable String ref) {
     return side.stage
-        .issue(List.of(new Decision(kind.code(), "w", kind, 60, "EUR", BANK, "A1", null, null, ref)))
+        .issue(
+            List.of(new Decision(kind.code(), "w", kind, 60, "EUR", BANK, "A1", null, null, ref)))
         .getFirst();
   }
 

@@ -1,6 +1,4 @@
 package org.tallyway.gateway.scenarios;
-import org.tallyway.protocol.statement.ProvenEntry;
-import java.util.TreeMap;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -62,6 +61,7 @@ import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.statement.ProvenEntry;
 import org.tallyway.protocol.statement.ProvenLeaves;
 import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -100,10 +100,11 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   private final List<Vouch.Span> excluded = new ArrayList<>();
   private List<Signed<Vouch>> vouches = List.of();
   private final Map<Long, Receipt> issued = new HashMap<>();
-  /** A lying server shows each body in another slot. */
- long statementsShiftedBy;
 
-private long height;
+  /** A lying server shows each body in another slot. */
+  long statementsShiftedBy;
+
+  private long height;
   private int decisions;
 
   Stage(SimulatedLoop loop, RandomGenerator random, int shards) {
@@ -403,12 +404,20 @@ private long height;
   @Override
   public CompletableFuture<Optional<StatementPage>> statement(
       Hash token, int lane, long firstOrdinal, int limit) {
- List<ProvenEntry> entries = new ArrayList<>();
- new TreeMap<>(issued).forEach((slot, receipt) -> leaves(LeavesRequest.of(lane, slot + statementsShiftedBy)).join()
-   .filter(_ -> receipt.publicPart().leaf().ordinal() >= firstOrdinal)
-   .ifPresent(proven -> entries.add(new ProvenEntry(proven.leaves(), receipt.body().published()))));
- return CompletableFuture.completedFuture(Optional.of(new StatementPage(certificate(), lane, Optional.empty(), entries)));
- }
+    List<ProvenEntry> entries = new ArrayList<>();
+    new TreeMap<>(issued)
+        .forEach(
+            (slot, receipt) ->
+                leaves(LeavesRequest.of(lane, slot + statementsShiftedBy))
+                    .join()
+                    .filter(_ -> receipt.publicPart().leaf().ordinal() >= firstOrdinal)
+                    .ifPresent(
+                        proven ->
+                            entries.add(
+                                new ProvenEntry(proven.leaves(), receipt.body().published()))));
+    return CompletableFuture.completedFuture(
+        Optional.of(new StatementPage(certificate(), lane, Optional.empty(), entries)));
+  }
 
   @Override
   public CompletableFuture<Certified<Funds>> funds() {

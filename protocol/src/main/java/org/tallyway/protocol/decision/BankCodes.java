@@ -36,11 +36,11 @@ public final class BankCodes {
   }
 
   /** The account as its own bank writes it. */
- public static String withoutRoutingNumber(String account) {
- return routingNumberIn(account).isPresent() ? account.substring(ROUTING_DIGITS + 1) : account;
- }
+  public static String withoutRoutingNumber(String account) {
+    return routingNumberIn(account).isPresent() ? account.substring(ROUTING_DIGITS + 1) : account;
+  }
 
- static Optional<String> faultOf(Decision decision) {
+  static Optional<String> faultOf(Decision decision) {
     String named = decision.details().payeeBank();
     Optional<String> inAccount = routingNumberIn(decision.account());
     if (named != null && !isBic(named) && !isRoutingNumber(named)) {

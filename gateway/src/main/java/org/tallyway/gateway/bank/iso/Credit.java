@@ -1,12 +1,12 @@
 package org.tallyway.gateway.bank.iso;
+
 import java.math.BigDecimal;
-import org.tallyway.protocol.decision.BankCodes;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.tallyway.protocol.decision.Decision;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Transfer;
-
+import org.tallyway.protocol.decision.BankCodes;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PostalAddress;
 
 /**
@@ -16,7 +16,15 @@ import org.tallyway.protocol.decision.PostalAddress;
  * @param bank the BIC or routing number of the payee's bank; may be empty
  * @param text for the payee's statement
  */
-record Credit(Attempt attempt, BigDecimal amount, String currency, String name, String account, String bank, @Nullable PostalAddress address, String text) {
+record Credit(
+    Attempt attempt,
+    BigDecimal amount,
+    String currency,
+    String name,
+    String account,
+    String bank,
+    @Nullable PostalAddress address,
+    String text) {
   Credit(Attempt attempt, BigDecimal amount, String currency, String name, String account) {
     this(attempt, amount, currency, name, account, "", null, attempt.reference());
   }
@@ -35,6 +43,7 @@ record Credit(Attempt attempt, BigDecimal amount, String currency, String name, 
   }
 
   static String bankOf(Decision decision) {
-    return BankCodes.routingNumberIn(decision.account()).orElse(Objects.requireNonNullElse(decision.details().payeeBank(), ""));
+    return BankCodes.routingNumberIn(decision.account())
+        .orElse(Objects.requireNonNullElse(decision.details().payeeBank(), ""));
   }
 }

@@ -1,6 +1,4 @@
 package org.tallyway.gateway.bank.iso;
-import org.tallyway.protocol.decision.BankCodes;
-import org.tallyway.protocol.decision.AccountForm;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
 
@@ -13,9 +11,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.decision.AccountForm;
+import org.tallyway.protocol.decision.BankCodes;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Ibans;
 
@@ -36,8 +35,8 @@ public record Debtor(
     ZoneId zone,
     boolean sepaCharacters,
     boolean sepa,
-    boolean instant, Identifiers identifiers) {
-  
+    boolean instant,
+    Identifiers identifiers) {
 
   /** With the territories that are part of it and have letters of their own in a BIC. */
   private static final Set<String> EEA =
@@ -51,8 +50,10 @@ public record Debtor(
         !name.isBlank() && name.length() <= Decision.MAX_PAYEE_BYTES,
         "debtor_name must be 1 to 140 characters");
     account = Decision.canonicalAccount(account);
- require(AccountForm.WORD.faultOf(account).isEmpty(), "debtor_account must be 1 to 34 letters and digits");
- require(sepa || !instant, "sepa_instant needs sepa");
+    require(
+        AccountForm.WORD.faultOf(account).isEmpty(),
+        "debtor_account must be 1 to 34 letters and digits");
+    require(sepa || !instant, "sepa_instant needs sepa");
     require(
         !sepa || Ibans.isValid(account), "debtor_account must be an IBAN, unless sepa is false");
     require(BankCodes.isBic(bic), "debtor_bic must be a BIC of 8 or 11 characters");
@@ -91,21 +92,26 @@ public record Debtor(
 
   /** What every gateway must have alike, since any may write another's transfers into a file. */
   String setup() {
-    return List.of(account, bic, sepa, sepaCharacters, address != null, identifiers) + (instant ? " instant" : "");
+    return List.of(account, bic, sepa, sepaCharacters, address != null, identifiers)
+        + (instant ? " instant" : "");
   }
 
   private Optional<String> whatIsLackingFor(Decision payment) {
- String payee = payment.account();
- String named = payment.details().payeeBank();
- boolean iban = Ibans.isValid(payee);
- boolean routed = BankCodes.routingNumberIn(payee).isPresent();
- if (AccountForm.WORD.faultOf(BankCodes.withoutRoutingNumber(payee)).isPresent()) {
-   return Optional.of("a file holds an account number of 1 to 34 letters and digits");
- } else if (!iban && !routed && named != null && !named.equals(identifiers.payeeBic())) {
-   // Two banks' customers with one number would share a passbook.
-   return Optional.of("an account at another bank than payee_bic must be an IBAN, or be written ROUTING/NUMBER");
- } else if (!iban && !routed && identifiers.payeeBic().isEmpty()) { return Optional.of("an account that is no IBAN needs the option payee_bic");
- } else if (iban && named != null && !BankCodes.isBic(named)) { return Optional.of("the payee_bank of an IBAN must be a BIC"); }
+    String payee = payment.account();
+    String named = payment.details().payeeBank();
+    boolean iban = Ibans.isValid(payee);
+    boolean routed = BankCodes.routingNumberIn(payee).isPresent();
+    if (AccountForm.WORD.faultOf(BankCodes.withoutRoutingNumber(payee)).isPresent()) {
+      return Optional.of("a file holds an account number of 1 to 34 letters and digits");
+    } else if (!iban && !routed && named != null && !named.equals(identifiers.payeeBic())) {
+      // Two banks' customers with one number would share a passbook.
+      return Optional.of(
+          "an account at another bank than payee_bic must be an IBAN, or be written ROUTING/NUMBER");
+    } else if (!iban && !routed && identifiers.payeeBic().isEmpty()) {
+      return Optional.of("an account that is no IBAN needs the option payee_bic");
+    } else if (iban && named != null && !BankCodes.isBic(named)) {
+      return Optional.of("the payee_bank of an IBAN must be a BIC");
+    }
     String from = countryOf(bic);
     String to = iban ? payee.substring(0, 2) : routed ? "US" : countryOf(identifiers.payeeBic());
     boolean withinEea = EEA.contains(from) && EEA.contains(to);

@@ -1,7 +1,8 @@
 package org.tallyway.gateway.bank.iso;
-import org.tallyway.protocol.decision.BankCodes;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
+
+import org.tallyway.protocol.decision.BankCodes;
 
 /**
  * What only some banks need in a file. Each may be empty.

@@ -10,9 +10,9 @@ import org.tallyway.protocol.decision.Ibans;
 /** What a SEPA credit transfer can carry. One transfer beyond that gets a whole file refused. */
 final class Sepa {
   private static final long MAX_CENTS = 99_999_999_999L;
-  
-/** SEPA allows a name half of what ISO 20022 does, in whatever characters. */
-static final int MAX_NAME_CHARS = 70;
+
+  /** SEPA allows a name half of what ISO 20022 does, in whatever characters. */
+  static final int MAX_NAME_CHARS = 70;
 
   /** By the first letters of their IBANs, which dependent territories share with their states. */
   private static final Set<String> COUNTRIES =
@@ -53,9 +53,6 @@ static final int MAX_NAME_CHARS = 70;
   /** A name in SEPA's characters. The payee's bank compares it with the account's. */
   static String spell(String name) {
     String latin = AnyAscii.transliterate(PICTURE.matcher(name).replaceAll(" "));
-    return
-        NOT_IN_NAME.matcher(latin.replace('&', '+').replace('`', '\'')).replaceAll(" ").strip();
-    
+    return NOT_IN_NAME.matcher(latin.replace('&', '+').replace('`', '\'')).replaceAll(" ").strip();
   }
-
 }

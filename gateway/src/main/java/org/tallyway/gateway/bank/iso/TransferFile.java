@@ -1,8 +1,4 @@
 package org.tallyway.gateway.bank.iso;
-import org.jspecify.annotations.Nullable;
-import org.tallyway.protocol.decision.BankCodes;
-import java.util.function.Function;
-import org.tallyway.protocol.decision.PostalAddress;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,13 +13,17 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.protocol.decision.BankCodes;
 import org.tallyway.protocol.decision.Ibans;
+import org.tallyway.protocol.decision.PostalAddress;
 import org.tallyway.runtime.xml.XmlWalk;
 
 /** A pain.001.001.09: one batch of transfers in one currency, named as the file is. */
@@ -31,8 +31,8 @@ final class TransferFile {
   private static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:pain.001.001.09";
   private static final String NO_NAME = "NOTPROVIDED";
   private static final int MAX_SUM_DIGITS = 18;
- private static final String PAYEES_BIC = "CdtrAgt/FinInstnId/BICFI";
- private static final String PAYEES_CLEARING = "CdtrAgt/FinInstnId/ClrSysMmbId";
+  private static final String PAYEES_BIC = "CdtrAgt/FinInstnId/BICFI";
+  private static final String PAYEES_CLEARING = "CdtrAgt/FinInstnId/ClrSysMmbId";
   private static final String TRANSFER = "/Document/CstmrCdtTrfInitn/PmtInf/CdtTrfTxInf";
   private static final Pattern NOT_IN_XML = Pattern.compile("[\\p{Cc}\\uFFFE\\uFFFF]");
 
@@ -81,8 +81,8 @@ final class TransferFile {
 
   private static Credit credit(Map<String, String> fields) {
     UnaryOperator<String> field = path -> fields.getOrDefault(path, "");
- Function<String, @Nullable String> part = name -> fields.get("Cdtr/PstlAdr/" + name);
- String town = field.apply("Cdtr/PstlAdr/TwnNm");
+    Function<String, @Nullable String> part = name -> fields.get("Cdtr/PstlAdr/" + name);
+    String town = field.apply("Cdtr/PstlAdr/TwnNm");
     return new Credit(
         new Attempt(
             field.apply("PmtId/EndToEndId"),
@@ -90,8 +90,18 @@ final class TransferFile {
         new BigDecimal(field.apply("Amt/InstdAmt")),
         field.apply("Ccy"),
         field.apply("Cdtr/Nm"),
-        field.apply("CdtrAcct/Id/IBAN") + field.apply("CdtrAcct/Id/Othr/Id"), field.apply(PAYEES_BIC) + field.apply(PAYEES_CLEARING + "/MmbId"),
- town.isEmpty() ? null : new PostalAddress(part.apply("StrtNm"), part.apply("BldgNb"), part.apply("PstCd"), town, part.apply("CtrySubDvsn"), field.apply("Cdtr/PstlAdr/Ctry")), field.apply("RmtInf/Ustrd"));
+        field.apply("CdtrAcct/Id/IBAN") + field.apply("CdtrAcct/Id/Othr/Id"),
+        field.apply(PAYEES_BIC) + field.apply(PAYEES_CLEARING + "/MmbId"),
+        town.isEmpty()
+            ? null
+            : new PostalAddress(
+                part.apply("StrtNm"),
+                part.apply("BldgNb"),
+                part.apply("PstCd"),
+                town,
+                part.apply("CtrySubDvsn"),
+                field.apply("Cdtr/PstlAdr/Ctry")),
+        field.apply("RmtInf/Ustrd"));
   }
 
   private void document(String messageId, Instant now, List<Credit> transfers)
@@ -115,10 +125,17 @@ final class TransferFile {
     text("BtchBookg", "false");
     totals(transfers);
     if (debtor.sepa()) {
-      within("PmtTpInf", () -> { text("SvcLvl/Cd", "SEPA"); textIfAny("LclInstrm/Cd", debtor.instant() ? "INST" : ""); });
+      within(
+          "PmtTpInf",
+          () -> {
+            text("SvcLvl/Cd", "SEPA");
+            textIfAny("LclInstrm/Cd", debtor.instant() ? "INST" : "");
+          });
     }
     text("ReqdExctnDt/Dt", LocalDate.ofInstant(now, debtor.zone()).toString());
-    within("Dbtr", () -> party(debtor.name(), debtor.address() == null ? null : debtor.address().inParts()));
+    within(
+        "Dbtr",
+        () -> party(debtor.name(), debtor.address() == null ? null : debtor.address().inParts()));
     account("DbtrAcct", debtor.account());
     text("DbtrAgt/FinInstnId/BICFI", debtor.bic());
     if (debtor.sepa()) {
@@ -146,23 +163,34 @@ final class TransferFile {
     }
   }
 
-  private void party(String name, @Nullable PostalAddress address) throws XMLStreamException { text("Nm", name(name));
+  private void party(String name, @Nullable PostalAddress address) throws XMLStreamException {
+    text("Nm", name(name));
     if (address != null) {
       within(
           "PstlAdr",
           () -> {
-            wordsIfAny("StrtNm", address.street(), 70); wordsIfAny("BldgNb", address.building(), 16); wordsIfAny("PstCd", address.postCode(), 16); text("TwnNm", cut(name(address.town()), 35)); wordsIfAny("CtrySubDvsn", address.region(), 35);
+            wordsIfAny("StrtNm", address.street(), 70);
+            wordsIfAny("BldgNb", address.building(), 16);
+            wordsIfAny("PstCd", address.postCode(), 16);
+            text("TwnNm", cut(name(address.town()), 35));
+            wordsIfAny("CtrySubDvsn", address.region(), 35);
             text("Ctry", address.country());
           });
     }
   }
 
-  private void wordsIfAny(String element, @Nullable String given, int most) throws XMLStreamException { textIfAny(element, given == null ? "" : cut(words(given), most)); }
+  private void wordsIfAny(String element, @Nullable String given, int most)
+      throws XMLStreamException {
+    textIfAny(element, given == null ? "" : cut(words(given), most));
+  }
 
- /** One text that is too long would get the whole file refused. */
- private static String cut(String text, int characters) {
- return text.substring(0, text.offsetByCodePoints(0, Math.min(characters, text.codePointCount(0, text.length())))).strip();
- }
+  /** One text that is too long would get the whole file refused. */
+  private static String cut(String text, int characters) {
+    return text.substring(
+            0,
+            text.offsetByCodePoints(0, Math.min(characters, text.codePointCount(0, text.length()))))
+        .strip();
+  }
 
   private void textIfAny(String path, String value) throws XMLStreamException {
     if (!value.isBlank()) {
@@ -194,10 +222,18 @@ final class TransferFile {
           out.writeCharacters(credit.amount().toPlainString());
         });
     if (BankCodes.isRoutingNumber(credit.bank())) {
- within(PAYEES_CLEARING, () -> { text("ClrSysId/Cd", "USABA"); text("MmbId", credit.bank()); });
- } else if (BankCodes.isBic(credit.bank())) { text(PAYEES_BIC, credit.bank());
- } else if (!Ibans.isValid(credit.account())) { textIfAny(PAYEES_BIC, debtor.identifiers().payeeBic()); }
- within("Cdtr", () -> party(credit.name(), credit.address()));
+      within(
+          PAYEES_CLEARING,
+          () -> {
+            text("ClrSysId/Cd", "USABA");
+            text("MmbId", credit.bank());
+          });
+    } else if (BankCodes.isBic(credit.bank())) {
+      text(PAYEES_BIC, credit.bank());
+    } else if (!Ibans.isValid(credit.account())) {
+      textIfAny(PAYEES_BIC, debtor.identifiers().payeeBic());
+    }
+    within("Cdtr", () -> party(credit.name(), credit.address()));
     account("CdtrAcct", credit.account());
     // Not every bank shows the payee the EndToEndId.
     wordsIfAny("RmtInf/Ustrd", credit.text(), 140);
@@ -209,7 +245,10 @@ final class TransferFile {
 
   /** One name that the bank cannot take would get the whole file refused. */
   private String name(String given) {
-    String name = debtor.sepa() || debtor.sepaCharacters() ? cut(words(given), Sepa.MAX_NAME_CHARS) : words(given);
+    String name =
+        debtor.sepa() || debtor.sepaCharacters()
+            ? cut(words(given), Sepa.MAX_NAME_CHARS)
+            : words(given);
     return name.isBlank() ? NO_NAME : name;
   }
 

@@ -1,16 +1,15 @@
 package org.tallyway.gateway.bank.keyed;
-import java.util.ArrayList;
-import java.util.Set;
-import org.tallyway.protocol.wire.Decoder;
-import java.util.HashMap;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +19,7 @@ import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.HttpBank;
 import org.tallyway.gateway.bank.RequestPacer;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
@@ -100,37 +100,38 @@ public final class HttpProvider implements Provider {
   @Override
   public void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
     String query = "/returns?after=" + URLEncoder.encode(cursor, UTF_8);
-    call(
-        get(query),
-        () -> true,
-        HttpProvider::returnsIn,
-        done,
-        failed);
+    call(get(query), () -> true, HttpProvider::returnsIn, done, failed);
   }
 
   public static Returns returnsIn(JsonValue page) {
- List<String> whole = page.has("returns") && !page.has("references") ? new ArrayList<>() : page.list("references", JsonValue::text);
- List<Part> parts = new ArrayList<>();
- Map<String, String> codes = new HashMap<>();
- for (JsonValue each : page.has("returns") ? page.get("returns").list() : List.<JsonValue>of()) {
-   String reference = each.text("reference");
-   codes.put(reference, HttpBank.textOrEmpty(each, "code"));
-   if (!each.has("returned_minor") && !each.has("paid_minor")) {
-     // A misspelt amount must not pass for a whole return, which invites a second payment.
-     each.only(Set.of("reference", "code"));
-     whole.add(reference);
-     continue;
-   }
-   var part = new Part(reference, each.number("returned_minor"), each.number("paid_minor"));
-   if (part.minor() < 1 || part.minor() > part.paidMinor() || part.paidMinor() > Decoder.MAX_NUMBER) {
-     throw new JsonException("'returned_minor' must be from 1 to 'paid_minor'.");
-   }
-   parts.add(part);
- }
- return new Returns(whole, parts, codes, page.text("next"), !whole.isEmpty() || !parts.isEmpty());
- }
+    List<String> whole =
+        page.has("returns") && !page.has("references")
+            ? new ArrayList<>()
+            : page.list("references", JsonValue::text);
+    List<Part> parts = new ArrayList<>();
+    Map<String, String> codes = new HashMap<>();
+    for (JsonValue each : page.has("returns") ? page.get("returns").list() : List.<JsonValue>of()) {
+      String reference = each.text("reference");
+      codes.put(reference, HttpBank.textOrEmpty(each, "code"));
+      if (!each.has("returned_minor") && !each.has("paid_minor")) {
+        // A misspelt amount must not pass for a whole return, which invites a second payment.
+        each.only(Set.of("reference", "code"));
+        whole.add(reference);
+        continue;
+      }
+      var part = new Part(reference, each.number("returned_minor"), each.number("paid_minor"));
+      if (part.minor() < 1
+          || part.minor() > part.paidMinor()
+          || part.paidMinor() > Decoder.MAX_NUMBER) {
+        throw new JsonException("'returned_minor' must be from 1 to 'paid_minor'.");
+      }
+      parts.add(part);
+    }
+    return new Returns(
+        whole, parts, codes, page.text("next"), !whole.isEmpty() || !parts.isEmpty());
+  }
 
- private Request get(String query) {
+  private Request get(String query) {
     return Request.get(url, path + query, TIMEOUT).withToken(token.get());
   }
 

@@ -129,9 +129,12 @@ public final class KeyedBank implements Bank, Resends {
     return provider.terms().kinds().contains(kind);
   }
 
-  @Override public boolean reversesPayments() { return provider.reversesPayments(); }
+  @Override
+  public boolean reversesPayments() {
+    return provider.reversesPayments();
+  }
 
-@Override
+  @Override
   public Optional<String> obstacleTo(Decision decision) {
     return provider.obstacleTo(decision);
   }
@@ -311,7 +314,11 @@ public final class KeyedBank implements Bank, Resends {
       return;
     }
     var keyed =
-        new Transfer(unshared(transfer.attempt()), transfer.decision(), transfer.priority(), transfer.reverses());
+        new Transfer(
+            unshared(transfer.attempt()),
+            transfer.decision(),
+            transfer.priority(),
+            transfer.reverses());
     BooleanSupplier mayLeave = () -> inTime.getAsBoolean() && isOfRail(transfer.attempt());
     request(
         line,

@@ -1,8 +1,8 @@
 package org.tallyway.gateway.bank.keyed;
-import java.util.Map;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -37,8 +37,15 @@ public interface Provider {
    * @param next the cursor to go on from
    * @param more whether to go on at once
    */
-  record Returns(List<String> references, List<Part> parts, Map<String, String> codes, String next, boolean more) {
- public Returns(List<String> references, List<Part> parts, String next, boolean more) { this(references, parts, Map.of(), next, more); }
+  record Returns(
+      List<String> references,
+      List<Part> parts,
+      Map<String, String> codes,
+      String next,
+      boolean more) {
+    public Returns(List<String> references, List<Part> parts, String next, boolean more) {
+      this(references, parts, Map.of(), next, more);
+    }
 
     public Returns(List<String> references, String next, boolean more) {
       this(references, List.of(), next, more);
@@ -60,9 +67,11 @@ public interface Provider {
   }
 
   /** See {@link Bank#reversesPayments}. */
- default boolean reversesPayments() { return false; }
+  default boolean reversesPayments() {
+    return false;
+  }
 
-/** See {@link Bank#obstacleTo}. */
+  /** See {@link Bank#obstacleTo}. */
   default Optional<String> obstacleTo(Decision decision) {
     return Optional.empty();
   }

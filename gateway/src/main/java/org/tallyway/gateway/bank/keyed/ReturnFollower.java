@@ -80,13 +80,18 @@ final class ReturnFollower {
   }
 
   /** Any of the process's adapters may call. */
-  void tellOfReturn(String reference, String code) { standing.untoldReturns.put(reference, code); standing.news.returned(reference, Return.WHOLE, code, () -> standing.untoldReturns.remove(reference));
+  void tellOfReturn(String reference, String code) {
+    standing.untoldReturns.put(reference, code);
+    standing.news.returned(
+        reference, Return.WHOLE, code, () -> standing.untoldReturns.remove(reference));
   }
 
-  private void tellOfPart(Provider.Part part, String code) { standing.untoldParts.put(part, code);
+  private void tellOfPart(Provider.Part part, String code) {
+    standing.untoldParts.put(part, code);
     standing.news.returned(
         part.reference(),
-        new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor()), code,
+        new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor()),
+        code,
         () -> standing.untoldParts.remove(part));
   }
 
@@ -138,7 +143,8 @@ final class ReturnFollower {
   }
 
   private void tellOf(Provider.Returns page) {
-    page.references().forEach(each -> tellOfReturn(each, page.codes().getOrDefault(each, ""))); page.parts().forEach(each -> tellOfPart(each, page.codes().getOrDefault(each.reference(), "")));
+    page.references().forEach(each -> tellOfReturn(each, page.codes().getOrDefault(each, "")));
+    page.parts().forEach(each -> tellOfPart(each, page.codes().getOrDefault(each.reference(), "")));
   }
 
   private void closeGap(Reading of) {

@@ -1,12 +1,10 @@
 package org.tallyway.gateway.bank.keyed;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -42,7 +40,8 @@ public final class Standing {
   /** The returns that the ledger has yet to record, each with its code. */
   final Map<String, String> untoldReturns = new ConcurrentSkipListMap<>();
 
-  final Map<Provider.Part, String> untoldParts = new ConcurrentSkipListMap<>(
+  final Map<Provider.Part, String> untoldParts =
+      new ConcurrentSkipListMap<>(
           Comparator.comparing(Provider.Part::reference).thenComparingLong(Provider.Part::minor));
 
   final ReadLimits reads;

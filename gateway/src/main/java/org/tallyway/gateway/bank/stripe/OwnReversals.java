@@ -1,10 +1,11 @@
 package org.tallyway.gateway.bank.stripe;
-import java.util.List;
-import org.tallyway.gateway.bank.keyed.Provider;
-import org.tallyway.gateway.bank.Attempt;
-import com.stripe.param.TransferReversalCreateParams;
-import com.stripe.model.TransferReversal;
+
 import com.stripe.model.Transfer;
+import com.stripe.model.TransferReversal;
+import com.stripe.param.TransferReversalCreateParams;
+import java.util.List;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.keyed.Provider;
 
 /** Tells the reversals that were claw-backs from those that are returns, by their metadata. */
 final class OwnReversals {
@@ -13,12 +14,17 @@ final class OwnReversals {
   private OwnReversals() {}
 
   static TransferReversalCreateParams of(Attempt attempt, long minor, String description) {
-    return TransferReversalCreateParams.builder().setAmount(minor).setDescription(description).putMetadata(CLAWBACK, Provider.keyOf(attempt)).build();
+    return TransferReversalCreateParams.builder()
+        .setAmount(minor)
+        .setDescription(description)
+        .putMetadata(CLAWBACK, Provider.keyOf(attempt))
+        .build();
   }
 
   /** Whether the transfer shows all of its reversals. It shows the newest ten. */
   static boolean areAllShown(Transfer transfer) {
-    return transfer.getReversals() == null || !Boolean.TRUE.equals(transfer.getReversals().getHasMore());
+    return transfer.getReversals() == null
+        || !Boolean.TRUE.equals(transfer.getReversals().getHasMore());
   }
 
   static List<TransferReversal> shownBy(Transfer transfer) {
@@ -30,7 +36,10 @@ final class OwnReversals {
   }
 
   static long minorAmong(List<TransferReversal> reversals) {
-    return reversals.stream().filter(each -> !keyOf(each).isEmpty()).mapToLong(TransferReversal::getAmount).sum();
+    return reversals.stream()
+        .filter(each -> !keyOf(each).isEmpty())
+        .mapToLong(TransferReversal::getAmount)
+        .sum();
   }
 
   private static String keyOf(TransferReversal reversal) {

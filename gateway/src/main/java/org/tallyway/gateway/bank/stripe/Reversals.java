@@ -1,24 +1,24 @@
 package org.tallyway.gateway.bank.stripe;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
-import java.util.Deque;
-import com.stripe.param.TransferReversalListParams;
-import com.stripe.model.TransferReversal;
 
 import com.stripe.exception.StripeException;
 import com.stripe.model.Event;
 import com.stripe.model.StripeCollection;
 import com.stripe.model.Transfer;
+import com.stripe.model.TransferReversal;
 import com.stripe.param.EventListParams;
 import com.stripe.param.TransferListParams;
+import com.stripe.param.TransferReversalListParams;
 import com.stripe.service.V1Services;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.keyed.Provider.Part;
 import org.tallyway.gateway.bank.keyed.Provider.Returns;
 
@@ -54,37 +54,42 @@ final class Reversals {
   }
 
   /** A payment whose reversals are being added up, a page at a time. */
- private static final class Reading {
-   final String reference;
-   final List<Transfer> transfers;
-   final Deque<Transfer> unlisted = new ArrayDeque<>();
-   String lastListed = "";
-   long clawedBackMinor;
+  private static final class Reading {
+    final String reference;
+    final List<Transfer> transfers;
+    final Deque<Transfer> unlisted = new ArrayDeque<>();
+    String lastListed = "";
+    long clawedBackMinor;
 
-   Reading(String reference, List<Transfer> transfers) {
-     this.reference = reference;
-     this.transfers = transfers;
-     for (Transfer transfer : transfers) {
-       if (OwnReversals.areAllShown(transfer)) {
-         clawedBackMinor += OwnReversals.minorAmong(OwnReversals.shownBy(transfer));
-       } else {
-         unlisted.add(transfer);
-       }
-     }
-   }
+    Reading(String reference, List<Transfer> transfers) {
+      this.reference = reference;
+      this.transfers = transfers;
+      for (Transfer transfer : transfers) {
+        if (OwnReversals.areAllShown(transfer)) {
+          clawedBackMinor += OwnReversals.minorAmong(OwnReversals.shownBy(transfer));
+        } else {
+          unlisted.add(transfer);
+        }
+      }
+    }
 
-   void listNext(V1Services stripe) throws StripeException {
-     var params = TransferReversalListParams.builder().setLimit(IN_PAGE);
-     if (!lastListed.isEmpty()) { params.setStartingAfter(lastListed); }
-     StripeCollection<TransferReversal> page = stripe.transfers().reversals().list(unlisted.getFirst().getId(), params.build());
-     clawedBackMinor += OwnReversals.minorAmong(page.getData());
-     lastListed = page.getHasMore() ? page.getData().getLast().getId() : "";
-     if (lastListed.isEmpty()) { unlisted.removeFirst(); }
-   }
- }
+    void listNext(V1Services stripe) throws StripeException {
+      var params = TransferReversalListParams.builder().setLimit(IN_PAGE);
+      if (!lastListed.isEmpty()) {
+        params.setStartingAfter(lastListed);
+      }
+      StripeCollection<TransferReversal> page =
+          stripe.transfers().reversals().list(unlisted.getFirst().getId(), params.build());
+      clawedBackMinor += OwnReversals.minorAmong(page.getData());
+      lastListed = page.getHasMore() ? page.getData().getLast().getId() : "";
+      if (lastListed.isEmpty()) {
+        unlisted.removeFirst();
+      }
+    }
+  }
 
- private final boolean testMode;
- private @Nullable Reading reading;
+  private final boolean testMode;
+  private @Nullable Reading reading;
   private final SequencedSet<String> groupsToRead = new LinkedHashSet<>();
 
   /** When each event was that the next pass will list again. */
@@ -107,7 +112,7 @@ final class Reversals {
   private Returns next(V1Services stripe, String cursor, Lister lister) throws StripeException {
     if (cursor.isEmpty()) {
       groupsToRead.clear();
- reading = null;
+      reading = null;
       seen.clear();
     }
     Pass pass = Pass.parse(cursor);
@@ -117,12 +122,16 @@ final class Reversals {
       pass = lister.list(stripe, pass);
     } else {
       String group = groupsToRead.getFirst();
- if (reading == null) { reading = new Reading(group, TransferGroup.read(stripe, group).originals()); } else { reading.listNext(stripe); }
- if (reading.unlisted.isEmpty()) {
-   conclude(reading, references, parts);
-   groupsToRead.removeFirst();
-   reading = null;
- }
+      if (reading == null) {
+        reading = new Reading(group, TransferGroup.read(stripe, group).originals());
+      } else {
+        reading.listNext(stripe);
+      }
+      if (reading.unlisted.isEmpty()) {
+        conclude(reading, references, parts);
+        groupsToRead.removeFirst();
+        reading = null;
+      }
     }
     return new Returns(
         references, parts, pass.format(), !groupsToRead.isEmpty() || !pass.before().isEmpty());
@@ -181,9 +190,11 @@ final class Reversals {
 
   /** If two attempts were ever executed, the payment stands while either does. */
   private static void conclude(Reading read, List<String> references, List<Part> parts) {
- String reference = read.reference;
- List<Transfer> own = read.transfers;
- if (!own.isEmpty() && read.clawedBackMinor == 0 && own.stream().allMatch(Reversals::isReversed)) {
+    String reference = read.reference;
+    List<Transfer> own = read.transfers;
+    if (!own.isEmpty()
+        && read.clawedBackMinor == 0
+        && own.stream().allMatch(Reversals::isReversed)) {
       references.add(reference);
     } else if (own.size() == 1) {
       long back = reversedMinor(own.getFirst()) - read.clawedBackMinor;

@@ -47,9 +47,9 @@ public final class StripeProvider implements Provider {
   private static final Word INVALID_KEY = new Word.Denied("does not know the key", true);
 
   /** Stripe gives the payer's code when the payee's balance cannot cover a reversal. */
- private static final String PAYEE_IS_SHORT = "payee_balance_insufficient";
+  private static final String PAYEE_IS_SHORT = "payee_balance_insufficient";
 
- /** Stripe counts these in other units than ISO 4217 does. */
+  /** Stripe counts these in other units than ISO 4217 does. */
   private static final Set<String> OTHER_UNITS = Set.of("ISK", "MGA", "UGX");
 
   static {
@@ -107,9 +107,13 @@ public final class StripeProvider implements Provider {
 
   @Override
   public Terms terms() {
-    return new Terms(rail.get(), Set.of(Kind.PAY), KEY_LIFE, Set.of(PAYEE_IS_SHORT)); }
+    return new Terms(rail.get(), Set.of(Kind.PAY), KEY_LIFE, Set.of(PAYEE_IS_SHORT));
+  }
 
-@Override public boolean reversesPayments() { return true; }
+  @Override
+  public boolean reversesPayments() {
+    return true;
+  }
 
   @Override
   public Optional<String> railAlias() {
@@ -156,11 +160,19 @@ public final class StripeProvider implements Provider {
       return;
     }
     if (decision.kind() == Kind.CLAWBACK) {
- call(secret, stripe -> TransferGroup.read(stripe, transfer.reverses()), () -> true, group -> reverse(secret, transfer, group, key, mayLeave, done),
-   word -> done.accept(word instanceof Word.Denied denied ? new Word.Denied(denied.why(), true) : new Word.NotTaken("did not show the transfer to reverse", true)));
- return;
- }
- call(
+      call(
+          secret,
+          stripe -> TransferGroup.read(stripe, transfer.reverses()),
+          () -> true,
+          group -> reverse(secret, transfer, group, key, mayLeave, done),
+          word ->
+              done.accept(
+                  word instanceof Word.Denied denied
+                      ? new Word.Denied(denied.why(), true)
+                      : new Word.NotTaken("did not show the transfer to reverse", true)));
+      return;
+    }
+    call(
         secret,
         stripe -> wordOf(stripe.transfers().create(params, key)),
         mayLeave,
@@ -172,26 +184,53 @@ public final class StripeProvider implements Provider {
   }
 
   /** A reversal cannot be looked up by its own reference, so a resend looks for it first. */
- private void reverse(String secret, Transfer clawBack, TransferGroup group, RequestOptions key, BooleanSupplier mayLeave, Consumer<Word> done) {
-   if (group.originals().isEmpty()) {
-     done.accept(new Word.Refused("resource_missing", "This account has no transfer for " + clawBack.reverses() + ".", false));
-     return;
-   }
-   com.stripe.model.Transfer paid = group.originals().getLast();
-   if (wordOf(paid).equals(IN_TEST_MODE)) {
-     done.accept(IN_TEST_MODE);
-   } else if (OwnReversals.shows(paid, clawBack.attempt())) {
-     done.accept(new Word.Executed());
-   } else {
-     var params = OwnReversals.of(clawBack.attempt(), clawBack.decision().amountMinor(), clawBack.text());
-     this.<Word>call(secret,
-       stripe -> "transfer_reversal".equals(stripe.transfers().reversals().create(paid.getId(), params, key).getObject()) ? new Word.Executed() : new Word.Unknown("answered with something other than a reversal"),
-       mayLeave, done,
-       word -> done.accept(word instanceof Word.Refused(String code, String words, boolean kept) && Fault.of(code) == Fault.FUNDS ? new Word.Rejected(PAYEE_IS_SHORT, words, kept) : word));
-   }
- }
+  private void reverse(
+      String secret,
+      Transfer clawBack,
+      TransferGroup group,
+      RequestOptions key,
+      BooleanSupplier mayLeave,
+      Consumer<Word> done) {
+    if (group.originals().isEmpty()) {
+      done.accept(
+          new Word.Refused(
+              "resource_missing",
+              "This account has no transfer for " + clawBack.reverses() + ".",
+              false));
+      return;
+    }
+    com.stripe.model.Transfer paid = group.originals().getLast();
+    if (wordOf(paid).equals(IN_TEST_MODE)) {
+      done.accept(IN_TEST_MODE);
+    } else if (OwnReversals.shows(paid, clawBack.attempt())) {
+      done.accept(new Word.Executed());
+    } else {
+      var params =
+          OwnReversals.of(clawBack.attempt(), clawBack.decision().amountMinor(), clawBack.text());
+      this.<Word>call(
+          secret,
+          stripe ->
+              "transfer_reversal"
+                      .equals(
+                          stripe
+                              .transfers()
+                              .reversals()
+                              .create(paid.getId(), params, key)
+                              .getObject())
+                  ? new Word.Executed()
+                  : new Word.Unknown("answered with something other than a reversal"),
+          mayLeave,
+          done,
+          word ->
+              done.accept(
+                  word instanceof Word.Refused(String code, String words, boolean kept)
+                          && Fault.of(code) == Fault.FUNDS
+                      ? new Word.Rejected(PAYEE_IS_SHORT, words, kept)
+                      : word));
+    }
+  }
 
- @Override
+  @Override
   public void lookUp(Attempt attempt, Consumer<Word> done) {
     call(
         secretKey.get(),
@@ -239,7 +278,11 @@ public final class StripeProvider implements Provider {
     if (!testMode && Boolean.FALSE.equals(transfer.getLivemode())) {
       return IN_TEST_MODE;
     }
-    return Boolean.TRUE.equals(transfer.getReversed()) && OwnReversals.areAllShown(transfer) && OwnReversals.minorAmong(OwnReversals.shownBy(transfer)) == 0 ? new Word.Returned() : new Word.Executed();
+    return Boolean.TRUE.equals(transfer.getReversed())
+            && OwnReversals.areAllShown(transfer)
+            && OwnReversals.minorAmong(OwnReversals.shownBy(transfer)) == 0
+        ? new Word.Returned()
+        : new Word.Executed();
   }
 
   private static Word ofQuestion(Word failure) {

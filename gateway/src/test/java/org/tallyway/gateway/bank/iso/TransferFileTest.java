@@ -1,8 +1,4 @@
 package org.tallyway.gateway.bank.iso;
-import org.tallyway.protocol.decision.Details;
-import org.tallyway.gateway.bank.Transfer;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tallyway.protocol.decision.PostalAddress;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,9 +14,13 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Details;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PostalAddress;
 import org.tallyway.testkit.Iso20022;
 
 class TransferFileTest {
@@ -49,17 +49,45 @@ class TransferFileTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aPayeesDetailsFitTheSchemaAndSurviveTheJoiningOfFiles(boolean sepa) throws Exception {
-    var debtor = new Debtor("Acme", ADDRESS, IBAN, "DEUTDEFF", ZoneOffset.UTC, sepa, sepa, sepa, Identifiers.NONE);
-    var address = new PostalAddress("ß".repeat(70), "7".repeat(32), "8001", "Zürich <&> " + "x".repeat(50), "ZH", "CH");
-    Decision decision = Decision.of("id", "w", Kind.PAY, 1, "EUR", "b", sepa ? IBAN : "021000021/00123", null, "Jan", null).with(new Details(null, address, sepa ? "COBADEFFXXX" : null, "week 1 " + "y".repeat(133)));
+    var debtor =
+        new Debtor(
+            "Acme", ADDRESS, IBAN, "DEUTDEFF", ZoneOffset.UTC, sepa, sepa, sepa, Identifiers.NONE);
+    var address =
+        new PostalAddress(
+            "ß".repeat(70), "7".repeat(32), "8001", "Zürich <&> " + "x".repeat(50), "ZH", "CH");
+    Decision decision =
+        Decision.of(
+                "id",
+                "w",
+                Kind.PAY,
+                1,
+                "EUR",
+                "b",
+                sepa ? IBAN : "021000021/00123",
+                null,
+                "Jan",
+                null)
+            .with(
+                new Details(
+                    null, address, sepa ? "COBADEFFXXX" : null, "week 1 " + "y".repeat(133)));
 
-    byte[] bytes = TransferFile.write("1", Instant.EPOCH, debtor, List.of(Credit.of(new Transfer(new Attempt("TW000000-0-1", 1), decision))));
+    byte[] bytes =
+        TransferFile.write(
+            "1",
+            Instant.EPOCH,
+            debtor,
+            List.of(Credit.of(new Transfer(new Attempt("TW000000-0-1", 1), decision))));
 
     String file = new String(bytes, UTF_8);
     assertThat(debtor.obstacleTo(decision)).isEmpty();
-    assertThat(file).contains("<PstCd>8001</PstCd>", "<Ustrd>TW000000-0-1 week 1 y")
-        .contains(sepa ? List.of("<Cd>INST</Cd>", "<BICFI>COBADEFFXXX</BICFI>") : List.of("<MmbId>021000021</MmbId>", "<Id>00123</Id>"));
-    assertThat(TransferFile.write("1", Instant.EPOCH, debtor, TransferFile.read(bytes))).isEqualTo(bytes);
+    assertThat(file)
+        .contains("<PstCd>8001</PstCd>", "<Ustrd>TW000000-0-1 week 1 y")
+        .contains(
+            sepa
+                ? List.of("<Cd>INST</Cd>", "<BICFI>COBADEFFXXX</BICFI>")
+                : List.of("<MmbId>021000021</MmbId>", "<Id>00123</Id>"));
+    assertThat(TransferFile.write("1", Instant.EPOCH, debtor, TransferFile.read(bytes)))
+        .isEqualTo(bytes);
     assumeTrue(Iso20022.hasSchemas());
     Iso20022.validate("pain.001.001.09", file);
   }
@@ -101,7 +129,8 @@ class TransferFileTest {
   @Test
   void aFileNamesItsSenderAndTheBankOfEachAccountThatIsNoIban() throws Exception {
     var given = new Identifiers("5566778899", "CUST", "CBI", "NDEASESS");
-    var debtor = new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, true, false, false, given);
+    var debtor =
+        new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, true, false, false, given);
     List<Credit> credits =
         Stream.of(IBAN, "0012345")
             .map(to -> new Credit(new Attempt("TW000000-0-1", 1), BigDecimal.ONE, "EUR", "Jan", to))
@@ -112,7 +141,9 @@ class TransferFileTest {
         .contains(
             "<Id><OrgId><Othr><Id>5566778899</Id><SchmeNm><Cd>CUST</Cd></SchmeNm><Issr>CBI</Issr></Othr></OrgId></Id></InitgPty>");
     assertThat(Iso20022.texts(file, "CdtrAgt/FinInstnId/BICFI")).containsExactly("NDEASESS");
-    assertThat(TransferFile.read(file.getBytes(UTF_8))).usingRecursiveFieldByFieldElementComparatorIgnoringFields("bank").isEqualTo(credits);
+    assertThat(TransferFile.read(file.getBytes(UTF_8)))
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("bank")
+        .isEqualTo(credits);
     if (Iso20022.hasSchemas()) {
       Iso20022.validate("pain.001.001.09", file);
     }
@@ -136,7 +167,15 @@ class TransferFileTest {
     var given = new Identifiers("", "", "", payeeBic);
     var debtor =
         new Debtor(
-            "Acme", hasAddress ? ADDRESS : null, IBAN, bic, ZoneOffset.UTC, true, sepa, false, given);
+            "Acme",
+            hasAddress ? ADDRESS : null,
+            IBAN,
+            bic,
+            ZoneOffset.UTC,
+            true,
+            sepa,
+            false,
+            given);
     String obstacle =
         debtor
             .obstacleTo(Decision.of("a", "w", Kind.PAY, 1, "EUR", "b", to, null, "Jan", null))

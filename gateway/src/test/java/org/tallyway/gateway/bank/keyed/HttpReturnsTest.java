@@ -1,29 +1,48 @@
 package org.tallyway.gateway.bank.keyed;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tallyway.runtime.json.JsonException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import org.tallyway.runtime.json.Json;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
 
 class HttpReturnsTest {
   @Test
   void aListHasWholeReturnsPartsAndCodes() {
-    assertThat(read("'references': ['a'], 'returns': [{'reference': 'b', 'code': 'AC04'}, {'reference': 'c', 'returned_minor': 3, 'paid_minor': 9}]"))
-        .isEqualTo(new Provider.Returns(List.of("a", "b"), List.of(new Provider.Part("c", 3, 9)), Map.of("b", "AC04", "c", ""), "n", true));
+    assertThat(
+            read(
+                "'references': ['a'], 'returns': [{'reference': 'b', 'code': 'AC04'}, {'reference': 'c', 'returned_minor': 3, 'paid_minor': 9}]"))
+        .isEqualTo(
+            new Provider.Returns(
+                List.of("a", "b"),
+                List.of(new Provider.Part("c", 3, 9)),
+                Map.of("b", "AC04", "c", ""),
+                "n",
+                true));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'returned_minor': 3", "'amount_minor': 3", "'returned_minor': 4, 'paid_minor': 3", "'returned_minor': 0, 'paid_minor': 3"})
+  @ValueSource(
+      strings = {
+        "'returned_minor': 3",
+        "'amount_minor': 3",
+        "'returned_minor': 4, 'paid_minor': 3",
+        "'returned_minor': 0, 'paid_minor': 3"
+      })
   void anUnclearPartIsNeverTakenForAWholeReturn(String fields) {
-    assertThatThrownBy(() -> read("'returns': [{'reference': 'a', " + fields + "}]")).isInstanceOf(JsonException.class);
+    assertThatThrownBy(() -> read("'returns': [{'reference': 'a', " + fields + "}]"))
+        .isInstanceOf(JsonException.class);
   }
 
   private static Provider.Returns read(String fields) {
-    return HttpProvider.returnsIn(Json.parse(("{" + fields + ", 'next': 'n'}").replace('\'', '"').getBytes(StandardCharsets.UTF_8)));
+    return HttpProvider.returnsIn(
+        Json.parse(
+            ("{" + fields + ", 'next': 'n'}").replace('\'', '"').getBytes(StandardCharsets.UTF_8)));
   }
 }

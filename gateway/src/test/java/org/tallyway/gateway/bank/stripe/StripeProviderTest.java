@@ -1,7 +1,4 @@
 package org.tallyway.gateway.bank.stripe;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tallyway.client.payout.Priority;
-import org.tallyway.gateway.bank.Fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +14,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Fault;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.keyed.Provider;
 import org.tallyway.gateway.bank.keyed.Word;
@@ -272,9 +272,18 @@ class StripeProviderTest {
   }
 
   private Word clawBack(int number, long minor) {
-    var decision = new Decision("c", "worker", Kind.CLAWBACK, minor, "EUR", "stripe", "acct_1Nv0", null, null, "d-1");
+    var decision =
+        new Decision(
+            "c", "worker", Kind.CLAWBACK, minor, "EUR", "stripe", "acct_1Nv0", null, null, "d-1");
     var word = new CompletableFuture<Word>();
-    provider.send(new Transfer(new Attempt("TW000000-1-" + number, 4), decision, Priority.INSTANT, ATTEMPT.reference()), () -> true, word::complete);
+    provider.send(
+        new Transfer(
+            new Attempt("TW000000-1-" + number, 4),
+            decision,
+            Priority.INSTANT,
+            ATTEMPT.reference()),
+        () -> true,
+        word::complete);
     return word.join();
   }
 
@@ -298,7 +307,8 @@ class StripeProviderTest {
     clawBack(0, 250);
     stripe.reverse(stripe.made.getFirst(), 1250);
 
-    assertThat(pass(provider::returns, "").parts()).containsExactly(new Provider.Part(ATTEMPT.reference(), 1000, 1250));
+    assertThat(pass(provider::returns, "").parts())
+        .containsExactly(new Provider.Part(ATTEMPT.reference(), 1000, 1250));
   }
 
   @Test
@@ -316,7 +326,9 @@ class StripeProviderTest {
     send();
     stripe.funded = false;
 
-    assertThat(Fault.ofOwn(((Word.Rejected) clawBack(0, 250)).code(), provider.terms().payeeCodes())).isEqualTo(Fault.PAYEE);
+    assertThat(
+            Fault.ofOwn(((Word.Rejected) clawBack(0, 250)).code(), provider.terms().payeeCodes()))
+        .isEqualTo(Fault.PAYEE);
   }
 
   @Test

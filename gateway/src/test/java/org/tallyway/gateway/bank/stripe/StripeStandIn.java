@@ -42,8 +42,8 @@ final class StripeStandIn implements AutoCloseable {
     final String attempt;
     volatile long reversedMinor;
 
-/** Those made through the API, as JSON, newest first. */
- final List<String> reversals = new CopyOnWriteArrayList<>();
+    /** Those made through the API, as JSON, newest first. */
+    final List<String> reversals = new CopyOnWriteArrayList<>();
 
     Made(int number, String group, String attempt) {
       this.number = number;
@@ -127,9 +127,14 @@ final class StripeStandIn implements AutoCloseable {
       return error(401, "invalid_request_error", "api_key_expired");
     }
     String path = call.getRequestURI().getPath();
- Made reversed = path.endsWith("/reversals") ? made.get(Integer.parseInt(path.replaceAll(".*tr_|/reversals", ""))) : null;
- if (reversed != null && call.getRequestMethod().equals("GET")) { return list(reversed.reversals.stream(), false); }
- if (call.getRequestMethod().equals("GET")) {
+    Made reversed =
+        path.endsWith("/reversals")
+            ? made.get(Integer.parseInt(path.replaceAll(".*tr_|/reversals", "")))
+            : null;
+    if (reversed != null && call.getRequestMethod().equals("GET")) {
+      return list(reversed.reversals.stream(), false);
+    }
+    if (call.getRequestMethod().equals("GET")) {
       Map<String, String> query = form(call.getRequestURI().getRawQuery());
       return call.getRequestURI().getPath().equals("/v1/events") ? events(query) : find(query);
     }
@@ -167,14 +172,20 @@ final class StripeStandIn implements AutoCloseable {
   }
 
   private Reply createReversal(Made transfer, Map<String, String> form) {
- if (!funded) { return error(400, "invalid_request_error", "balance_insufficient"); }
- long minor = Long.parseLong(form.get("amount"));
- transfer.reversals.addFirst("{'id': 'trr_%s', 'object': 'transfer_reversal', 'amount': %s, 'metadata': {'clawback': '%s'}}".formatted(events.size(), minor, form.get("metadata[clawback]")));
- reverse(transfer, transfer.reversedMinor + minor);
- return failsAfterPaying ? error(500, "api_error", "") : new Reply(200, transfer.reversals.getFirst());
- }
+    if (!funded) {
+      return error(400, "invalid_request_error", "balance_insufficient");
+    }
+    long minor = Long.parseLong(form.get("amount"));
+    transfer.reversals.addFirst(
+        "{'id': 'trr_%s', 'object': 'transfer_reversal', 'amount': %s, 'metadata': {'clawback': '%s'}}"
+            .formatted(events.size(), minor, form.get("metadata[clawback]")));
+    reverse(transfer, transfer.reversedMinor + minor);
+    return failsAfterPaying
+        ? error(500, "api_error", "")
+        : new Reply(200, transfer.reversals.getFirst());
+  }
 
- private Reply find(Map<String, String> query) {
+  private Reply find(Map<String, String> query) {
     int before =
         Integer.parseInt(query.getOrDefault("starting_after", "tr_" + made.size()).substring(3));
     int limit = Integer.parseInt(query.getOrDefault("limit", "10"));
@@ -212,7 +223,8 @@ final class StripeStandIn implements AutoCloseable {
             transfer.reversedMinor,
             live,
             transfer.reversedMinor == 1250,
-            transfer.attempt, list(transfer.reversals.stream().limit(10), transfer.reversals.size() > 10).body());
+            transfer.attempt,
+            list(transfer.reversals.stream().limit(10), transfer.reversals.size() > 10).body());
   }
 
   private static Reply list(Stream<String> items, boolean more) {

@@ -41,6 +41,7 @@ import org.tallyway.reconcile.Profile;
 import org.tallyway.reconcile.Reconciliation;
 import org.tallyway.reconcile.StatementMemory;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.store.DamagedException;
@@ -261,7 +262,10 @@ public final class ReconcileCommand extends Subcommand {
     Set<String> settled = new HashSet<>();
     try {
       if (!booked.isEmpty()) {
-        new Settling(asAdmin(network)).settle(booked, settled::add);
+        var reader =
+            new GatewayQueries(
+                network.http(), target.urls(Role.GATEWAY), target.token(Token.GATEWAY));
+        new Settling(reader, asAdmin(network)).settle(booked, settled::add);
       }
     } catch (Problem | Failure failure) {
       err()
@@ -285,7 +289,8 @@ public final class ReconcileCommand extends Subcommand {
 
   private GatewayQueries asAdmin(Network network) {
     String token = target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
-    return new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
+    return new GatewayQueries(
+        network.http(), target.urls(Role.GATEWAY), token, "on the bank's statement");
   }
 
   /** The findings stand whether or not this works, so it changes no exit code. */

@@ -12,10 +12,8 @@ import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.spend.AttemptNumber;
 
-/**
- * Rules payments executed on the word of their bank's statement. The gateways need the admin token.
- */
-record Settling(GatewayQueries gateways) {
+/** Rules payments executed on the word of their bank's statement. */
+record Settling(GatewayQueries gateways, GatewayQueries asAdmin) {
   private static final int AT_ONCE = 32;
 
   /**
@@ -39,7 +37,7 @@ record Settling(GatewayQueries gateways) {
                         Gatherers.mapConcurrent(
                             AT_ONCE,
                             held ->
-                                gateways.rule(
+                                asAdmin.rule(
                                     held.doubt().slot(),
                                     held.attempt(),
                                     Ruling.EXECUTED,

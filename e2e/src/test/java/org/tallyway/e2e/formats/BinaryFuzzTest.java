@@ -37,7 +37,7 @@ import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.decision.DebtorAddress;
+import org.tallyway.protocol.decision.PostalAddress;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.Bytes;
@@ -229,7 +229,7 @@ class BinaryFuzzTest {
 
   private static Stream<byte[]> textsWithAForm() {
     return Stream.of(
-        new Encoder().put(new DebtorAddress("Quay", "1", "20457", "Hamburg", null, "DE")).toArray(),
+        new Encoder().put(new PostalAddress("Quay", "1", "20457", "Hamburg", null, "DE")).toArray(),
         new Encoder().text("https://store.example:9000/history/lane?region=eu-1").toArray());
   }
 

@@ -36,7 +36,7 @@ import org.tallyway.testkit.replication.MemoryGroup;
 final class RigNode {
   static final Duration MAX_PAYOUT_AGE = Duration.ofSeconds(60);
 
-  private static final Instant FOUNDED = Instant.parse("2027-01-01T00:00:00Z");
+  static final Instant FOUNDED = Instant.parse("2027-01-01T00:00:00Z");
 
   /** So few that look-ups often have to go back to the stored index. */
   static final int RECENT_IDS = 4;

@@ -2,6 +2,7 @@ package org.tallyway.client.payout;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Optional;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
@@ -18,6 +19,7 @@ import org.tallyway.runtime.json.JsonValue;
  * @param receipt only the public part, if release 0.1.0 logged it and it was never sent as a
  *     payout, or if it is a payout with a {@code ref} that is not sent yet
  * @param asked whether the log was asked to pay it. If not, only its receipt's holder can.
+ * @param expectedAt when it should leave, if it waits its turn at a bank that is taking others
  */
 public record Payout(
     String id,
@@ -28,7 +30,8 @@ public record Payout(
     PaymentOutcome outcome,
     boolean asked,
     Remarks remarks,
-    Particulars particulars) {
+    Particulars particulars,
+    Optional<Instant> expectedAt) {
 
   public Payout(
       String id,
@@ -39,7 +42,17 @@ public record Payout(
       PaymentOutcome outcome,
       boolean asked,
       Remarks remarks) {
-    this(id, lane, slot, reference, receipt, outcome, asked, remarks, Particulars.NONE);
+    this(
+        id,
+        lane,
+        slot,
+        reference,
+        receipt,
+        outcome,
+        asked,
+        remarks,
+        Particulars.NONE,
+        Optional.empty());
   }
 
   public static Payout read(JsonValue json) {
@@ -52,7 +65,10 @@ public record Payout(
         Codes.read(json, "outcome", PaymentOutcome.values()),
         json.bool("asked"),
         Remarks.read(json),
-        Particulars.read(json));
+        Particulars.read(json),
+        json.has("expected_at_ms")
+            ? Optional.of(Instant.ofEpochMilli(json.number("expected_at_ms")))
+            : Optional.empty());
   }
 
   public static void write(JsonGenerator out, Payout payout) throws IOException {
@@ -66,6 +82,9 @@ public record Payout(
     out.writeStringField("outcome", outcome.code());
     out.writeBooleanField("asked", asked);
     remarks.writeFields(out);
+    if (expectedAt.isPresent()) {
+      out.writeNumberField("expected_at_ms", expectedAt.get().toEpochMilli());
+    }
     out.writeStringField("reference", reference);
     out.writeNumberField("lane", lane);
     out.writeNumberField("slot", slot);
@@ -112,7 +131,8 @@ public record Payout(
         outcome,
         asked,
         remarks,
-        particulars);
+        particulars,
+        expectedAt);
   }
 
   /** As the answer to a request to pay it. */

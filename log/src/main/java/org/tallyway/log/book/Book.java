@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -182,8 +183,24 @@ public final class Book {
   public void take(long index, List<Note> notes, long utcMs) {
     if (isNew(index)) {
       notes.forEach(note -> toChange(note.slot()).take(note, utcMs).ifPresent(this::announce));
+      if (notes.size() == 1 && notes.getFirst().next() == Note.Next.TURN) {
+        takeTurn(notes.getFirst().slot(), utcMs);
+      }
       publish();
     }
+  }
+
+  /** It is written out at once, since the next is added to what the store has. */
+  private void takeTurn(long slot, long utcMs) {
+    toChange(slot)
+        .get(slot)
+        .filter(payout -> !payout.isFinished() && !payout.stopped())
+        .ifPresent(
+            payout ->
+                new Turn(slot, payout.urgent(), payout.sinceUtcMs(), utcMs)
+                    .addTo(unwritten, store, payout.bank()));
+    publish();
+    writeOut();
   }
 
   /**
@@ -398,9 +415,10 @@ public final class Book {
       Predicate<Tracked> wanted,
       int limit) {
     writeOut();
+    UnaryOperator<Tracked> withTurns = stored.withTurns();
     return stored.search(
         groups.pages(group, Page.numberOf(fromSlot), mayBeWanted, StoredBook.PAGES_IN_SEARCH + 1),
-        page -> page.in(group, fromSlot).map(stored::withBank).filter(wanted),
+        page -> page.in(group, fromSlot).map(stored::withBank).map(withTurns).filter(wanted),
         limit);
   }
 

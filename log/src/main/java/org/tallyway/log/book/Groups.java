@@ -98,7 +98,7 @@ final class Groups {
     }
   }
 
-  private static byte[] key(Group group, long page) {
+  static byte[] key(Group group, long page) {
     return Keys.GROUPS.begin(new Encoder(64)).put(group).i64(page).toArray();
   }
 }

@@ -40,6 +40,8 @@ enum Keys {
   BATCHES('B'),
   /** The {@code ActList}. */
   ACTS('A'),
+  /** By bank: its last {@link Turn}s. */
+  TURNS('Q'),
   /** One record, the {@link Position}. */
   POSITION('b');
 

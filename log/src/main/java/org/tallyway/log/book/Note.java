@@ -37,7 +37,12 @@ public record Note(long slot, PaymentOutcome outcome, Next next, Remarks remarks
      */
     DOUBT,
     /** As {@link #CARRY}, and someone is waiting for the money, though it may be logged as bulk. */
-    HURRY
+    HURRY,
+    /**
+     * Its bank has just taken payouts that stood before it. It comes alone, and makes a {@link
+     * Turn}.
+     */
+    TURN
   }
 
   public Note(long slot, PaymentOutcome outcome, Next next) {

@@ -556,7 +556,9 @@ final class Page implements Wire {
         has(at, AWAITS_REF),
         uncleared.get(at) || (inCancelledBatch.get(at) && outcome(at) == PaymentOutcome.NOT_SENT),
         since(at),
-        markedUtcMs.isEmpty() ? since(at) : markedUtcMs.getOrDefault(at, since(at)));
+        markedUtcMs.isEmpty() ? since(at) : markedUtcMs.getOrDefault(at, since(at)),
+        has(at, URGENT),
+        List.of());
   }
 
   private static int index(long slot) {

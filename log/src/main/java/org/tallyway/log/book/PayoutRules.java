@@ -22,6 +22,8 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
   /** A bank may take 20 s. */
   public static final Duration USUAL_FIRST_TRY = Duration.ofSeconds(25);
 
+  static final int TURNS_IN_AGE_LIMIT = 16;
+
   /** This long after its first try, a node has reported unless it has died. */
   private static final Duration REPORTING = Duration.ofSeconds(3);
 
@@ -41,8 +43,28 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
 
   /** Until it reaches its age limit. */
   public Duration timeLeft(Tracked payout) {
-    long frozenMs = clock.frozenMs(payout.bank(), payout.sinceUtcMs());
-    return maxAge.minusMillis(Math.max(0, clock.millis() - payout.sinceUtcMs() - frozenMs));
+    long from = payout.stopped() ? payout.sinceUtcMs() : ageFrom(payout);
+    long frozenMs = clock.frozenMs(payout.bank(), from);
+    return maxAge.minusMillis(Math.max(0, clock.millis() - from - frozenMs));
+  }
+
+  /** A payout does not age while its bank takes those before it, unless it was overdue already. */
+  private long ageFrom(Tracked payout) {
+    long from = payout.sinceUtcMs();
+    for (Turn turn : payout.turns()) {
+      if (turn.slot() <= payout.slot()
+          && (turn.hurried() || !payout.urgent())
+          && turn.sinceUtcMs() - from < maxAge.toMillis()
+          && turn.utcMs() - clock.millis() < REPORTING.toMillis()) {
+        from = Math.max(from, turn.utcMs());
+      }
+    }
+    return from;
+  }
+
+  /** Whether a queue that has moved on to this payout should be given another {@link Turn}. */
+  public boolean needsTurn(Tracked payout) {
+    return clock.millis() - ageFrom(payout) >= maxAge.toMillis() / TURNS_IN_AGE_LIMIT;
   }
 
   public boolean isTooOld(Tracked payout) {

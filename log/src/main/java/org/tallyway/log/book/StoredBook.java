@@ -14,7 +14,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.store.KeyValue;
@@ -39,8 +41,10 @@ public final class StoredBook {
 
   public List<Optional<Tracked>> get(List<Long> slots) {
     Map<Long, Page> pages = new HashMap<>();
+    UnaryOperator<Tracked> withTurns = withTurns();
     return slots.stream()
-        .map(slot -> pages.computeIfAbsent(Page.numberOf(slot), this::page).get(slot))
+        .map(
+            slot -> pages.computeIfAbsent(Page.numberOf(slot), this::page).get(slot).map(withTurns))
         .toList();
   }
 
@@ -79,12 +83,30 @@ public final class StoredBook {
         (key, listing) ->
             !listed.test(listing)
                 || (pages.add(Keys.numberIn(key)) && pages.size() <= PAGES_IN_SEARCH));
-    return search(pages, page -> page.open(fromSlot).map(this::withBank).filter(wanted), limit);
+    UnaryOperator<Tracked> withTurns = withTurns();
+    return search(
+        pages,
+        page -> page.open(fromSlot).map(this::withBank).map(withTurns).filter(wanted),
+        limit);
   }
 
   /** The offsets of the unfinished decisions in this slot's page. */
   public BitSet unfinishedAround(long slot) {
     return page(Page.numberOf(slot)).unfinished();
+  }
+
+  /** It reads one small record for each page of the group. */
+  public QueuePlaces places(Group group) {
+    return new QueuePlaces(store, group);
+  }
+
+  /** For one query, which then reads each bank's turns once. */
+  UnaryOperator<Tracked> withTurns() {
+    Map<String, List<Turn>> byBank = new HashMap<>();
+    return payout ->
+        payout.outcome() == PaymentOutcome.NOT_SENT
+            ? payout.withTurns(byBank.computeIfAbsent(payout.bank(), bank -> Turn.of(store, bank)))
+            : payout;
   }
 
   Tracked withBank(Tracked decision) {

@@ -1,5 +1,6 @@
 package org.tallyway.log.book;
 
+import java.util.List;
 import java.util.Optional;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
@@ -20,6 +21,8 @@ import org.tallyway.spend.OutcomeRule;
  * @param sinceUtcMs when it was resumed, or else asked for, or else logged. It may be off by a
  *     second.
  * @param markedUtcMs when it was stopped, or fell into doubt
+ * @param urgent whether it is unfinished, and someone is waiting for the money
+ * @param turns its bank's, if it is unsent
  */
 public record Tracked(
     long slot,
@@ -32,12 +35,22 @@ public record Tracked(
     boolean awaitsRef,
     boolean withheld,
     long sinceUtcMs,
-    long markedUtcMs) {
+    long markedUtcMs,
+    boolean urgent,
+    List<Turn> turns) {
   public boolean isFinished() {
     return OutcomeRule.hasEnded(outcome);
   }
 
   Tracked withBank(String name) {
+    return with(name, turns);
+  }
+
+  Tracked withTurns(List<Turn> ofBank) {
+    return with(bank, ofBank);
+  }
+
+  private Tracked with(String name, List<Turn> ofBank) {
     return new Tracked(
         slot,
         name,
@@ -49,7 +62,9 @@ public record Tracked(
         awaitsRef,
         withheld,
         sinceUtcMs,
-        markedUtcMs);
+        markedUtcMs,
+        urgent,
+        ofBank);
   }
 
   public boolean needsPerson() {

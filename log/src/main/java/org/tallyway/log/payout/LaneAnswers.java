@@ -2,6 +2,7 @@ package org.tallyway.log.payout;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -98,9 +99,16 @@ final class LaneAnswers {
   private final Barring barring;
   private final AwaitedFacts awaited;
   private final Loop replicaLoop;
+  private final Function<Tracked, Optional<Instant>> expectedAt;
 
   LaneAnswers(
-      PayoutWorld world, Lane lane, EarlierLanes earlier, Barring barring, AwaitedFacts awaited) {
+      PayoutWorld world,
+      Lane lane,
+      EarlierLanes earlier,
+      Barring barring,
+      AwaitedFacts awaited,
+      Function<Tracked, Optional<Instant>> expectedAt) {
+    this.expectedAt = expectedAt;
     this.awaited = awaited;
     this.barring = barring;
     keeper = barring.keeper();
@@ -463,7 +471,8 @@ final class LaneAnswers {
         outcome,
         tracked.filter(Tracked::asked).isPresent(),
         remarks,
-        dated(stored, report));
+        dated(stored, report),
+        tracked.filter(_ -> outcome == PaymentOutcome.NOT_SENT).flatMap(expectedAt));
   }
 
   /** An outcome that the ledger has and the book has yet to record is dated now. */

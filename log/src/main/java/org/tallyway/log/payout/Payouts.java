@@ -98,13 +98,6 @@ public final class Payouts {
                     this::startCarefully)
                 ::pay;
 
-    var answers = new LaneAnswers(world, lane, earlier, barring, awaited);
-    answers.serveOn(leaders);
-    pages = new LanePages(world, lane, leaders, barring, notes);
-    new ReservationDesk(world, barring, notes, answers, leaders.loop()).serveOn(leaders);
-    EarlierFollowers.serveOn(leaders, answers, world.operator());
-    resuming = new Resuming(world, lane.number(), notes, questions, working);
-    resuming.serveOn(leaders, answers);
     following = new Followers.Helpers(world, refs, notes);
     var facts =
         new FactFollower(
@@ -121,6 +114,13 @@ public final class Payouts {
             () -> plain.map(path -> path.allowance().room()).orElse(Intake.PIECE))
         .start();
     new BatchCanceller(world, clearing, courier).start();
+    var answers = new LaneAnswers(world, lane, earlier, barring, awaited, reconciler::expectedAt);
+    answers.serveOn(leaders);
+    pages = new LanePages(world, lane, leaders, barring, notes);
+    new ReservationDesk(world, barring, notes, answers, leaders.loop()).serveOn(leaders);
+    EarlierFollowers.serveOn(leaders, answers, world.operator());
+    resuming = new Resuming(world, lane.number(), notes, questions, working);
+    resuming.serveOn(leaders, answers);
     attention = new Attention(lane.number(), reconciler::sizes, metrics);
     metrics.gauge(
         "tallyway_log_payouts_in_hand",

@@ -1,15 +1,18 @@
 package org.tallyway.log.payout;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Group;
 import org.tallyway.log.book.Stage;
+import org.tallyway.log.book.Tracked;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 
@@ -32,6 +35,7 @@ final class Reconciler {
   /** The errands of one group, or of the lane, which end together. */
   private static final class Tour {
     boolean over;
+    Optional<Forecast> forecast = Optional.empty();
   }
 
   private final PayoutWorld world;
@@ -75,6 +79,18 @@ final class Reconciler {
   /** The size of each group that has any, or nothing unless this node leads. Any thread. */
   Map<Group, Long> sizes() {
     return sizes;
+  }
+
+  /** When a payout that waits its turn should leave, if its bank is taking any. */
+  Optional<Instant> expectedAt(Tracked payout) {
+    var queue =
+        new Group(
+            payout.bank(), payout.urgent() ? Stage.TO_HURRY : Stage.TO_CARRY, Optional.empty());
+    return Optional.ofNullable(tours.get(queue))
+        .filter(_ -> payout.asked() && !payout.awaitsRef() && !world.rules().isBarred(payout))
+        .flatMap(tour -> tour.forecast)
+        .flatMap(forecast -> forecast.leavesAtUtcMs(payout.slot()))
+        .map(Instant::ofEpochMilli);
   }
 
   /** The one back-off, in beats. A round that is under way is never left for long. */
@@ -152,7 +168,12 @@ final class Reconciler {
         List<Errand> errands = new ArrayList<>();
         errands.add(new Checking(world, lane, notes, sifting, awaited, group, inheritedBelow));
         if (group.stage().isCarried()) {
-          errands.add(new Sending(world, lane, courier, sifting, awaited, group));
+          var sending = new Sending(world, lane, courier, notes, sifting, awaited, group);
+          errands.add(sending);
+          if (group.stage() == Stage.TO_CARRY || group.stage() == Stage.TO_HURRY) {
+            tour.forecast = Optional.of(new Forecast(world, lane, group, sending));
+            errands.add(tour.forecast.get());
+          }
         }
         errands.forEach(errand -> run(new Try(beat, errand, 0, tour)));
       }

@@ -1,14 +1,19 @@
 package org.tallyway.log.payout;
 
+import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.book.Group;
+import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stage;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
@@ -29,6 +34,11 @@ final class Sending implements Errand {
   private static final int MOST_ON_THE_WAY = 8192;
   private static final int IN_READING = 512;
 
+  /** A round may take a day, so those that it has passed are tried again this often. */
+  private static final long LOOK_BACK_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final long NEWS_NANOS = Duration.ofMillis(250).toNanos();
+
   record Due(Tracked payout, Receipt receipt, Decision decision) {
     Courier.Load load(int lane) {
       return new Courier.Load(new SlotId(lane, payout.slot()), receipt.format()).of(decision);
@@ -41,13 +51,26 @@ final class Sending implements Errand {
   private final PayoutWorld world;
   private final Lane lane;
   private final Courier courier;
+  private final Notes notes;
   private final RefSifting sifting;
   private final AwaitedFacts awaited;
   private final Group group;
   private final Set<Long> onTheWay = ConcurrentHashMap.newKeySet();
+
+  /** By slot, when each left. The book has them as unsent until their news reaches it. */
+  private final SequencedMap<Long, Long> justTaken = new LinkedHashMap<>();
+
   private CompletableFuture<Boolean> roomMade = new CompletableFuture<>();
   private int allowed = LEAST_ON_THE_WAY;
   private long nextSlot;
+  private long nextPassedSlot;
+  private long lookedBackAt;
+  private long taken;
+
+  /** The lowest slot that the bank has taken since the last step. */
+  private long takenSlot = Long.MAX_VALUE;
+
+  private CompletableFuture<?> enteringTurn = CompletableFuture.completedFuture(null);
   private boolean failed;
 
   /** That rests only the next round, since the payouts further on may need no audit. */
@@ -57,6 +80,7 @@ final class Sending implements Errand {
       PayoutWorld world,
       Lane lane,
       Courier courier,
+      Notes notes,
       RefSifting sifting,
       AwaitedFacts awaited,
       Group group) {
@@ -65,7 +89,14 @@ final class Sending implements Errand {
     this.world = world;
     this.lane = lane;
     this.courier = courier;
+    this.notes = notes;
+    lookedBackAt = world.loop().nanoTime();
     this.group = group;
+  }
+
+  /** How many have left the queue this way. */
+  long taken() {
+    return taken;
   }
 
   @Override
@@ -73,18 +104,26 @@ final class Sending implements Errand {
     if (world.rules().clock().isFrozen(group.bank())) {
       return FROZEN;
     }
-    long from = nextSlot;
+    boolean back = nextSlot > 0 && world.loop().nanoTime() - lookedBackAt >= LOOK_BACK_NANOS;
+    long from = back ? nextPassedSlot : nextSlot;
+    while (!justTaken.isEmpty()
+        && world.loop().nanoTime() - justTaken.firstEntry().getValue() > NEWS_NANOS) {
+      justTaken.pollFirstEntry();
+    }
+    Set<Long> gone = back ? new HashSet<>(justTaken.keySet()) : Set.of();
     int room = Math.clamp(allowed - onTheWay.size(), 1, IN_READING);
     // Most of those that wait for a ref will not go, and so need no room.
     int limit = group.stage() == Stage.AWAITING_REF ? IN_READING : room;
     return lane.consult(
-            book -> book.in(group, from, _ -> true, this::isDue, limit),
+            book ->
+                book.in(
+                    group, from, _ -> true, its -> isDue(its) && !gone.contains(its.slot()), limit),
             this::read,
             world.readers())
         .thenComposeAsync(
             read -> sift(read.orElse(new Read(List.of(), OptionalLong.empty(), false)), room),
             world.loop())
-        .thenComposeAsync(this::send, world.loop());
+        .thenComposeAsync(read -> send(read, back), world.loop());
   }
 
   private CompletableFuture<Read> sift(Read read, int room) {
@@ -126,8 +165,8 @@ final class Sending implements Errand {
   }
 
   /** The step ends once there is room for the next. */
-  private CompletableFuture<Step> send(Read read) {
-    nextSlot = read.next().orElse(0);
+  private CompletableFuture<Step> send(Read read, boolean back) {
+    advance(read.next().orElse(0), back);
     boolean more = read.next().isPresent();
     // This process may have stood still since it read them.
     List<Due> due = read.due().stream().filter(each -> isDue(each.payout())).toList();
@@ -142,12 +181,38 @@ final class Sending implements Errand {
               failed = false;
               return went;
             });
-    carry(due);
+    enterTurn(due);
+    carry(due, back);
     noticeRoom();
     return step;
   }
 
-  private void carry(List<Due> due) {
+  /** A look back goes on until it meets the round, or one of its payouts fails again. */
+  private void advance(long next, boolean back) {
+    if (back && next > 0 && next < nextSlot) {
+      nextPassedSlot = next;
+      return;
+    }
+    nextSlot = next;
+    if (back || next == 0) {
+      nextPassedSlot = 0;
+      lookedBackAt = world.loop().nanoTime();
+    }
+  }
+
+  private void enterTurn(List<Due> due) {
+    long before = takenSlot;
+    takenSlot = due.isEmpty() && nextSlot > 0 ? before : Long.MAX_VALUE;
+    due.stream()
+        .map(Due::payout)
+        .filter(payout -> payout.slot() > before && !payout.hasGoneOut())
+        .filter(payout -> enteringTurn.isDone() && world.rules().needsTurn(payout))
+        .findFirst()
+        .ifPresent(
+            next -> enteringTurn = notes.enter(List.of(new Note(next.slot(), Note.Next.TURN))));
+  }
+
+  private void carry(List<Due> due, boolean back) {
     List<Long> slots = due.stream().map(each -> each.payout().slot()).toList();
     if (!slots.isEmpty()) {
       onTheWay.addAll(slots);
@@ -159,7 +224,7 @@ final class Sending implements Errand {
           new Courier.Listener() {
             @Override
             public void ended(int index, Delivered delivered) {
-              Sending.this.ended(slots.get(index), delivered);
+              Sending.this.ended(slots.get(index), delivered, back);
             }
 
             // So a backed-up bank's gateways turn away about one for each that they take.
@@ -171,12 +236,19 @@ final class Sending implements Errand {
     }
   }
 
-  private void ended(long slot, Delivered delivered) {
+  private void ended(long slot, Delivered delivered, boolean back) {
     onTheWay.remove(slot);
     boolean moved = delivered.isTaken() && delivered.outcome() != PaymentOutcome.IN_DOUBT;
     allowed = Math.clamp(allowed + (moved ? 1 : -1), LEAST_ON_THE_WAY, MOST_ON_THE_WAY);
     failed |= !moved && !delivered.awaitsAudit();
     awaitsAudit |= delivered.awaitsAudit();
+    if (moved) {
+      taken++;
+      justTaken.putLast(slot, world.loop().nanoTime());
+      takenSlot = Math.min(takenSlot, slot);
+    } else if (back) {
+      lookedBackAt = world.loop().nanoTime();
+    }
     noticeRoom();
   }
 

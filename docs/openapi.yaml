@@ -1486,6 +1486,7 @@ components:
         outcome: {$ref: "#/components/schemas/Outcome"}
         receipt: {type: string}
         asked: {type: boolean, description: Whether the log was asked to pay it.}
+        expected_at_ms: {type: integer, description: "When it should leave, if it waits its turn at a bank that is taking others."}
         needs_person: {type: boolean}
         reason: {$ref: "#/components/schemas/WaitReason"}
         bank_code: {$ref: "#/components/schemas/PayoutBankCode"}

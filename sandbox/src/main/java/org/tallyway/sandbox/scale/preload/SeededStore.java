@@ -2,6 +2,7 @@ package org.tallyway.sandbox.scale.preload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,7 @@ public final class SeededStore implements AutoCloseable {
   private final Duration delay;
   private final List<HttpServer> servers = new ArrayList<>();
   private final SequencedMap<PieceName, byte[]> kept = new LinkedHashMap<>();
+  private final Map<PieceName, CompletableFuture<byte[]>> making = new HashMap<>();
   private long keptBytes;
 
   /** No answer leaves sooner than {@code delay} after its request came. */
@@ -150,20 +153,29 @@ public final class SeededStore implements AutoCloseable {
             : recipe.range(first, length, number -> piece(new PieceName(recipe.piece(), number))));
   }
 
+  /** A window's blocks are asked for together, and share one making. */
   private byte[] piece(PieceName name) {
+    CompletableFuture<byte[]> made;
     synchronized (kept) {
       byte[] known = kept.get(name);
       if (known != null) {
         return known;
       }
+      made = making.computeIfAbsent(name, _ -> supplyAsync(() -> make(name)));
     }
+    return made.join();
+  }
+
+  private byte[] make(PieceName name) {
     byte[] made =
         switch (name.kind()) {
           case WINDOW -> log.packed(name.number(), positions).bytes();
           case VOLUME_OF_IDS -> IdFiller.volume((int) name.number());
         };
     synchronized (kept) {
-      keptBytes += kept.put(name, made) == null ? made.length : 0;
+      making.remove(name);
+      kept.put(name, made);
+      keptBytes += made.length;
       while (keptBytes > KEPT_BYTES) {
         keptBytes -= kept.pollFirstEntry().getValue().length;
       }

@@ -26,13 +26,13 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.flow.Urgency;
 
 class PlainPathTest {
-  private final Rig rig = roomyRig();
+  private final Rig rig = roomyRig(1);
   private final RigEngine engine = new RigEngine(rig, rig.node(0));
   private final List<PayoutResult> results = new ArrayList<>();
 
   /** The rig's own sizes would have it merge files for every few ids. */
-  private static Rig roomyRig() {
-    var rig = new Rig(1, 1, 0);
+  static Rig roomyRig(int lanes) {
+    var rig = new Rig(1, lanes, 0);
     rig.idSizes = IdSizes.USUAL;
     rig.recentIds = 1 << 17;
     rig.reinstall();

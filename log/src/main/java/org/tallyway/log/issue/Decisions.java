@@ -30,6 +30,11 @@ public interface Decisions {
     return NoReceiptResults.inDoubtUnlessFinal(result);
   }
 
+  /** The result for a decision whose lane's leader was not found. */
+  static DecisionResult noLeader(Decision decision) {
+    return NoReceiptResults.noLeader(decision.id());
+  }
+
   /** The result for a decision that there is no room for. */
   static DecisionResult overloaded(Decision decision) {
     return NoReceiptResults.overloaded(decision.id());

@@ -9,7 +9,6 @@ import org.tallyway.log.book.Origin;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Results;
@@ -20,26 +19,13 @@ import org.tallyway.runtime.rpc.RpcResult;
 /** Has one lane's decisions answered by its leader, over the peer port. */
 record Forwarding(Leaders leaders, int lane, RpcMethod method) implements Decisions {
 
-  private record Forwarded(Origin origin, List<Decision> decisions) implements Wire {
-    static Forwarded decode(Decoder in) {
-      return new Forwarded(
-          Origin.decode(in),
-          in.list(
-              ListRequest.MAX_ITEMS, from -> Decision.parse(from.bytes(from.remaining()).array())));
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.put(origin).list(decisions, (to, each) -> to.bytes(each.toBytes()));
-    }
-  }
-
   /** Answers other nodes' forwarded decisions. */
   static void serve(Leaders leaders, RpcMethod method, Decisions issuer) {
     leaders.serve(
         method,
         request -> {
-          Forwarded sent = Decoder.parse(request.body(), Forwarded::decode);
+          Forwarded sent =
+              Decoder.parse(request.body(), in -> Forwarded.read(in, ListRequest.MAX_ITEMS));
           issuer.decide(
               sent.decisions(),
               sent.origin(),

@@ -40,6 +40,7 @@ public final class Intake {
   }
 
   private final Executor workers;
+  private final LongSupplier nanoTime;
   private final BulkAllowance allowance;
   private final Stage stage;
 
@@ -63,6 +64,7 @@ public final class Intake {
       int instantWaiting,
       int bulkWaiting) {
     this.workers = workers;
+    this.nanoTime = nanoTime;
     this.allowance = allowance;
     stage =
         new Stage(
@@ -70,6 +72,11 @@ public final class Intake {
             PATIENCE,
             new Stage.Limits(MAX_INSTANT_IN_HAND, instantWaiting),
             new Stage.Limits(allowance::room, bulkWaiting));
+  }
+
+  /** For what other nodes forward, or two nodes' bulk work could each wait for the other's room. */
+  public Intake forPeers() {
+    return new Intake(workers, nanoTime, allowance);
   }
 
   /** Call it on {@code front}, with at least one decision. */

@@ -57,9 +57,12 @@ public final class PlainIssuer {
     this.issuer = issuer;
   }
 
-  /** Whether it is worth offering anything. */
-  public boolean isLeading() {
-    return lane.replica().leading();
+  public boolean leads(int laneNumber) {
+    return laneNumber == lane.number() && lane.replica().leading();
+  }
+
+  public int laneOf(Decision decision) {
+    return working.laneOf(decision);
   }
 
   /**

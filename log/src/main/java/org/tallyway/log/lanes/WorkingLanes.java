@@ -3,6 +3,7 @@ package org.tallyway.log.lanes;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.IdLanes;
 
@@ -41,6 +42,10 @@ public final class WorkingLanes {
   /** Takes another lane's word. */
   public void atLeast(int lanes) {
     working.accumulateAndGet(lanes, Math::max);
+  }
+
+  public int laneOf(Decision decision) {
+    return count() == 1 ? 0 : laneOf(Decision.hashOfId(decision.id()));
   }
 
   /** The lane to ask first about an id. */

@@ -29,11 +29,8 @@ import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
-import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.BatchFrame;
-import org.tallyway.protocol.receipt.BatchHeader;
-import org.tallyway.protocol.wire.Bytes;
 
 /**
  * Pays approved batches. It has the lane clear a few thousand payouts at a time, and sends those in
@@ -111,7 +108,7 @@ final class BatchSender {
               long slot = payout.slot();
               LeafBatch signed = receipts.batchOf(slot);
               return signed
-                  .header(world.operator())
+                  .signed(world.operator())
                   .flatMap(_ -> receipts.body(slot))
                   .map(
                       body -> {
@@ -177,19 +174,12 @@ final class BatchSender {
   }
 
   private Courier.Frame frame(LeafBatch signed, Map<Integer, KeyedBody> bodies) {
-    Signed<BatchHeader> header = signed.header(world.operator()).orElseThrow();
-    var frame = new BatchFrame.Writer(header);
     var positions = new BitSet();
-    for (int position = 0; position < signed.size(); position++) {
-      KeyedBody body = bodies.get(position);
-      if (body == null) {
-        frame.skip(signed.leaf(position).hash());
-      } else {
-        frame.pay(signed.leaf(position), body);
-        positions.set(position);
-      }
-    }
-    return new Courier.Frame(header.message(), Bytes.wrap(frame.toBytes()), positions);
+    bodies.keySet().forEach(positions::set);
+    return Courier.Frame.of(
+        signed.signed(world.operator()).orElseThrow(),
+        positions,
+        positions.stream().mapToObj(bodies::get).toList());
   }
 
   private void sendSome() {

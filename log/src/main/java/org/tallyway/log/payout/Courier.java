@@ -22,7 +22,9 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.ref.RefVerdict;
+import org.tallyway.log.state.SignedBatch;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.BatchFrame;
@@ -85,7 +87,12 @@ final class Courier {
   }
 
   /** A {@link BatchFrame}, and the positions that it asks to have paid. */
-  record Frame(BatchHeader header, Bytes bytes, BitSet positions) {}
+  record Frame(BatchHeader header, Bytes bytes, BitSet positions) {
+    static Frame of(SignedBatch batch, BitSet positions, List<KeyedBody> bodies) {
+      return new Frame(
+          batch.header().message(), Bytes.wrap(batch.frame(positions, bodies)), positions);
+    }
+  }
 
   /** Some of a frame's payouts, which go on as a trip of their own. */
   record Rest(List<Load> loads, Listener listener) {}
@@ -185,7 +192,7 @@ final class Courier {
     public void executed(BitSet positions) {
       refused = false;
       inHand.addAndGet(-positions.cardinality());
-      notes.executed(header.firstSlot(), positions);
+      notes.executed(header.lane(), header.firstSlot(), positions);
       listener.executed(positions);
     }
 

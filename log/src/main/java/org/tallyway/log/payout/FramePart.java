@@ -5,13 +5,13 @@ import java.util.BitSet;
 import java.util.List;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
-import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
+import org.tallyway.log.state.SignedBatch;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Receipt;
-import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.ResultSink;
 
@@ -30,7 +30,7 @@ final class FramePart {
   private final PayoutCall call;
   private final Room room;
   private final long began;
-  private final LeafBatch batch;
+  private final SignedBatch batch;
   private final int first;
   private final int[] places;
   private final String[] ids;
@@ -48,7 +48,7 @@ final class FramePart {
       PayoutCall call,
       Room room,
       long began,
-      LeafBatch batch,
+      SignedBatch batch,
       int first,
       int most) {
     this.operator = operator;
@@ -62,7 +62,7 @@ final class FramePart {
     bodies = new KeyedBody[most];
   }
 
-  boolean isOf(LeafBatch other) {
+  boolean isOf(SignedBatch other) {
     return batch.equals(other);
   }
 
@@ -96,8 +96,13 @@ final class FramePart {
     return call.urgency().instant();
   }
 
-  KeyedBody body(int position) {
-    return bodies[position - first];
+  /** Adds the body of each of the positions that is this part's. */
+  void addBodies(BitSet positions, List<KeyedBody> to) {
+    for (int row = 0; row < size; row++) {
+      if (positions.get(first + row)) {
+        to.add(bodies[row]);
+      }
+    }
   }
 
   /** Call it just before the frame leaves. */
@@ -182,15 +187,14 @@ final class FramePart {
   private DecisionResult.Issued issued(int position, boolean withReceipt) {
     String receipt =
         withReceipt
-            ? new Receipt(batch.publicPart(position, operator).orElseThrow(), body(position))
-                .format()
+            ? new Receipt(batch.publicPart(position), bodies[position - first]).format()
             : "";
-    ReservedWindow window = batch.window();
+    BatchHeader header = batch.header().message();
     return new DecisionResult.Issued(
         ids[position - first],
-        window.lane(),
-        batch.leaf(position).slot(),
-        window.window(),
+        header.lane(),
+        header.firstSlot() + position,
+        header.window(),
         receipt);
   }
 }

@@ -1,17 +1,15 @@
 package org.tallyway.log.payout;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.tallyway.client.Patience;
 import org.tallyway.log.issue.BulkAllowance;
-import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
+import org.tallyway.log.state.SignedBatch;
+import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.PaymentOutcome;
-import org.tallyway.protocol.genesis.Signed;
-import org.tallyway.protocol.receipt.BatchFrame;
-import org.tallyway.protocol.receipt.BatchHeader;
-import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -43,14 +41,10 @@ final class Frames {
     return world.operator();
   }
 
-  boolean canSign(LeafBatch batch) {
-    return batch.header(world.operator()).isPresent();
-  }
-
-  /** Call it on the loop, for a batch that this node can sign, with its parts in order. */
-  void send(Loop loop, LeafBatch batch, List<FramePart> parts) {
-    var toPay = new BitSet(batch.size());
-    var early = new BitSet(batch.size());
+  /** Call it on the loop, with the batch's parts in order. */
+  void send(Loop loop, SignedBatch batch, List<FramePart> parts) {
+    var toPay = new BitSet();
+    var early = new BitSet();
     long now = loop.nanoTime();
     long longestWait = 0;
     for (FramePart part : parts) {
@@ -69,28 +63,13 @@ final class Frames {
       parts.forEach(part -> part.leaveDoor(true));
     } else {
       var trip = new Trip(loop, parts, toPay.cardinality());
-      courier.carry(loop, frameOf(batch, parts, toPay), urgency, timeLeft, trip);
+      List<KeyedBody> bodies = new ArrayList<>(toPay.cardinality());
+      parts.forEach(part -> part.addBodies(toPay, bodies));
+      courier.carry(loop, Courier.Frame.of(batch, toPay, bodies), urgency, timeLeft, trip);
     }
     if (!early.isEmpty()) {
       auditWait.keep(loop, parts, early, urgency, Patience.deadline(now, timeLeft));
     }
-  }
-
-  private Courier.Frame frameOf(LeafBatch batch, List<FramePart> parts, BitSet toPay) {
-    Signed<BatchHeader> header = batch.header(world.operator()).orElseThrow();
-    var frame = new BatchFrame.Writer(header);
-    int part = 0;
-    for (int position = 0; position < batch.size(); position++) {
-      if (toPay.get(position)) {
-        while (parts.get(part).end() <= position) {
-          part++;
-        }
-        frame.pay(batch.leaf(position), parts.get(part).body(position));
-      } else {
-        frame.skip(batch.leaf(position).hash());
-      }
-    }
-    return new Courier.Frame(header.message(), Bytes.wrap(frame.toBytes()), toPay);
   }
 
   private final class Trip implements Courier.FrameListener {

@@ -57,13 +57,13 @@ final class Notes {
                 .thenAccept(entered -> request.reply(entered ? TAKEN : new byte[0])));
   }
 
-  /** Of a batch that this node has signed. Call it before any caller is answered. Any thread. */
-  void executed(long firstSlot, BitSet positions) {
-    if (lane.replica().leading()) {
+  /** Of one batch. Call it before any caller is answered. Any thread. */
+  void executed(int laneNumber, long firstSlot, BitSet positions) {
+    if (laneNumber == lane.number() && lane.replica().leading()) {
       awaited.expect(firstSlot, positions);
     } else {
       send(
-          lane.number(),
+          laneNumber,
           positions.stream()
               .mapToObj(at -> new Note(firstSlot + at, PaymentOutcome.PAID, Note.Next.NO_CHANGE))
               .toList());

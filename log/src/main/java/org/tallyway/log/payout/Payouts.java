@@ -93,7 +93,7 @@ public final class Payouts {
             : new PlainPayouts(
                     plain.get(),
                     replicaLoop,
-                    leaders.loop(),
+                    leaders,
                     new Frames(world, courier, plain.get().allowance()),
                     this::startCarefully)
                 ::pay;
@@ -387,7 +387,7 @@ public final class Payouts {
   }
 
   int laneOf(Decision decision) {
-    return working.count() == 1 ? 0 : working.laneOf(Decision.hashOfId(decision.id()));
+    return working.laneOf(decision);
   }
 
   void requireGateways() {

@@ -5,21 +5,28 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.Intake;
 import org.tallyway.log.issue.PlainIssuer;
+import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.state.Fate;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
+import org.tallyway.log.state.SignedBatch;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
+import org.tallyway.protocol.receipt.BatchFrame;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.ResultSink;
+import org.tallyway.runtime.rpc.RpcResult;
 
 /**
  * Takes new payouts from the door to their frames, a round at a time. It can only say yes: whatever
@@ -33,6 +40,7 @@ final class PlainPayouts {
   private final Loop replicaLoop;
   private final Loop lightLoop;
   private final Frames frames;
+  private final PlainForwarding forwarding;
   private final BiConsumer<PayoutCall, List<Decision>> careful;
 
   /** On the replica's loop. */
@@ -42,19 +50,20 @@ final class PlainPayouts {
   PlainPayouts(
       PlainPath path,
       Loop replicaLoop,
-      Loop lightLoop,
+      Leaders leaders,
       Frames frames,
       BiConsumer<PayoutCall, List<Decision>> careful) {
     this.path = path;
     this.replicaLoop = replicaLoop;
-    this.lightLoop = lightLoop;
+    lightLoop = leaders.loop();
+    forwarding = new PlainForwarding(leaders, path, frames.operator());
     this.frames = frames;
     this.careful = careful;
   }
 
   /** Call it on the call's loop. */
   void pay(PayoutCall call, List<Decision> decisions) {
-    if (path.issuer().isLeading() && !RefDoor.anyFollows(decisions)) {
+    if (!RefDoor.anyFollows(decisions)) {
       path.intake()
           .admit(decisions.size(), call.urgency(), call.loop(), new Admission(call, decisions));
     } else {
@@ -74,8 +83,8 @@ final class PlainPayouts {
   }
 
   private void send(List<Piece> pieces, Loop loop) {
-    Map<LeafBatch, List<FramePart>> batches = new LinkedHashMap<>();
-    pieces.forEach(piece -> piece.divide(batches, loop));
+    Map<SignedBatch, List<FramePart>> batches = new LinkedHashMap<>();
+    pieces.forEach(piece -> piece.divide(batches));
     batches.forEach((batch, parts) -> frames.send(loop, batch, parts));
   }
 
@@ -105,11 +114,15 @@ final class PlainPayouts {
 
     @Override
     public void start(int from, int to, Executor thread, Runnable release) {
-      List<Decision> some = decisions.subList(from, to);
-      var piece =
-          new Piece(call, some, from, new Room(door, new AtomicInteger(to - from), release));
-      path.issuer()
-          .issue(some, call.oneList(), Priority.of(call.urgency()), call.origin(), thread, piece);
+      var room = new Room(door, new AtomicInteger(to - from), release);
+      Map<Integer, Piece> byLane = new TreeMap<>();
+      for (int index = from; index < to; index++) {
+        Decision decision = decisions.get(index);
+        byLane
+            .computeIfAbsent(path.issuer().laneOf(decision), _ -> new Piece(call, room, to - from))
+            .add(index, decision);
+      }
+      byLane.forEach((lane, piece) -> piece.offerTo(lane, thread));
     }
 
     @Override
@@ -160,31 +173,99 @@ final class PlainPayouts {
     }
   }
 
+  /** Some of a call's payouts, all for one lane. */
   private final class Piece implements PlainIssuer.Listener {
     private final PayoutCall call;
     private final List<Decision> decisions;
-    private final int offset;
+
+    /** Where each stands in the call. */
+    private final int[] indexes;
+
     private final Room room;
     private final long began;
     private BitSet places = new BitSet(0);
     private List<KeyedBody> bodies = List.of();
     private List<Fate> fates = List.of();
+    private @Nullable FramePart part;
 
-    Piece(PayoutCall call, List<Decision> decisions, int offset, Room room) {
+    Piece(PayoutCall call, Room room, int most) {
       this.call = call;
-      this.decisions = decisions;
-      this.offset = offset;
       this.room = room;
+      decisions = new ArrayList<>(most);
+      indexes = new int[most];
       began = call.loop().nanoTime();
+    }
+
+    void add(int index, Decision decision) {
+      indexes[decisions.size()] = index;
+      decisions.add(decision);
+    }
+
+    void offerTo(int lane, Executor thread) {
+      if (path.issuer().leads(lane)) {
+        path.issuer()
+            .issue(
+                decisions,
+                call.oneList(),
+                Priority.of(call.urgency()),
+                call.origin(),
+                thread,
+                this);
+      } else if (call.origin().batch().isEmpty()) {
+        forwarding.offer(
+            lane,
+            call,
+            decisions,
+            (reply, otherCopy) -> call.loop().execute(() -> forwarded(reply, otherCopy)));
+      } else {
+        // They wait for approval, so the leader would have no frame to answer with.
+        declined(all(), false);
+      }
+    }
+
+    private BitSet all() {
+      var all = new BitSet();
+      all.set(0, decisions.size());
+      return all;
+    }
+
+    private void forwarded(RpcResult reply, boolean otherCopy) {
+      BitSet rest = all();
+      if (!(reply instanceof RpcResult.Reply(byte[] body))) {
+        // The careful path would only wait as long again.
+        Declined sink = sinkOf(rest, otherCopy || reply instanceof RpcResult.Unknown);
+        for (int i = 0; i < decisions.size(); i++) {
+          sink.put(i, new PayoutResult.NotLogged(Decisions.noLeader(decisions.get(i))));
+        }
+        room.left(decisions.size(), false);
+        return;
+      }
+      var answer = Decoder.parse(body, PlainForwarding.Answer::decode);
+      for (PlainForwarding.Logged logged : answer.frames()) {
+        BatchFrame frame = BatchFrame.parse(logged.frame().array());
+        var batch = SignedBatch.of(frame);
+        BitSet positions = frame.toPay();
+        List<FramePart> parts = new ArrayList<>();
+        int position = -1;
+        for (int place : logged.places()) {
+          position = positions.nextSetBit(position + 1);
+          place(place, frame.body(position), batch, position, parts);
+          rest.clear(place);
+        }
+        frames.send(call.loop(), batch, parts);
+      }
+      finish(decisions.size(), rest, otherCopy || answer.inDoubt());
+    }
+
+    private Declined sinkOf(BitSet some, boolean inDoubt) {
+      return new Declined(
+          call.sink(), some.stream().mapToObj(place -> indexes[place]).toList(), inDoubt);
     }
 
     @Override
     public void declined(BitSet some, boolean inDoubt) {
       List<Decision> declined = some.stream().mapToObj(decisions::get).toList();
-      var sink =
-          new Declined(
-              call.sink(), some.stream().mapToObj(place -> offset + place).toList(), inDoubt);
-      PayoutCall rest = call.to(sink, () -> room.left(declined.size(), false));
+      PayoutCall rest = call.to(sinkOf(some, inDoubt), () -> room.left(declined.size(), false));
       call.loop().dispatch(() -> careful.accept(rest, declined));
     }
 
@@ -205,7 +286,7 @@ final class PlainPayouts {
         String id = decisions.get(each.getKey()).id();
         call.sink()
             .put(
-                offset + each.getKey(),
+                indexes[each.getKey()],
                 PayoutOrder.uncleared(
                     operator.genesis(), each.getValue().resultFor(id, operator).orElseThrow()));
       }
@@ -213,27 +294,24 @@ final class PlainPayouts {
     }
 
     /** Gives each batch the rows that it holds, and declines those that were passed over. */
-    void divide(Map<LeafBatch, List<FramePart>> batches, Loop loop) {
+    void divide(Map<SignedBatch, List<FramePart>> batches) {
       var passed = new BitSet();
       List<Map.Entry<Integer, Fate.Uncleared>> uncleared = new ArrayList<>();
       boolean unsigned = false;
-      FramePart part = null;
       int place = -1;
       for (int row = 0; row < fates.size(); row++) {
         place = places.nextSetBit(place + 1);
         if (fates.get(row) instanceof Fate.Placed(LeafBatch batch, int position)
-            && ((part != null && part.isOf(batch)) || frames.canSign(batch))) {
-          if (part == null || !part.isOf(batch)) {
-            part =
-                new FramePart(
-                    frames.operator(), call, room, began, batch, position, fates.size() - row);
-            batches.computeIfAbsent(batch, _ -> new ArrayList<>()).add(part);
-          }
-          part.add(offset + place, decisions.get(place), bodies.get(row));
-        } else if (fates.get(row) instanceof Fate.Uncleared held && frames.canSign(held.batch())) {
+            && batch.signed(frames.operator()).orElse(null) instanceof SignedBatch signed) {
+          place(
+              place,
+              bodies.get(row),
+              signed,
+              position,
+              batches.computeIfAbsent(signed, _ -> new ArrayList<>()));
+        } else if (fates.get(row) instanceof Fate.Uncleared held
+            && held.batch().signed(frames.operator()).isPresent()) {
           uncleared.add(Map.entry(place, held));
-          // A part's payouts lie side by side.
-          part = null;
         } else {
           passed.set(place);
           unsigned |= fates.get(row) != Fate.Passed.OVER;
@@ -242,9 +320,24 @@ final class PlainPayouts {
       if (!uncleared.isEmpty()) {
         call.loop().dispatch(() -> tell(uncleared));
       }
-      path.meter().issued(fates.size() - passed.cardinality(), loop.nanoTime() - began);
+      finish(fates.size(), passed, unsigned);
+    }
+
+    private void place(
+        int place, KeyedBody body, SignedBatch batch, int position, List<FramePart> parts) {
+      if (part == null || !part.isOf(batch) || part.end() != position) {
+        part =
+            new FramePart(
+                frames.operator(), call, room, began, batch, position, decisions.size() - place);
+        parts.add(part);
+      }
+      part.add(indexes[place], decisions.get(place), body);
+    }
+
+    private void finish(int offered, BitSet passed, boolean inDoubt) {
+      path.meter().issued(offered - passed.cardinality(), call.loop().nanoTime() - began);
       if (!passed.isEmpty()) {
-        declined(passed, unsigned);
+        declined(passed, inDoubt);
       }
     }
   }

@@ -131,7 +131,7 @@ record Answers(Lanes lanes, Genesis genesis) {
     DatedOutcome now =
         lastEvent.equals(DatedOutcome.NONE)
             ? DatedOutcome.loggedAt(logged.loggedAtMs())
-            : lastEvent;
+            : lastEvent.of(logged);
     return new PayoutEvent(
         logged.decision().id(),
         lane,

@@ -153,7 +153,7 @@ final class LaneIndex {
       held.or(() -> fetch(slot))
           .ifPresent(
               logged -> {
-                long atMs = after.atMs() == 0 ? logged.loggedAtMs() : after.atMs();
+                long atMs = after.atMs() == 0 ? logged.loggedAtMs() : after.of(logged).atMs();
                 add(logged, new RowKey(atMs, lane, true, number), before, at(atMs, after));
               });
     }

@@ -17,6 +17,7 @@ import org.tallyway.protocol.wire.Wire;
 
 /** Counts and amounts by bank, currency, kind and outcome. For one thread. */
 final class Sums implements Wire {
+  private static final int LOW_BITS = Long.bitCount(Decoder.MAX_NUMBER);
   private static final Kind[] KINDS = Kind.values();
   private static final PaymentOutcome[] OUTCOMES = PaymentOutcome.values();
   private static final Comparator<Key> ORDER =
@@ -83,7 +84,9 @@ final class Sums implements Wire {
             in.text(in.remaining()),
             in.choice(KINDS),
             in.choice(OUTCOMES)),
-        new Sum(in.i64(), new BigInteger(in.bytes(in.remaining()).array())));
+        new Sum(
+            in.i64(),
+            BigInteger.valueOf(in.i64()).shiftLeft(LOW_BITS).add(BigInteger.valueOf(in.number()))));
   }
 
   @Override
@@ -92,7 +95,8 @@ final class Sums implements Wire {
     sums.forEach(
         (key, sum) -> {
           out.text(key.bank).text(key.currency).choice(key.kind).choice(key.outcome);
-          out.i64(sum.count).bytes(sum.amountMinor.toByteArray());
+          out.i64(sum.count).i64(sum.amountMinor.shiftRight(LOW_BITS).longValueExact());
+          out.number(sum.amountMinor.longValue() & Decoder.MAX_NUMBER);
         });
   }
 

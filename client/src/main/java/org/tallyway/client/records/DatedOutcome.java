@@ -31,6 +31,16 @@ public record DatedOutcome(PaymentOutcome outcome, Remarks remarks, long atMs) i
     out.choice(outcome).put(remarks).number(atMs);
   }
 
+  /**
+   * A limit stops a payout as it is logged, when the lane's time may still be that of its last
+   * news.
+   */
+  public DatedOutcome of(LoggedDecision logged) {
+    return outcome == PaymentOutcome.NOT_SENT && atMs < logged.loggedAtMs()
+        ? new DatedOutcome(outcome, remarks, logged.loggedAtMs())
+        : this;
+  }
+
   /** What the bank has executed, whether or not it has come back since. */
   public long paidMinor(Decision decision) {
     return outcome == PaymentOutcome.PAID || outcome == PaymentOutcome.RETURNED

@@ -31,12 +31,18 @@ import org.tallyway.board.block.ItemPacker;
 import org.tallyway.board.block.WriteKind;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
+import org.tallyway.client.records.DatedOutcome;
+import org.tallyway.client.records.ExportRow;
+import org.tallyway.client.records.LoggedDecision;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.PackedReceipts;
+import org.tallyway.log.state.Command.TakeNotes;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PostalAddress;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Receipt;
@@ -115,6 +121,7 @@ class BinaryFuzzTest {
                 vectors.stream(),
                 listsOfParties(),
                 textsWithAForm(),
+                records(),
                 Stream.of(amendment(), raftFrame()))
             .flatMap(each -> each)
             .toList();
@@ -204,6 +211,17 @@ class BinaryFuzzTest {
         .map(match -> Base64.getDecoder().decode(match.group(1)))
         .forEach(bytes -> vectors.add(Arrays.copyOfRange(bytes, 1, bytes.length)));
     return vectors;
+  }
+
+  private static Stream<byte[]> records() {
+    var decision = Decision.of("a", "w", Kind.PAY, 1, "EUR", "bank-0", "A1", null, null, null);
+    var logged = new LoggedDecision(0, decision, "", "", 1);
+    return Stream.of(
+            new Encoder().put(logged),
+            new Encoder()
+                .put(new ExportRow(0, "", logged, false, DatedOutcome.NONE, DatedOutcome.NONE)),
+            new Encoder().number(1).put(new TakeNotes(1, List.of())))
+        .map(Encoder::toArray);
   }
 
   /** It holds the hash of one of its own fields. */

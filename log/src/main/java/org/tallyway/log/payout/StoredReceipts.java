@@ -71,7 +71,7 @@ final class StoredReceipts {
         origin.caller(),
         origin.batch(),
         loggedAtMs(store, slot, ownTime),
-        outcomeAtMs);
+        Math.max(outcomeAtMs, ownTime));
   }
 
   /**

@@ -72,7 +72,7 @@ public final class GatewayRoutes {
   private static final String PAYMENTS_PATH = "/v1/payments";
   private static final int DOUBTS_IN_PAGE = 1000;
 
-  /** A frame of 100 receipts. Checking more would hold up the single payments on the same loop. */
+  /** About 50 receipts. Checking more would hold up the single payments on the same loop. */
   private static final int LONG_LIST_BYTES = 40 << 10;
 
   private static final ListRequest.Form<SlotId, PaymentReport> OUTCOMES =
@@ -173,7 +173,7 @@ public final class GatewayRoutes {
         () ->
             call.guard(
                 () -> {
-                  ListRequest<Presented, PaymentReply> request = read(call, form);
+                  ListRequest<Presented, PaymentReply> request = form.read(call);
                   // The log has recorded who gave it the order.
                   if (form.equals(cancellationForm) && !isFromLog(call)) {
                     controls.recordCancelling(call, request.items());
@@ -183,17 +183,7 @@ public final class GatewayRoutes {
   }
 
   private static boolean isFromLog(Exchange call) {
-    return isFrame(call) || call.header(Presented.FOR_LOG_HEADER) != null;
-  }
-
-  /** Only the log sends its receipts as a frame. */
-  private static boolean isFrame(Exchange call) {
-    return Presented.FRAME_TYPE.equals(call.header("content-type"));
-  }
-
-  private static ListRequest<Presented, PaymentReply> read(
-      Exchange call, ListRequest.Form<Presented, PaymentReply> form) {
-    return isFrame(call) ? form.of(call, Presented.readFrame(call.body())) : form.read(call);
+    return call.header(Presented.FOR_LOG_HEADER) != null;
   }
 
   private static void serveOn(

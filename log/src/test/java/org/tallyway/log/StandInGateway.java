@@ -186,9 +186,7 @@ final class StandInGateway {
   }
 
   private static List<Presented> presentedIn(Request request) {
-    return Presented.FRAME_TYPE.equals(request.headers().get("content-type"))
-        ? Presented.readFrame(request.body())
-        : Json.parse(request.body()).list("receipts", Presented::read);
+    return Json.parse(request.body()).list("receipts", Presented::read);
   }
 
   private PaymentReply present(Presented item) {

@@ -7,8 +7,6 @@ import java.util.Optional;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
-import org.tallyway.protocol.receipt.ReceiptFrame;
-import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -27,28 +25,7 @@ record HandOversApi(ListApi<Presented, PaymentResult> payments)
 
   @Override
   public Request request(URI server, List<Presented> receipts, Duration timeout) {
-    return frameOf(receipts)
-        .map(
-            frame ->
-                payments.request(server, List.of(), timeout).withBody(Presented.FRAME_TYPE, frame))
-        .orElseGet(
-            () ->
-                payments
-                    .request(server, receipts, timeout)
-                    .withHeader(Presented.FOR_LOG_HEADER, "true"));
-  }
-
-  /** A frame has no place for an attempt, nor for a receipt that is to be refused by itself. */
-  private static Optional<byte[]> frameOf(List<Presented> receipts) {
-
-    if (receipts.stream().anyMatch(each -> each.attempt().isPresent())) {
-      return Optional.empty();
-    }
-    try {
-      return Optional.of(ReceiptFrame.pack(receipts.stream().map(Presented::receipt).toList()));
-    } catch (InvalidException malformed) {
-      return Optional.empty();
-    }
+    return payments.request(server, receipts, timeout).withHeader(Presented.FOR_LOG_HEADER, "true");
   }
 
   @Override

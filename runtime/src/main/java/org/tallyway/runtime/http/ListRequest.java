@@ -86,11 +86,6 @@ public final class ListRequest<T, R> {
     public ListRequest<T, R> read(Exchange exchange) {
       return new ListRequest<>(this, exchange);
     }
-
-    /** For a request whose items came in some other form than JSON. */
-    public ListRequest<T, R> of(Exchange exchange, List<T> items) {
-      return new ListRequest<>(this, exchange, items);
-    }
   }
 
   /** Makes the result for an item that cannot be read. */
@@ -112,14 +107,6 @@ public final class ListRequest<T, R> {
     this.form = form;
     this.exchange = exchange;
     options = Json.readRequest(exchange.body(), form.field(), form.options(), this::add);
-  }
-
-  private ListRequest(Form<T, R> form, Exchange exchange, List<T> read) {
-    this.form = form;
-    this.exchange = exchange;
-    options = Map.of();
-    items.addAll(read);
-    read.forEach(_ -> refusals.add(null));
   }
 
   private void add(JsonValue item) {

@@ -80,10 +80,7 @@ final class LogPayouts {
           BatchFrame frame = BatchFrame.parse(request.body());
           frame.toPay().stream().mapToObj(frame::receipt).forEach(onlooker::carried);
         } else if (request.path().equals("/v1/payments")) {
-          List<Presented> receipts =
-              Presented.FRAME_TYPE.equals(request.headers().get("content-type"))
-                  ? Presented.readFrame(request.body())
-                  : Json.parse(request.body()).list("receipts", Presented::read);
+          List<Presented> receipts = Json.parse(request.body()).list("receipts", Presented::read);
           receipts.forEach(each -> onlooker.carried(each.parse()));
         }
       }

@@ -133,6 +133,7 @@ paths:
               properties:
                 ids: {type: array, maxItems: 10000, items: {type: string}}
                 bank: {type: string}
+                reason: {type: string}
             example: {ids: [wk01-000016]}
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [resumed, results], properties: {resumed: {$ref: "#/components/schemas/Count"}, results: {type: array, description: One for each id., items: {type: object, required: [id, status], properties: {id: {type: string}, status: {enum: [resumed, unchanged, no_such_id]}}}}}}}}}
@@ -286,6 +287,8 @@ paths:
       summary: Seal everything and stop reserving
       description: Repeat it until `sealed` is true.
       security: [log: []]
+      parameters:
+        - $ref: "#/components/parameters/Reason"
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -295,6 +298,8 @@ paths:
       summary: End a pause
       description: Repeat it until `issuing` is true.
       security: [log: []]
+      parameters:
+        - $ref: "#/components/parameters/Reason"
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -314,6 +319,110 @@ paths:
       security: [log: []]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    post:
+      tags: [log]
+      summary: Create a caller's token
+      description: "Needs `admin`. Give `token` yourself, as `twk1.` and 32 random bytes in base64url, to make the call safe to repeat. A name that a valid token has is a 409."
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [name, scopes], properties: {name: {type: string}, scopes: {type: array, items: {enum: [read, pay, cancel, freeze, approve, admin]}}, expires_at_ms: {type: integer}, token: {type: string}, reason: {type: string}}}
+            example: {name: support, scopes: [read]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [name, token], properties: {name: {type: string}, token: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      tags: [log]
+      summary: List the tokens, without their secrets
+      description: "Needs `admin`."
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {type: object, required: [name, scopes, created_by, created_at_ms], properties: {name: {type: string}, scopes: {type: array, items: {enum: [read, pay, cancel, freeze, approve, admin]}}, created_by: {type: string}, created_at_ms: {type: integer}, expires_at_ms: {type: integer}, revoked_at_ms: {type: integer}}}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{name}:
+    delete:
+      tags: [log]
+      summary: Revoke a token
+      description: "Needs `admin`. It answers once no node takes the token, or else 503 with the reason `unknown`."
+      security: [log: []]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}, example: support}
+        - $ref: "#/components/parameters/Reason"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/freezes:
+    post:
+      tags: [log]
+      summary: Stop the money, at one bank or at all
+      description: "Needs `freeze`. It answers once no further claim will be granted, or else 503 with the reason `unknown`. The same order again gives the same freeze."
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [reason], properties: {reason: {type: string}, bank: {type: string}}}
+            example: {reason: the engine pays too much, bank: bank-3}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [id, already_granted, references], properties: {id: {type: string}, already_granted: {type: integer, description: Payments that were granted earlier and have no outcome yet.}, references: {type: array, description: The first 500 of those in each shard., items: {type: string}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      tags: [log]
+      summary: List the freezes that stand
+      description: "Needs `read`, `freeze` or `approve`. `complete` is false unless every shard has just confirmed the list."
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [freezes, complete], properties: {freezes: {type: array, items: {type: object, required: [id, reason, caller, at_ms], properties: {id: {type: string}, bank: {type: string}, reason: {type: string}, caller: {type: string}, at_ms: {type: integer}}}}, complete: {type: boolean}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/freezes/{id}:
+    delete:
+      tags: [log]
+      summary: Lift a freeze
+      description: "Needs `approve`. It is safe to repeat."
+      security: [log: []]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}, example: 3f9c01d47be35a68}
+        - $ref: "#/components/parameters/Reason"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audit-events:
+    get:
+      tags: [log]
+      summary: What callers have ordered, from a cursor on
+      description: "Needs `read`. Each event also names what it acted on. `complete` is false if a lane or shard gave no answer, and its events then come in a later page."
+      security: [log: []]
+      parameters:
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [events, next, complete], properties: {events: {type: array, items: {type: object, required: [caller, action, at_ms, reason], properties: {caller: {type: string}, action: {type: string}, at_ms: {type: integer}, reason: {type: string}}}}, next: {type: string}, complete: {type: boolean}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/freeze-orders:
+    post:
+      tags: [gateway]
+      summary: Take the log's freezes to every shard
+      description: "Only the log makes this call, and signs it with the operator's key. Its bytes may change with any release."
+      security: [gateway: []]
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/acts:
+    get:
+      tags: [gateway]
+      summary: The payment side's part of the audit feed
+      description: "Only the log reads this. Its bytes may change with any release."
+      security: [gateway: []]
+      parameters:
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/trust:
     get:
@@ -376,6 +485,8 @@ paths:
       summary: Spend receipts without paying them
       description: A gateway takes `receipts`, and a log takes `ids`, and bars for good any that no decision has. Each takes its own token.
       security: [gateway: [], log: []]
+      parameters:
+        - $ref: "#/components/parameters/Reason"
       requestBody:
         required: true
         content:
@@ -383,7 +494,7 @@ paths:
             schema:
               oneOf:
                 - {type: object, required: [receipts], properties: {receipts: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Receipt"}}}}
-                - {type: object, required: [ids], properties: {ids: {type: array, maxItems: 10000, items: {type: string}}}}
+                - {type: object, required: [ids], properties: {reason: {type: string}, ids: {type: array, maxItems: 10000, items: {type: string}}}}
             example: {receipts: [tw1.PUBLIC.PRIVATE]}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PaymentResults"}}}}
@@ -546,6 +657,7 @@ paths:
         Both leave the payment in doubt while the bank is silent or has the transfer pending.
       security: [admin: []]
       parameters:
+        - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/Lane"
         - $ref: "#/components/parameters/Slot"
       requestBody:
@@ -606,6 +718,7 @@ paths:
         The outcome stays `paid` until all of the money is back. Sending the same again changes nothing.
       security: [admin: []]
       parameters:
+        - $ref: "#/components/parameters/Reason"
         - $ref: "#/components/parameters/Lane"
         - $ref: "#/components/parameters/Slot"
       requestBody:
@@ -1108,6 +1221,8 @@ paths:
         Only the leader acts, and only if the shard is not serving or `even_if_serving` is true. Give each lane's
         `reserved_windows` from a status read after the shard stopped. `tallyway doubts resume` does that.
       security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/Reason"
       requestBody:
         required: true
         content:
@@ -1131,6 +1246,8 @@ paths:
       description: >-
         Only the leader acts, and only if the shard is serving. Its earlier payments then read `paid` again.
       security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/Reason"
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ShardState"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -1316,7 +1433,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
 components:
   securitySchemes:
-    log: {type: http, scheme: bearer, description: "The operator's keys/log.token."}
+    log: {type: http, scheme: bearer, description: "The operator's keys/log.token, or a caller's own. callers.md gives each route's scope."}
     index: {type: http, scheme: bearer, description: "The operator's keys/index.token."}
     gateway: {type: http, scheme: bearer, description: "The payment side's keys/gateway.token."}
     admin: {type: http, scheme: bearer, description: keys/admin.token of the party that runs the node.}
@@ -1341,6 +1458,7 @@ components:
     OlderThan: {name: older_than_s, in: query, schema: {type: integer, minimum: 0}}
     NeedsPerson: {name: needs_person, in: query, schema: {enum: [0, 1]}, example: 1}
     Cursor: {name: after, in: query, description: The `next` of an earlier answer., schema: {type: string}}
+    Reason: {name: reason, in: query, description: "Why, for the audit feed. A log route that has a JSON body takes it there.", schema: {type: string}}
     EventWait: {name: wait_ms, in: query, description: How long to wait for the first event., schema: {type: integer, minimum: 0, maximum: 60000, default: 10000}, example: 0}
     EscapedLink: {name: link, in: path, required: true, schema: {type: string}, example: "%23twp1.example"}
     Lane: {name: lane, in: path, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}

@@ -100,6 +100,8 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [statement-profiles](statement-profiles.md) | A table is read by a profile that a person confirmed, and guesses only propose it. |
 | [statement-memory](statement-memory.md) | Each bank's statements are remembered, so a payment is awaited before it is missing. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What ending the known losses cost, and which regression scripts its rules outdated. |
+| [callers](callers.md) | Tokens that every lane merges, a lease from any leader, and a feed of orders. |
+| [freezes](freezes.md) | Why the ledger enforces a freeze, how shards inherit it, and why frozen payouts do not age. |
 
 ## The paced path
 

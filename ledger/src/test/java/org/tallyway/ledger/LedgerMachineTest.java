@@ -111,6 +111,8 @@ class LedgerMachineTest {
 
     assertThat(claim(6, 1, SealCheck.NOT_MADE)).isEqualTo(new SlotState.Frozen());
     assertThat(apply(Command.Type.SHARE, resend).map(LedgerWire.YES_OR_NO::decode)).contains(false);
+    assertThat(present(new Presentation.RecordOnly("bank-0", true)))
+        .isEqualTo(new SlotState.Frozen());
     assertThat(present(new Presentation.Claim("bank-1", 1))).isEqualTo(GRANTED);
     assertThat(machine.openClaims().under(freeze))
         .isEqualTo(new ShardFreezes.Granted(1, List.of(new SlotId(0, 4))));
@@ -152,7 +154,7 @@ class LedgerMachineTest {
     apply(Command.Type.FREEZES, new ShardFreezes.Offer(freezes, mends, "").toBytes());
   }
 
-  private SlotState present(Presentation.Claim claim) {
+  private SlotState present(Presentation.Intent claim) {
     var presented = new Presentation(new SlotId(0, 5), Hash.ZERO, SealCheck.NOT_MADE, claim);
     byte[] request =
         LedgerWire.BUNDLES.encode(List.of(new Bundle(List.of(presented), new byte[20])));

@@ -45,7 +45,7 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
    *
    * @param forLog as for a {@link Claim}
    */
-  public record RecordOnly(boolean forLog) implements Intent {}
+  public record RecordOnly(String bank, boolean forLog) implements Intent {}
 
   /** Only to learn what became of the receipt. */
   public record Ask() implements Intent {}
@@ -66,7 +66,7 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
           out.u8(CLAIM).text(claim.bank).i64(claim.attempt).text(claim.sender).bool(claim.forLog);
       case Cancel _ -> out.u8(CANCEL);
       case Ask _ -> out.u8(ASK);
-      case RecordOnly(boolean forLog) -> out.u8(RECORD_ONLY).bool(forLog);
+      case RecordOnly(String bank, boolean forLog) -> out.u8(RECORD_ONLY).text(bank).bool(forLog);
     }
   }
 
@@ -85,7 +85,7 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
                   in.bool());
           case CANCEL -> new Cancel();
           case ASK -> new Ask();
-          case RECORD_ONLY -> new RecordOnly(in.bool());
+          case RECORD_ONLY -> new RecordOnly(in.text(Genesis.MAX_NAME_BYTES), in.bool());
           default -> throw new InvalidException("unknown intent");
         });
   }

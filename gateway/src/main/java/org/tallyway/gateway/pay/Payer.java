@@ -247,7 +247,7 @@ final class Payer {
     }
     presenter.present(
         payment,
-        new Presentation.RecordOnly(payment.forLog),
+        new Presentation.RecordOnly(payment.decision().bank(), payment.forLog),
         (reply, mayStand) -> {
           switch (reply.orElse(null)) {
             case null ->

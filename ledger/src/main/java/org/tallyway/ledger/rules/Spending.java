@@ -107,9 +107,14 @@ public final class Spending {
   }
 
   private boolean isFrozen(StoredSlot slot, Presentation presented) {
-    return presented.intent() instanceof Presentation.Claim claim
-        && store.freezes().stop(claim.bank())
-        && LedgerRule.ask(slot, presented.leaf(), presented.seal()) == Verdict.FREE;
+    boolean stopped =
+        switch (presented.intent()) {
+          case Presentation.Claim claim -> store.freezes().stop(claim.bank());
+          // It moves no money, but once it is recorded nobody can cancel it.
+          case Presentation.RecordOnly only -> store.freezes().stop(only.bank());
+          case Presentation.Ask _, Presentation.Cancel _ -> false;
+        };
+    return stopped && LedgerRule.ask(slot, presented.leaf(), presented.seal()) == Verdict.FREE;
   }
 
   private Verdict apply(StoredSlot slot, Presentation presented) {

@@ -1,5 +1,6 @@
 package org.tallyway.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -7,13 +8,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.DecisionResult.Refused;
 import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.StoredReservations;
 import org.tallyway.protocol.archive.JournalPiece;
+import org.tallyway.protocol.decision.Decision;
 
 /**
  * A lane is forced back onto old disks. The rig fails a test if an id gets a second slot, a repeat
@@ -69,6 +74,51 @@ class CatchUpTest {
     for (String id : List.of("barred at work", "barred at rest")) {
       assertThat(rig.decide(Rig.decision(id))).isInstanceOf(Refused.class);
     }
+  }
+
+  @Test
+  void aLaneThatHasCaughtUpHasItsBatchesAndWhatItHadSpentOfTheHour() {
+    List<RigNode> old = backUp();
+    List<Decision> all = RigEngine.decisions(Rig.BANK, 60);
+    var engine = new RigEngine(rig, rig.node(0));
+    engine.setLimits(LimitsTest.limits("EUR", 100, 2500));
+    engine.send(new Origin("engine", "paid"), all.subList(0, 10));
+    engine.approve("paid", 10);
+    engine.send(new Origin("engine", "open"), all.subList(10, 30));
+    engine.send(all.subList(30, 40));
+    Decision large = Rig.decision("large", 1, 101);
+    engine.pay(large);
+    rig.pause();
+    List<BatchReport> before = List.of(engine.show("paid"), engine.show("open"));
+
+    forceBackTo(old);
+    resume();
+    engine = new RigEngine(rig, rig.node(0));
+
+    assertThat(List.of(engine.show("paid"), engine.show("open"))).isEqualTo(before);
+    assertThat(List.of(rig.decide(large), rig.decide(all.get(10)))).allMatch(RigEngine::isWithheld);
+    assertThat(engine.send(new Origin("engine", "paid"), all.subList(40, 41)))
+        .allMatch(PayoutResult.NotLogged.class::isInstance);
+    assertThat(engine.approve("open", 20).overLimit()).isEqualTo(15);
+    assertThat(rig.gateway.paidSlots).hasSize(25);
+  }
+
+  @Test
+  void aLaneThatIsRestoredFromEarlierInItsPauseDoesNotPayABatchThatWasCancelled() {
+    var engine = new RigEngine(rig, rig.node(0));
+    engine.send(new Origin("engine", "wrong"), RigEngine.decisions(Rig.BANK, 10));
+    rig.pause();
+    engine.approve("wrong", 10);
+    List<RigNode> old = backUp();
+    rig.gateway.takesNoCancellations = true;
+    rig.clock.await(rig.node(0).core.batches().cancel("wrong", () -> completedFuture(true)));
+
+    forceBackTo(old);
+    resume();
+
+    assertThat(new RigEngine(rig, rig.node(0)).show("wrong").state())
+        .isEqualTo(BatchReport.State.CANCELLED);
+    assertThat(rig.gateway.presented).isZero();
   }
 
   @Test

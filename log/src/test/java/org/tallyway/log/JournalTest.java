@@ -1,5 +1,6 @@
 package org.tallyway.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.ids.StoredIds;
@@ -50,6 +52,41 @@ class JournalTest {
     var rig = new Rig(seed, 1);
     work(rig);
 
+    assertIsRebuiltAlike(rig, () -> {});
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void batchesAndLimitsAreJournalledAlikeAndRebuilt(long seed) {
+    var rig = new Rig(seed, 1);
+    var engine = new RigEngine(rig, rig.node(0));
+    engine.setLimits(LimitsTest.limits("EUR", -1, 6000));
+    List<Decision> all = RigEngine.decisions(Rig.BANK, 90);
+    for (int from = 0; from < all.size(); from += 10) {
+      rig.node(0)
+          .core
+          .payouts()
+          .pay(
+              rig.node(0).loop,
+              new Origin("engine", "b" + from % 3),
+              all.subList(from, from + 10),
+              Priority.BULK.urgency(),
+              Duration.ZERO,
+              (_, _) -> {});
+      rig.run(0.1);
+      RigNode follower = rig.node(1 + rig.random.nextInt(2));
+      follower.persist();
+      follower.crash();
+      follower.restart();
+      rig.run(rig.random.nextDouble(1));
+    }
+    assertThat(engine.approve("b0", 30).uncleared()).isZero();
+    rig.clock.await(rig.node(0).core.batches().cancel("b1", () -> completedFuture(true)));
+    work(rig);
+
+    assertThat(piecesOf(rig.node(0)))
+        .isEqualTo(piecesOf(rig.node(1)))
+        .isEqualTo(piecesOf(rig.node(2)));
     assertIsRebuiltAlike(rig, () -> {});
   }
 

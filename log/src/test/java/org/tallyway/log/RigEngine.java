@@ -1,12 +1,17 @@
 package org.tallyway.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.tallyway.client.brakes.BatchReport;
+import org.tallyway.client.brakes.BatchSums;
+import org.tallyway.client.brakes.Limits;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.EventPage;
 import org.tallyway.client.payout.Payout;
@@ -16,6 +21,7 @@ import org.tallyway.client.payout.PayoutPage;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.clearing.Clearing;
 import org.tallyway.log.payout.LookUps;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -65,6 +71,28 @@ record RigEngine(Rig rig, RigNode node) {
 
   PayoutResult.Logged pay(Decision decision) {
     return (PayoutResult.Logged) send(List.of(decision)).getFirst();
+  }
+
+  void setLimits(Limits limits) {
+    assertThat(
+            rig.clock.await(
+                node.core.settings().change(Clearing.LIMITS, Clearing.asSetting(limits))))
+        .isTrue();
+  }
+
+  /**
+   * Approves a batch of {@link #decisions}, and says how it stands once it has had time to be paid.
+   */
+  BatchReport approve(String batch, long count) {
+    var sums = new BatchSums(count, Map.of("EUR", 100 * count));
+    rig.clock.await(
+        node.core.batches().approve(batch, "approver", sums, () -> completedFuture(true)));
+    rig.run(3);
+    return show(batch);
+  }
+
+  BatchReport show(String batch) {
+    return rig.clock.await(node.core.batches().show(batch));
   }
 
   Payout lookUp(String id) {

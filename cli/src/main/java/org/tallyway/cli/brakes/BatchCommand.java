@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Group;
+import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.brakes.Brakes;
@@ -85,13 +86,12 @@ public final class BatchCommand extends Group {
         description = "Their sum in major units, of all kinds together. Once for each currency.")
     private List<String> totals = new ArrayList<>();
 
-    @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record.")
-    private String reason = "";
+    @Mixin private ReasonOption reason = new ReasonOption();
 
     @Override
     BatchReport call(Brakes log, String batch) {
       return log.approve(
-          batch, new BatchSums(count, CurrencyAmounts.read("--total", totals)), reason);
+          batch, new BatchSums(count, CurrencyAmounts.read("--total", totals)), reason.text());
     }
   }
 
@@ -100,12 +100,11 @@ public final class BatchCommand extends Group {
       description = "Cancel all of a batch that has not left for a bank, and say how many had.",
       footer = "  tallyway batch cancel week-01 --reason 'wrong rates'")
   static final class Cancel extends OfBatch {
-    @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record.")
-    private String reason = "";
+    @Mixin private ReasonOption reason = new ReasonOption();
 
     @Override
     BatchReport call(Brakes log, String batch) {
-      return log.cancel(batch, reason);
+      return log.cancel(batch, reason.text());
     }
 
     @Override

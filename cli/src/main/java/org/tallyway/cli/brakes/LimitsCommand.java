@@ -5,12 +5,12 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.client.brakes.Brakes;
 import org.tallyway.client.brakes.Limits;
 import org.tallyway.runtime.text.Money;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
     name = "limits",
@@ -25,13 +25,12 @@ import picocli.CommandLine.Option;
 public final class LimitsCommand extends BrakesCommand {
   @Mixin private LimitOptions options = new LimitOptions();
 
-  @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record.")
-  private String reason = "";
+  @Mixin private ReasonOption reason = new ReasonOption();
 
   @Override
   Exit run(Brakes log) {
     Limits limits =
-        options.stated().map(wanted -> log.setLimits(wanted, reason)).orElseGet(log::limits);
+        options.stated().map(wanted -> log.setLimits(wanted, reason.text())).orElseGet(log::limits);
     Stream<String> currencies =
         Stream.concat(limits.each().stream().map(Limits.Limit::currency), Stream.of(Limits.OTHERS))
             .distinct();

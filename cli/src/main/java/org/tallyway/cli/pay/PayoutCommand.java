@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutFilter;
@@ -51,7 +53,7 @@ import picocli.CommandLine.Parameters;
       "  tallyway payout --resume --bank bank-3"
     })
 public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
-  private static final int RESUMED_AT_ONCE = 1000;
+  private static final int IDS_AT_ONCE = 1000;
 
   @Parameters(paramLabel = "FILE", arity = "0..1", description = FILE_HELP)
   void setFile(String name) {
@@ -69,14 +71,14 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
       names = "--cancel",
       order = 3,
       description =
-          "With --id: spend its receipt without paying it, or bar the id if no decision has it.")
+          "With --id, or the lines of --needs-person in FILE: spend each receipt without paying it, or bar an id that no decision has.")
   boolean cancel;
 
   @Option(
       names = "--needs-person",
       order = 4,
       description =
-          "List the payouts that wait for a person. --resume and cancel read these lines.")
+          "List the payouts that wait for a person. --resume and --cancel read these lines.")
   boolean needsPerson;
 
   @Option(
@@ -128,7 +130,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
             .filter(Boolean::booleanValue)
             .count();
     if (given != 1
-        || (cancel && (id == null || resume))
+        || (cancel && (lists || resume || check || batch != null))
         || (check && (file == null || resume))
         || (resume && lists)
         || (batch != null && (file == null || resume))
@@ -140,7 +142,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
           "these options do not go together",
           "Give one of FILE, --id ID, --needs-person and --unpaid SECONDS; or --resume with FILE, --id ID or --bank BANK.");
     }
-    if (file != null && !resume) {
+    if (file != null && !resume && !cancel) {
       return batch == null || check ? sendFile() : sendBatch(batch);
     }
     try (var network = new Network(target::trust)) {
@@ -150,8 +152,10 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
       if (resume) {
         return bank == null ? resumeIds(log) : resumeBank(log, bank);
       }
-      if (id != null) {
-        return cancel ? cancel(log, id) : show(log, id);
+      if (cancel) {
+        return cancel(log);
+      } else if (id != null) {
+        return show(log, id);
       }
       return list(
           log,
@@ -190,10 +194,18 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
     return payout.outcome() == PaymentOutcome.UNKNOWN ? Exit.UNKNOWN : Exit.DONE;
   }
 
-  private Exit cancel(PayoutQueries log, String wanted) {
-    ResultLine line = CancelCommand.line(1, wanted, log.cancel(List.of(wanted)).getFirst());
-    out().println(line.json());
-    return line.ending().exit;
+  private Exit cancel(PayoutQueries log) throws IOException {
+    Exit exit = Exit.DONE;
+    long number = 0;
+    for (List<String> some : namedIds()) {
+      Iterator<String> ids = some.iterator();
+      for (PaymentResult result : log.cancel(some)) {
+        ResultLine line = CancelCommand.line(++number, ids.next(), result);
+        out().println(line.json());
+        exit = exit.and(line.ending().exit);
+      }
+    }
+    return exit;
   }
 
   private Exit resumeBank(PayoutQueries log, String name) {
@@ -202,7 +214,8 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
     return Exit.DONE;
   }
 
-  private Exit resumeIds(PayoutQueries log) throws IOException {
+  /** Those of --id or FILE, a request at a time. */
+  private List<List<String>> namedIds() throws IOException {
     List<String> ids;
     if (id == null) {
       try (InputStream in = open()) {
@@ -211,8 +224,12 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
     } else {
       ids = List.of(id);
     }
+    return ids.stream().gather(Gatherers.windowFixed(IDS_AT_ONCE)).toList();
+  }
+
+  private Exit resumeIds(PayoutQueries log) throws IOException {
     boolean all = true;
-    for (List<String> some : ids.stream().gather(Gatherers.windowFixed(RESUMED_AT_ONCE)).toList()) {
+    for (List<String> some : namedIds()) {
       for (Resumed.Result result : log.resume(some).results()) {
         print(result::writeFields);
         all &= result.status() == Resumed.Status.RESUMED;

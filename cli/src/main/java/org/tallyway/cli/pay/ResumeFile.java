@@ -12,7 +12,7 @@ import org.tallyway.runtime.json.JsonException;
 final class ResumeFile {
   private ResumeFile() {}
 
-  /** Reads them all first, so that a bad line resumes nothing. */
+  /** Reads them all first, so that a bad line changes nothing. */
   static List<String> ids(InputStream in) throws IOException {
     var lines = new Lines(in);
     List<String> ids = new ArrayList<>();
@@ -23,7 +23,7 @@ final class ResumeFile {
         throw new Failure(
             Exit.USAGE,
             "line " + lines.number() + " has no id (" + unreadable.detail() + ")",
-            "Nothing was resumed. Give it lines that `payout --needs-person` wrote.");
+            "Nothing was resumed or cancelled. Give it lines that `payout --needs-person` wrote.");
       }
     }
     return ids;

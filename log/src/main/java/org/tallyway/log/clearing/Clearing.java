@@ -6,7 +6,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,6 +29,7 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.store.Settings;
 
 /**
  * Decides whether a logged decision is cleared to be paid. One in a batch is judged when it is
@@ -90,8 +90,18 @@ public final class Clearing implements Wire {
 
   /** Takes the lane's setting of {@link #LIMITS}. */
   public void follow(Terms terms) {
-    Optional<Bytes> setting = Optional.empty();
-    limits = setting.map(json -> Limits.read(Json.parse(json.array()))).orElse(Limits.NONE);
+    limits = limitsIn(terms.settings());
+  }
+
+  public static Limits limitsIn(Settings settings) {
+    return settings
+        .get(LIMITS)
+        .map(json -> Limits.read(Json.parse(json.array())))
+        .orElse(Limits.NONE);
+  }
+
+  public static Bytes asSetting(Limits limits) {
+    return Bytes.wrap(Json.object(limits::writeFields));
   }
 
   /** Any thread. */

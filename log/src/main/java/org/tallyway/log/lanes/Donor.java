@@ -98,14 +98,20 @@ public final class Donor {
 
   /**
    * Reads an answer. It is empty if the lane has not ceded or gave none, and until the heir has its
-   * terms: the heir could otherwise issue what that lane has refused.
+   * terms: the heir could otherwise issue what that lane has refused. It must be known to whoever
+   * sets limits, too.
    */
   static Optional<Held> read(RpcResult result, Lane heir) {
     return result instanceof RpcResult.Reply(byte[] answer)
         ? Decoder.parse(answer, in -> in.optional(Held::decode))
             .filter(
                 held ->
-                    heir.machine().filter(ours -> ours.terms().covers(held.terms())).isPresent())
+                    heir.machine()
+                        .filter(
+                            ours ->
+                                ours.terms().covers(held.terms())
+                                    && ours.terms().settings().groups() > heir.number())
+                        .isPresent())
         : Optional.empty();
   }
 

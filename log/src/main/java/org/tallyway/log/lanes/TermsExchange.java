@@ -142,7 +142,7 @@ public final class TermsExchange {
 
   private Terms withNews(Terms terms, Banks banks) {
     boolean allHaveOffered = lane.number() == FIRST_LANE && periodsAsLeader > PERIODS_FOR_OFFERS;
-    Terms news = terms;
+    Terms news = terms.with(operator.firstSettings());
     for (String bank : banks.names()) {
       boolean hasNoForm =
           allHaveOffered

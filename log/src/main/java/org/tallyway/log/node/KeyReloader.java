@@ -1,5 +1,8 @@
 package org.tallyway.log.node;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,17 +11,24 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.tallyway.client.brakes.Limits;
+import org.tallyway.log.clearing.Clearing;
 import org.tallyway.log.state.BankStanding;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.OperatorKeys;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.store.Settings;
 
 /** Keeps the operator's keys, and each bank's standing, in step with its files and amendments. */
 final class KeyReloader {
@@ -36,12 +46,26 @@ final class KeyReloader {
   }
 
   static void start(NodeContext context, Operator operator) {
+    readFirstLimits(context.config(), operator);
     var reloader = new KeyReloader(context, operator);
     reloader.reload();
     Executor worker = context.newWorker("log-house");
     context.loop().every(PERIOD, () -> worker.execute(reloader::reload));
     context.onTrustChange(_ -> worker.execute(reloader::reload));
     context.reportConcerns(() -> reloader.concerns);
+  }
+
+  /** Their version is the lowest, so any that are set later replace them. */
+  private static void readFirstLimits(NodeConfig config, Operator operator) {
+    Path file = config.files().firstLimits(config.name());
+    if (Files.exists(file)) {
+      try {
+        Limits limits = Limits.read(Json.parse(Files.readAllBytes(file)));
+        operator.foundWith(Settings.of(Clearing.LIMITS, 1, Clearing.asSetting(limits)));
+      } catch (IOException | JsonException | InvalidException unreadable) {
+        throw new ConfigException(file, "it cannot be read", "Copy another log node's.");
+      }
+    }
   }
 
   private void reload() {

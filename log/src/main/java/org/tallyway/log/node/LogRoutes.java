@@ -14,7 +14,7 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.Control;
 import org.tallyway.log.LogCore;
 import org.tallyway.log.book.Origin;
-import org.tallyway.log.brakes.BatchRoutes;
+import org.tallyway.log.brakes.BrakeRoutes;
 import org.tallyway.log.payout.PayoutRoutes;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.Decision;
@@ -67,7 +67,7 @@ public final class LogRoutes {
         "/v1/resume",
         Access.MANAGE,
         exchange -> recordAndGive(Control.Order.RESUME, exchange, core));
-    new BatchRoutes(core.batches()).addTo(routes);
+    new BrakeRoutes(core.settings(), core.batches(), core.acts()).addTo(routes);
     routes.post(
         "/v1/shutdown/begin",
         Access.MANAGE,

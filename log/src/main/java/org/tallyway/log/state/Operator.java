@@ -13,12 +13,14 @@ import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signable;
 import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.runtime.store.Settings;
 
 /** The operator's secrets, as this node has them. Any thread may use it. */
 public final class Operator {
   private final Genesis genesis;
   private final Set<PublicKey> missed = ConcurrentHashMap.newKeySet();
   private volatile Map<PublicKey, SigningKey> signingKeys = Map.of();
+  private volatile Settings firstSettings = Settings.NONE;
   private volatile Banks banks = new Banks(Map.of(), Map.of());
 
   public Operator(Genesis genesis, List<SigningKey> signingKeys, Map<String, BankKey> bankKeys) {
@@ -50,6 +52,15 @@ public final class Operator {
 
   public void updateBanks(Banks now) {
     banks = now;
+  }
+
+  /** They reach each lane with its first banks, so it takes no decision without them. */
+  public void foundWith(Settings settings) {
+    firstSettings = settings;
+  }
+
+  public Settings firstSettings() {
+    return firstSettings;
   }
 
   public Banks banksNow() {

@@ -14,6 +14,8 @@ public enum Promise {
   PAYOUTS_FINISH,
   /** An engine that pays anew only when the manual invites it pays no worker twice. */
   WAGE_PAID_ONCE,
+  /** Nothing passes a limit without a person, and a batch leaves only as it was approved. */
+  BRAKES_HOLD,
   /** Despite a liar, honest board nodes sign one history, and never go back in it. */
   ONE_HISTORY,
   /** Despite a liar, signed board time never gains more than 2 s on real time. */

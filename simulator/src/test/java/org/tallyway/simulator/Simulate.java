@@ -55,6 +55,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--lanes", description = "Add lanes.")
   boolean lanes;
 
+  @Option(names = "--brakes", description = "Race limits, approvals and cancellations of batches.")
+  boolean brakes;
+
   @Option(names = "--site", description = "Put the ledger and every watch back to snapshots.")
   boolean site;
 
@@ -92,6 +95,9 @@ public final class Simulate implements Callable<Integer> {
     }
     if (anew) {
       return Simulation.runPayingAnew(seed, keys, lines);
+    }
+    if (brakes) {
+      return Simulation.runWithBrakes(seed, lines);
     }
     if (site) {
       return Simulation.runRollingBackASite(seed, lines);

@@ -32,6 +32,7 @@ import org.tallyway.simulator.clients.Employer;
 import org.tallyway.simulator.clients.Engine;
 import org.tallyway.simulator.clients.Forger;
 import org.tallyway.simulator.clients.PayoutEngine;
+import org.tallyway.simulator.clients.Payroll;
 import org.tallyway.simulator.clients.Steward;
 import org.tallyway.simulator.clients.Treasurer;
 import org.tallyway.simulator.cluster.Cluster;
@@ -92,6 +93,9 @@ public final class Simulation {
     }
   }
 
+  /** A run in which a {@link Payroll} makes the payouts. */
+  interface Braking extends Defect {}
+
   private record PayingAnewWithKeys() implements PayingAnew, WithKeys {}
 
   private final SimulatedClock clock;
@@ -112,7 +116,7 @@ public final class Simulation {
       Dice dice,
       Cluster cluster,
       Referee referee,
-      boolean payingAnew) {
+      Defect variant) {
     this.clock = clock;
     this.journal = journal;
     this.dice = dice;
@@ -121,7 +125,7 @@ public final class Simulation {
     engine = new Engine(cluster, dice.split(), journal, referee);
     crowd = new Crowd(cluster, dice.split(), journal, referee);
     treasurer = new Treasurer(cluster, journal);
-    this.payingAnew = payingAnew;
+    payingAnew = variant instanceof PayingAnew;
     var hosts = new ArrayList<>(Engine.HOSTS);
     hosts.add(Crowd.HOST);
     clientHosts = hosts;
@@ -133,6 +137,8 @@ public final class Simulation {
             employer.oweWage();
             employer.oweWage();
           };
+    } else if (variant instanceof Braking) {
+      sendPayouts = new Payroll(cluster, dice.split(), journal, referee)::oweWages;
     } else {
       var payouts = new PayoutEngine(cluster, dice.split(), journal, referee);
       sendPayouts =
@@ -174,6 +180,20 @@ public final class Simulation {
         seed, new ColdHistory(), trace, run -> run.workUnderFaults(false, () -> ColdHistory.RUN));
   }
 
+  /** Every second seed also adds lanes. */
+  public static Result runWithBrakes(long seed, Consumer<String> trace) {
+    var variant =
+        new Braking() {
+          @Override
+          public void begin(Cluster cluster, Dice dice, Journal journal) {
+            if (seed % 2 == 0) {
+              new LaneGrowth().begin(cluster, dice, journal);
+            }
+          }
+        };
+    return run(seed, variant, trace, run -> run.workUnderFaults(false, () -> GROWING_RUN));
+  }
+
   public static Result runAddingLanes(long seed, Consumer<String> trace) {
     return run(seed, new LaneGrowth(), trace, run -> run.workUnderFaults(false, () -> GROWING_RUN));
   }
@@ -198,7 +218,7 @@ public final class Simulation {
           var referee = new Referee(deployment, journal);
           try (var cluster = new Cluster(clock, deployment, dice.split(), defect, referee)) {
             defect.plant(cluster);
-            new Simulation(clock, journal, dice, cluster, referee, defect instanceof PayingAnew)
+            new Simulation(clock, journal, dice, cluster, referee, defect)
                 .play(
                     run -> {
                       defect.begin(cluster, new Dice(new SplittableRandom(~seed)), journal);

@@ -32,6 +32,7 @@ public final class Referee implements Onlooker {
   public final Statements statements;
   public final WatchWords watchWords;
   public final Wages wages;
+  public final Clearances clearances;
 
   private final Journal journal;
   private final List<Outages> outages = new ArrayList<>();
@@ -44,6 +45,7 @@ public final class Referee implements Onlooker {
     transfers = new Transfers(deployment, board, receipts, journal);
     statements = new Statements(deployment.genesis(), receipts, journal);
     wages = new Wages(journal);
+    clearances = new Clearances(journal);
     watchWords = new WatchWords(journal, wages);
   }
 
@@ -74,6 +76,13 @@ public final class Referee implements Onlooker {
   @Override
   public void carried(Receipt receipt) {
     receipts.carried(receipt);
+    clearances.letGo(receipt.open());
+  }
+
+  /** An answer had the whole receipt of a decision that might have been withheld. */
+  public void sawWhole(Receipt receipt) {
+    receipts.issued(receipt.open(), receipt);
+    clearances.letGo(receipt.open());
   }
 
   @Override

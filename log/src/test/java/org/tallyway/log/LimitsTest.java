@@ -21,6 +21,8 @@ import org.tallyway.log.book.Origin;
 import org.tallyway.log.clearing.Clearing;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.store.Settings;
 
@@ -76,6 +78,18 @@ class LimitsTest {
     assertThat(rig.decide(hundreds.get(1))).isInstanceOf(DecisionResult.Refused.class);
     assertThat(engine.needingPerson()).isEmpty();
     assertThat(rig.gateway.presented).isZero();
+  }
+
+  @Test
+  void aPayoutOverItsLimitCanStillBeResumedOnceARollbackHasPutItInDoubt() {
+    var rig = new Rig(1, 1);
+    var engine = new RigEngine(rig, rig.node(0));
+    engine.setLimits(limits("EUR", 99, -1));
+    DecisionResult.Issued held = engine.pay(hundreds.getFirst()).issued();
+    rig.gateway.reports.put(held.slot(), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+
+    assertThat(engine.needingPerson()).hasSize(1);
+    assertThat(rig.clock.await(engine.lookUps().resume(List.of(held.id()))).count()).isOne();
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.text.Money;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 

@@ -452,9 +452,14 @@ final class LaneAnswers {
     Optional<Tracked> tracked = stored.tracked();
     PaymentOutcome outcome = report.outcome();
     // The book's reason stands unless the ledger knows that the payout has moved on.
+    // A rollback's doubt does not move one that is over a limit, which nobody has presented.
     Remarks remarks =
         tracked
-            .filter(had -> had.outcome() == outcome || outcome == PaymentOutcome.UNKNOWN)
+            .filter(
+                had ->
+                    had.outcome() == outcome
+                        || outcome == PaymentOutcome.UNKNOWN
+                        || (had.isOverLimit() && outcome == PaymentOutcome.IN_DOUBT))
             .filter(Tracked::needsPerson)
             .map(Tracked::remarks)
             .orElse(Remarks.of(report));

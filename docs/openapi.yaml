@@ -72,6 +72,29 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {anyOf: [{$ref: "#/components/schemas/Payout"}, {type: object, required: [payouts, next], properties: {payouts: {type: array, items: {$ref: "#/components/schemas/Payout"}}, next: {type: [string, "null"]}}}, {$ref: "#/components/schemas/SearchPage"}]}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/limits:
+    get:
+      tags: [log]
+      summary: The limits in force
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      tags: [log]
+      summary: Replace all limits
+      description: Needs `admin`. It answers once every lane has them.
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Limits"}
+            example: {limits: [{currency: NZD, per_payout_minor: 500000, per_bank_hour_minor: 200000000}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/batches/{batch}:
     get:
       tags: [log]
@@ -133,6 +156,7 @@ paths:
               properties:
                 ids: {type: array, maxItems: 10000, items: {type: string}}
                 bank: {type: string}
+                over_limit: {type: boolean, description: "With `bank`: those that are over a limit, in place of the others."}
                 reason: {type: string}
             example: {ids: [wk01-000016]}
       responses:
@@ -1543,6 +1567,13 @@ components:
             country: {type: string, pattern: "^[A-Z]{2}$"}
     Outcome: {enum: [paid, recorded, at_bank, not_sent, in_doubt, cancelled, rejected, returned, unknown]}
     CountsByName: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+
+    Limits:
+      type: object
+      required: [limits]
+      properties:
+        limits: {type: array, items: {type: object, required: [currency], properties: {currency: {type: string, description: "`*` stands for all that are not listed."}, per_payout_minor: {$ref: "#/components/schemas/Count"}, per_bank_hour_minor: {$ref: "#/components/schemas/Count"}}}}
+        reason: {type: string}
 
     NamedBatch:
       description: brakes.md explains each field. Only a cancelled batch has the last three.

@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | One variable, `TALLYWAY_STATE_DIR`, moves all that a node writes. | A key in `node.json` | `down` finds a node by its lock, and must work while that file is broken. A pack also works unedited. |
 | | Writing elsewhere when the directory is read-only | A node would lose its retired certificates when somebody changed a mode. |
+| A local cluster ignores the variable. | Heeding it everywhere, as the first version did | `prepare` trains on a cluster of its own, whose nodes then wrote into the real state. The test's board never started. |
 | A founder's marker that cannot be moved stops the node. | Copying it | It would stay in the mounted secret, and every later empty disk would pass for a founding. |
 | `umoci` adds the release to the user's own base image. | Jib | Jib lays out a class path, and the launcher already chooses each command's collector and cache. Either needs no daemon. |
 | Volume and wait are counted where a transfer leaves. | Counting at the log | Both payment paths, and engines that present receipts themselves, pass that one place. |

@@ -27,7 +27,22 @@ class ImageTest {
       """
       export TALLYWAY_STATE_DIR=$PWD/state
       tallyway() { "bundle/rootfs$(jq -r '.process.args[0]' bundle/config.json)" "$@"; }
-      configuration() { find .tallyway/parties -printf '%p %m %s %T@\\n' | sort; }
+      configuration() { find mounted -printf '%p %m %s %T@\\n' | sort; }
+      """;
+
+  private static final String START_THE_LOG_FROM_MOUNTS =
+      """
+      tallyway up --replicas 1 --gateways 1 --seal-deadline 120 --port %d >&2
+      [ ! -e state ]
+      operator=.tallyway/parties/operator
+      log=$(<$operator/run/log-0-0.pid)
+      kill "$log" && tail --pid "$log" -f /dev/null
+      mkdir mounted state
+      cp -r $operator/{trust.json,keys,nodes} mounted
+      mv $operator/data state
+      find mounted -type f -exec chmod 440 {} +
+      configuration
+      tallyway node log-0-0 --dir mounted </dev/null >node.log 2>&1 &
       """;
 
   @TempDir Path scratch;
@@ -42,29 +57,25 @@ class ImageTest {
           umoci init --layout image && umoci new --image image:empty
           "$1/scripts/image" "$2"/tallyway-*.tar.gz image:empty
           umoci unpack --rootless --image image:tallyway bundle
-          tallyway init sandbox --hosts 127.0.0.1 --gateways 1 --port %d
-          mkdir -p state/data
-          for data in .tallyway/parties/*/data; do cp -r "$data" state && rm -r "$data"; done
-          find .tallyway/parties -type f -exec chmod 440 {} +
-          """
-              .formatted(port));
-      String before = run(shell, "configuration");
+          """);
       try {
+        String before = run(shell, START_THE_LOG_FROM_MOUNTS.formatted(port));
         String paid =
             run(
                 shell,
                 """
-                tallyway up
                 echo '{"id": "pay_1", "worker": "w-1", "kind": "pay", "amount_minor": 100, "currency": "EUR",
                   "bank": "bank-3", "account": "DE89370400440532013000"}' | jq -c . | tallyway payout -
                 """);
         assertThat(paid).contains("\"status\":\"executed\"");
         assertEveryPanelHasData(port + 999);
+        assertThat(run(shell, "configuration")).isEqualTo(before);
+        assertThat(scratch.resolve("state/nodes/log-0-0/replicas.json")).exists();
       } finally {
-        run(shell, "tallyway down");
+        run(
+            shell,
+            "[ ! -e state/run ] || kill -9 $(<state/run/log-0-0.pid); tallyway down --no-seal");
       }
-      assertThat(run(shell, "configuration")).isEqualTo(before);
-      assertThat(scratch.resolve("state/nodes/log-0-0/replicas.json")).exists();
     }
   }
 

@@ -44,9 +44,15 @@ public record PartyDirectory(Path root) {
     }
   }
 
-  /** Where nodes write: the root, unless {@link #STATE_VARIABLE} is set. */
+  /**
+   * Where nodes write: the root, unless {@link #STATE_VARIABLE} is set. A sandbox deployment
+   * ignores that, or a drill on a real node's machine would write over the node's state.
+   */
   public Path state() {
-    return root.resolve(System.getenv().getOrDefault(STATE_VARIABLE, ""));
+    Path parent = root.toAbsolutePath().normalize().getParent();
+    return parent != null && parent.endsWith(PARTIES)
+        ? root
+        : root.resolve(System.getenv().getOrDefault(STATE_VARIABLE, ""));
   }
 
   public Path trust() {

@@ -212,7 +212,7 @@ public final class LocalCluster {
         local.node().group(),
         local.node().url(),
         local.process().map(ProcessHandle::pid).orElse(null),
-        local.files().state().resolve(settings.dataDir()).toString(),
+        local.files().root().resolve(settings.dataDir()).toString(),
         local.logFile().toString(),
         local.command());
   }

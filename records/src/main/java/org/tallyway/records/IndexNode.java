@@ -62,7 +62,7 @@ public final class IndexNode implements RunningNode {
         settings.address().loopback()
             ? Optional.empty()
             : Optional.of(new Reloaded<>(tlsFile, () -> Credentials.read(tlsFile)));
-    Path data = files.root().resolve(settings.dataDir());
+    Path data = files.state().resolve(settings.dataDir());
     PrivateFiles.createDirectory(data);
     damageMark = data.resolve("damaged");
     // Another deployment's rows must never be taken for this one's.

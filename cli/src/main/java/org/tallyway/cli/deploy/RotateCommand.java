@@ -155,7 +155,7 @@ public final class RotateCommand extends Group {
           "Add a new token beside the old one; then, once callers have it, retire the old.",
       footer = {"  tallyway rotate token log", "  tallyway rotate token log --retire"})
   static final class BearerToken extends Subcommand {
-    @Parameters(paramLabel = "KIND", description = "log, gateway or admin.")
+    @Parameters(paramLabel = "KIND", description = "log, gateway, index or admin.")
     private Token kind = Token.LOG;
 
     @Option(names = "--retire", description = "Keep only the newest token.")
@@ -184,7 +184,7 @@ public final class RotateCommand extends Group {
       if (kind == Token.GATEWAY) {
         Rehearsal.handOverGatewayToken(directory.dir());
       }
-      if (kind != Token.ADMIN) {
+      if (kind != Token.ADMIN && kind != Token.INDEX) {
         ClusterFile.updateToken(directory.dir(), kind, Tokens.read(files.getFirst()).newest());
       }
       String done =

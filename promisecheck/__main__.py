@@ -66,6 +66,7 @@ def _parser() -> argparse.ArgumentParser:
     drive.add_argument("--seconds", type=float, default=60, help="how long; SIGTERM ends it sooner (60)")
     drive.add_argument("--pay-anew", action="store_true", help="add the engine that pays anew")
     drive.add_argument("--name-seals", action="store_true", help="add demands that name a seal")
+    drive.add_argument("--brakes", action="store_true", help="add the engine that races limits and approvals")
     drive.set_defaults(run=_drive)
     collect = commands.add_parser("collect", parents=[record, cluster], help="fetch the histories afterwards")
     collect.add_argument("--patience", type=float, default=180, help="seconds for a node to catch up (180)")
@@ -113,7 +114,7 @@ def _drive(args: argparse.Namespace) -> bool:
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     load = Load(Deployment(args.dir), args.launcher, args.record, args.rate, args.seed, args.pay_anew)
-    load = replace(load, names_seals=args.name_seals)
+    load = replace(load, names_seals=args.name_seals, brakes=args.brakes)
     with load.running([]):
         print(f"The load is on, with seed {args.seed}.", flush=True)
         stop.wait(args.seconds)

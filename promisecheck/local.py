@@ -7,7 +7,7 @@ import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import count
 from pathlib import Path
 
@@ -119,6 +119,7 @@ class LocalRun:
             anew = hastily or "pay-anew" in actions
             naming = "name-seals" in actions
             load = Load(deployment, first_launcher, record, self.rate, self.seed, anew, hastily, naming)
+            load = replace(load, brakes="brakes" in actions)
             with load.running(twins):
                 self._inject(cluster, isolation, line, record)
             collect_ending(

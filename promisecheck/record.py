@@ -45,6 +45,11 @@ class Exchange:
     page: bytes = b""
     """A statement's bytes, which follow the exchange's line on the tape. Base64 would hide their repeats."""
 
+    @property
+    def answer(self) -> Json:
+        """`got`, or the first result in it. It is empty unless that came with a 200."""
+        return next(iter(self.got.get("results", ())), self.got) if self.code == 200 else {}
+
     def take_page(self) -> None:
         self.page, self.content = base64.b64decode(self.got.pop("page", "")), b""
 
@@ -173,6 +178,11 @@ class Record:
     def wages(self) -> Path:
         """What the engine that pays anew sent, heard and did, in a plan that has it."""
         return self.directory / "wages.jsonl.gz"
+
+    @property
+    def payroll(self) -> Path:
+        """The same for the engine that races limits and approvals."""
+        return self.directory / "payroll.jsonl.gz"
 
     @property
     def old_release(self) -> Path:

@@ -245,8 +245,7 @@ class Employer:
         exchange.sent = [body or {}]
         if recorded:
             self._tape.write(exchange)
-        answer: Json = next(iter(exchange.got.get("results", ())), exchange.got)
-        return answer if exchange.code == 200 else {}
+        return exchange.answer
 
 
 def run_employer(deployment: Deployment, record: Record, hasty: bool, stop: Event) -> None:

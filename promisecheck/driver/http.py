@@ -40,7 +40,10 @@ class Http:
         timeout: float = TIMEOUT_S,
         lines: bytearray | None = None,
     ) -> tuple[int, bytes]:
-        """GETs the path, or POSTs a JSON body to it. With `lines`, asks for results to be streamed there."""
+        """GETs the path, or POSTs a JSON body to it, unless a method stands before it.
+
+        With `lines`, asks for results to be streamed there.
+        """
         writer = None
         try:
             async with asyncio.timeout(timeout):
@@ -105,7 +108,8 @@ class Http:
 
     def _request(self, node: Node, path: str, body: object, streamed: bool) -> bytes:
         content = b"" if body is None else encode_json(body)
-        lines = [f"{'GET' if body is None else 'POST'} {path} HTTP/1.1", f"Host: {node.host}:{node.ports[0]}"]
+        target = f"{'GET' if body is None else 'POST'} {path}" if path.startswith("/") else path
+        lines = [f"{target} HTTP/1.1", f"Host: {node.host}:{node.ports[0]}"]
         if node.role in self._tokens:
             lines.append(f"Authorization: Bearer {self._tokens[node.role]}")
         if streamed:

@@ -17,6 +17,7 @@ from promisecheck.driver.employer import run_employer
 from promisecheck.driver.http import Http
 from promisecheck.driver.observer import TRANSFER_COUNT, run_observer
 from promisecheck.driver.payouts import run_feed
+from promisecheck.driver.payroll import run_payroll
 from promisecheck.driver.statements import run_statement_readers
 from promisecheck.record import Json, Record, Run
 
@@ -36,6 +37,7 @@ class Load:
     hastily: bool = False
     """Whether an engine that pays anew runs beside the clients, and whether it goes against the manual."""
     names_seals: bool = False
+    brakes: bool = False
 
     @contextmanager
     def running(self, more_logs: list[Node]) -> Iterator[None]:
@@ -57,6 +59,9 @@ class Load:
         if self.pays_anew:
             employer = (self.deployment, self.record, self.hastily, stop_clients)
             clients.append(context.Process(target=run_employer, args=employer))
+        if self.brakes:
+            payroll = (self.deployment, self.record, stop_clients)
+            clients.append(context.Process(target=run_payroll, args=payroll))
         for process in (observer, *clients):
             process.start()
         try:

@@ -123,6 +123,7 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     **{f"store-{name}": stores.condition(name) for name in ("down", "silent", "slow", "full")},
     "store-spoilt": stores.spoil,
     "pay-anew": _only_shapes_the_run,
+    "brakes": _only_shapes_the_run,
     "name-seals": _only_shapes_the_run,
     **{f"party-{verb}": lying.as_leader(lies) for verb, lies in lying.LIES.items()},
     "party-rewrites": lying.false_history,
@@ -337,6 +338,16 @@ ALONE = [
     Plan(
         "pay-anew-short",
         ["pay-anew:log+kill:log-leader+pause:gateway", "lose-replies:bank+pause:log+kill:ledger-leader"],
+    ),
+    Plan(
+        "brakes",
+        [
+            "brakes:log+kill-thrice:log-leader+pause:gateway",
+            "pause:log-leader+kill:ledger-leader+lose-replies:bank",
+            "kill:log-all+down:bank",
+            "empty:log",
+        ],
+        Shape(lanes=2),
     ),
     Plan("throttled", ["throttle:bank", "throttle:bank+kill:ledger-leader+kill:log-leader"]),
     Plan(

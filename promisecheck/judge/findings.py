@@ -52,6 +52,7 @@ class Promise(Enum):
     FREEZE = "a freeze stops all but what was granted"
     AGE_LIMIT = "a payout past its age waits for a person"
     PAID_ANEW = "paying anew when invited pays no worker twice"
+    BRAKES = "nothing passes a limit, or leaves unapproved"
     MEMORY = "memory is flat"
     RESTARTS = "a planned restart or growth refuses nothing"
     WAITS = "waits when one node is lost or restarted"
@@ -65,6 +66,7 @@ OCCASIONAL = {
     Promise.FREEZE,
     Promise.AGE_LIMIT,
     Promise.PAID_ANEW,
+    Promise.BRAKES,
     Promise.KEYS,
     Promise.MEMBERS,
     Promise.PAUSE,

@@ -6,6 +6,7 @@ from functools import partial
 
 from promisecheck.deployment import Trust
 from promisecheck.faultlog import STRANDED, read_faults
+from promisecheck.judge.brakes import Brakes
 from promisecheck.judge.claims import judge_strays
 from promisecheck.judge.client import Facts, Tally, judge_client
 from promisecheck.judge.doubts import judge_stranding
@@ -109,6 +110,12 @@ def judge(record: Record, timed: bool) -> Verdict:
         transfers = (transfer for page in pages for transfer in page.got["transfers"])
         for word, wages in judge_wages(play(record.wages), transfers, faults, findings).items():
             verdict.totals[f"paid anew on {word}"] = wages
+    if record.payroll.exists():
+        paid = [each for page in play(record.transfers(run.employer)) for each in page.got["transfers"]]
+        brakes = Brakes(play(record.payroll), paid, findings)
+        brakes.judge()
+        brakes.require_every_event()
+        verdict.totals.update({f"answers that said {event}": n for event, n in brakes.events.items()})
     growth.finish(reads, verdict.seen_of_growth, findings)
     upgrade.finish(commands, doubts, verdict.sights, findings)
     upgrade.require_level_raised(ending, findings)

@@ -93,6 +93,21 @@ class LimitsTest {
   }
 
   @Test
+  void aDecisionThatIsAskedForAsAPayoutWhileOverItsLimitIsPaidOnceResumed() {
+    var rig = new Rig(1, 1);
+    var engine = new RigEngine(rig, rig.node(0));
+    engine.setLimits(limits("EUR", 99, -1));
+    rig.decide(hundreds.getFirst());
+    assertThat(engine.pay(hundreds.getFirst())).matches(RigEngine::isWithheld);
+    assertThat(rig.gateway.presented).isZero();
+
+    rig.clock.await(engine.lookUps().resumeOverLimit(Rig.BANK));
+    rig.run(3);
+
+    assertThat(rig.gateway.paidSlots).hasSize(1);
+  }
+
+  @Test
   void aCurrencyThatIsNotListedHasOnlyTheLimitForAllOthers() {
     var rig = new Rig(1, 1);
     var engine = new RigEngine(rig, rig.node(0));

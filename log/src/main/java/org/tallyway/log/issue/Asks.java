@@ -76,7 +76,9 @@ final class Asks {
                 tracked.filter(had -> had.asked() || had.isFinished()).isPresent()
                     ? NoReceiptResults.lookUp(id, Decisions.LOOK_UP)
                     : NoReceiptResults.outsideBatch(id));
-      } else if (tracked.filter(had -> rules.barsRepeat(had) || had.hasGoneOut()).isPresent()) {
+      } else if (tracked
+          .filter(had -> (had.asked() && rules.barsRepeat(had)) || had.hasGoneOut())
+          .isPresent()) {
         asking.ticket().finish(NoReceiptResults.lookUp(asking.ticket().id(), Decisions.LOOK_UP));
       } else if (tracked.filter(Tracked::asked).isPresent()) {
         asking.ticket().finish(asking.recorded());

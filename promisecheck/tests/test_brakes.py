@@ -15,7 +15,8 @@ def sent(name: str, amount: int = 1, receipt: str = "tw1.a", **options: str) -> 
 
 
 def approval(count: int, code: int = 200) -> Exchange:
-    return Exchange("/v1/batches/b/approve", "log", 2, 3, [{"count": count, "totals": {LIMITED: count}}], code)
+    sums = {"count": count, "totals": {LIMITED: count}}
+    return Exchange("/v1/batches/b/approve", "log", 2, 3, [sums], code)
 
 
 def holds(tape: list[Exchange], *executed: str) -> bool:

@@ -7,8 +7,12 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +59,44 @@ class MainTest {
         .allSatisfy(
             example ->
                 all.setCaseInsensitiveEnumValuesAllowed(true).parseArgs(example.split(" +", -1)));
+  }
+
+  @Test
+  void theOperatorOfARealDeploymentJoinsOnlyOnceItHasStatedItsLimits(@TempDir Path root) {
+    Map<String, List<String>> parties = new TreeMap<>();
+    IntStream.range(0, 7).forEach(i -> parties.put("guild-" + i, List.of("board-" + i)));
+    parties.put("acme", List.of("log-0-a", "log-0-b", "log-0-c"));
+    parties.put("payer", List.of("ledger-0-a", "ledger-0-b", "ledger-0-c", "gateway-a", "watch-a"));
+    String dir = "--dir=" + root.resolve("acme");
+    List<String> genesis = new ArrayList<>(List.of("init", "genesis", dir));
+    parties.forEach(
+        (party, nodes) -> {
+          List<String> words =
+              new ArrayList<>(
+                  List.of(
+                      "init",
+                      "party",
+                      "--fewer-replicas",
+                      "--name=" + party,
+                      "--dir=" + root.resolve(party)));
+          nodes.forEach(node -> words.add("--node=" + node + "=" + node + ".example:7100"));
+          words.addAll(party.equals("acme") ? List.of("--bank=first") : List.of());
+          run(0, words.toArray(String[]::new));
+          genesis.add(root.resolve(party + "/card.json").toString());
+        });
+    run(0, genesis.toArray(String[]::new));
+    var files = new PartyDirectory(root.resolve("acme"));
+    String fingerprint = "--fingerprint=" + Trust.read(files.trust()).fingerprint();
+
+    assertThat(run(2, "init", "join", fingerprint, dir)).contains("must state its limits");
+    assertThat(run(2, "init", "join", fingerprint, dir, "--per-payout=EUR=5.000"))
+        .contains("2 decimals");
+    run(0, "init", "join", fingerprint, dir, "--per-payout=EUR=5000");
+    run(0, "init", "pack", "log-0-b", dir, "--out=" + root.resolve("pack"));
+
+    assertThat(new PartyDirectory(root.resolve("pack")).firstLimits("log-0-b"))
+        .content()
+        .contains("500000", "*");
   }
 
   @Test

@@ -1320,6 +1320,32 @@ paths:
       responses:
         "200": {description: OK, content: {text/plain: {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/slow-steps:
+    get:
+      tags: [log, gateway, ledger, board, watch, bank]
+      summary: Where payouts have lately been slow on this node, by second, stage and bank
+      description: The last 2,000 rows since the node started, oldest first. See faults.md for the stages.
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [steps]
+                properties:
+                  steps:
+                    type: array
+                    items:
+                      type: object
+                      required: [utc_ms, stage, bank, count, longest_ms]
+                      properties:
+                        utc_ms: {$ref: "#/components/schemas/Count"}
+                        stage: {type: string}
+                        bank: {type: string, description: "Empty for a step that all banks' payouts take together."}
+                        count: {$ref: "#/components/schemas/Count"}
+                        longest_ms: {$ref: "#/components/schemas/Count"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/transfers:
     get:
       tags: [bank]

@@ -29,6 +29,7 @@ TRIAL_S, CRASH_TRIAL_S = 13, 22
 GENERATOR_START_S = 8
 LONGEST_BANK_S = 3
 """A payout that was due this long before a fault may still be at its bank."""
+WITH_THE_BANKS_TIME = ("at_bank", "awaiting_earlier_try")
 UNUSUAL_MS = 150
 """A second is usual if its longest wait is within this of a calm second's."""
 
@@ -39,6 +40,7 @@ class Stall:
     usual_after_s: float
     refused: int
     by_second: list[float]
+    steps: str
 
 
 def stall_of(fault: Fault, until: float, report: Json) -> Stall:
@@ -53,6 +55,7 @@ def stall_of(fault: Fault, until: float, report: Json) -> Stall:
         max(0, began + unusual[-1] + 1 - fault.start) if unusual else 0,
         sum(report.get("refused_by_second", [])[first:end]),
         waits[first:end],
+        report["steps"][int(fault.label.partition("#")[2])],
     )
 
 
@@ -60,26 +63,38 @@ def _length_s(fault: str) -> int:
     return CRASH_TRIAL_S if action_of(fault) == "crash" else TRIAL_S
 
 
+def _slowest_steps(cluster: Cluster, since: float) -> str:
+    longest: dict[str, int] = {}
+    for node in cluster.deployment.role("log", "gateway", "ledger"):
+        for step in cluster.ask(node, "/v1/slow-steps").get("steps", []):
+            if step["utc_ms"] >= int(since) * 1000 and step["stage"] not in WITH_THE_BANKS_TIME:
+                longest[step["stage"]] = max(longest.get(step["stage"], 0), step["longest_ms"])
+    return " ".join(f"{stage}={ms}" for stage, ms in longest.items())
+
+
 def _measure(cluster: Cluster, net: Isolation | None, faults: list[str], args: argparse.Namespace) -> Json:
+    """Gives the generator's report, with each trial's slowest steps added."""
     seconds = args.warmup + sum(map(_length_s, faults))
     options = f"--rate {args.rate} --seconds {seconds} --bank-ms 1000,3000 --json"
     command = [str(cluster.launcher), "bench", f"--dir={cluster.deployment.directory}", *options.split()]
     bench = subprocess.Popen([*command, f"--seed={random.randrange(1 << 30)}"], stdout=subprocess.PIPE)
     try:
-        due = time.monotonic() + GENERATOR_START_S + args.warmup
+        time.sleep(GENERATOR_START_S + args.warmup)
+        due, steps = time.time(), []
         for number, fault in enumerate(faults):
-            time.sleep(max(0.0, due - time.monotonic()))
             label, record = f"{fault}#{number}", cluster.record
             trial = Trial(label, cluster, net, random.Random(), record.faults, record.logs, None)
             ACTIONS[action_of(fault)](trial)
-            due += _length_s(fault)
+            began, due = due, due + _length_s(fault)
+            time.sleep(max(0.0, due - time.time()))
+            steps.append(_slowest_steps(cluster, began))
         report: Json = json.loads(bench.communicate()[0])
-        return report
+        return report | {"steps": steps}
     finally:
         bench.kill()
 
 
-def _print(faults: list[Fault], report: Json, by_second: bool) -> None:
+def _print(faults: list[Fault], report: Json, trace: bool) -> None:
     ends = [*(fault.start for fault in faults[1:]), time.time() + LONGEST_BANK_S]
     by_kind: dict[str, list[Stall]] = {}
     for fault, until in zip(faults, ends, strict=True):
@@ -88,8 +103,8 @@ def _print(faults: list[Fault], report: Json, by_second: bool) -> None:
     for kind, stalls in by_kind.items():
         columns = [(f"{each.seconds:.2f}", f"{each.usual_after_s:.0f}", str(each.refused)) for each in stalls]
         print(f"{kind}:", " | ".join(" ".join(column) for column in zip(*columns, strict=True)))
-        for each in stalls * by_second:
-            print("  ", *(round(ms) for ms in each.by_second))
+        for each in stalls * trace:
+            print("  ", *(round(ms) for ms in each.by_second), each.steps)
     print(", ".join(f"{name} {report[name]}" for name in ("sent", "wrong", "unfinished", "refusals")))
 
 
@@ -101,7 +116,7 @@ def main() -> None:
     parser.add_argument("--warmup", type=int, default=40, help="seconds of load before the first fault")
     parser.add_argument("--port", type=int, default=os.environ.get("PORT", "7000"))
     parser.add_argument("--tallyway", type=Path, default=os.environ.get("TALLYWAY", REPOSITORY / "tallyway"))
-    parser.add_argument("--by-second", action="store_true", help="also print each second's longest wait")
+    parser.add_argument("--trace", action="store_true", help="also the longest wait by second and by stage")
     parser.add_argument("--keep", type=Path, help="a new folder for the nodes' logs and the fault log")
     args = parser.parse_args()
     faults = [fault for row in args.rows for fault in STALLS.get(row, [row])] * args.trials
@@ -122,7 +137,7 @@ def main() -> None:
                 spread_over_sites(cluster.deployment, net)
         cluster.open()
         report = _measure(cluster, net, faults, args)
-        _print(read_faults(record.faults, cluster.deployment), report, args.by_second)
+        _print(read_faults(record.faults, cluster.deployment), report, args.trace)
         if record.incidents.exists():
             print(record.incidents.read_text(), end="")
     finally:

@@ -27,6 +27,7 @@ def open_line(device: str, delay_s: float) -> None:
 def _echo(device: str, delay_s: float, made: Event) -> None:
     line = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     fcntl.ioctl(line, _ATTACH, struct.pack("16sH", device.encode(), _BARE_PACKETS))
+    os.nice(-20)  # A real network is no slower when the nodes are busy.
     made.set()
     on_the_way = deque[tuple[float, bytes]]()
     while True:

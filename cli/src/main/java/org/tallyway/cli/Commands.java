@@ -41,6 +41,7 @@ import org.tallyway.cli.reconcile.ReturnedCommand;
 import org.tallyway.cli.records.ExportCommand;
 import org.tallyway.cli.records.SearchCommand;
 import org.tallyway.cli.records.TotalsCommand;
+import org.tallyway.cli.status.SlowCommand;
 import org.tallyway.cli.status.StatusCommand;
 import org.tallyway.cli.stores.StoresCommand;
 import org.tallyway.cli.watch.WatchCommand;
@@ -109,6 +110,7 @@ final class Commands {
     add(Section.OPERATE, "audit-events", AuditEventsCommand.class);
     add(Section.OPERATE, "pause", PauseCommand.class);
     add(Section.OPERATE, "resume", ResumeCommand.class);
+    add(Section.OPERATE, "slow", SlowCommand.class);
     add(Section.OPERATE, "init", InitCommand.class);
     add(Section.OPERATE, "node", NodeCommand.class);
     add(Section.OPERATE, "adapter", AdapterCommand.class);

@@ -191,14 +191,15 @@ public final class GatewayNode implements RunningNode {
             () -> context.trust().charter(),
             lane -> proofServers(watches, lane, context.trust()));
     return new World(
-        context.trust().genesis(),
-        loop,
-        random,
-        board.seenFrom(loop),
-        archive,
-        LedgerClient.connect(context.rpc(), loop, context::trust, board::status),
-        banks.on(loop),
-        () -> context.trust().nodes(Role.GATEWAY).stream().map(Node::name).toList());
+            context.trust().genesis(),
+            loop,
+            random,
+            board.seenFrom(loop),
+            archive,
+            LedgerClient.connect(context.rpc(), loop, context::trust, board::status),
+            banks.on(loop),
+            () -> context.trust().nodes(Role.GATEWAY).stream().map(Node::name).toList())
+        .tracedBy(context.metrics().slowSteps());
   }
 
   /** Follows the watch if its party moves it. */

@@ -50,6 +50,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.metrics.SlowSteps;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
@@ -527,14 +528,22 @@ public final class Ledger implements AutoCloseable {
       request.decline(NO_WITNESS);
       return;
     }
+    long cameAt = world.loop().nanoTime();
+    SlowSteps slow = world.metrics().slowSteps();
     submit(
         Command.Type.PRESENT,
         request,
         reply -> {
           List<SlotState> states = LedgerWire.STATES.decode(reply);
+          slow.ended(SlowSteps.Stage.COMMITTING, states.size(), world.loop(), cameAt);
           if (states.contains(new SlotState.Granted())) {
             Runnable sent = unsentGrants.add(request.body(), states);
-            guard.whenWitnessed(_ -> sent.run());
+            long committedAt = world.loop().nanoTime();
+            guard.whenWitnessed(
+                _ -> {
+                  sent.run();
+                  slow.ended(SlowSteps.Stage.WITNESSING, states.size(), world.loop(), committedAt);
+                });
             replyOnceWitnessed(request, reply);
           } else {
             request.reply(reply);

@@ -50,6 +50,7 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.metrics.FreeDisk;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.metrics.ProcessMetrics;
+import org.tallyway.runtime.metrics.SlowSteps;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.TlsRpc;
 
@@ -345,6 +346,12 @@ public final class NodeContext implements AutoCloseable {
                 () ->
                     Response.of(
                         200, "text/plain; version=0.0.4", metrics.scrape().getBytes(UTF_8))));
+    server
+        .routes()
+        .get(
+            SlowSteps.PATH,
+            Routes.Access.PUBLIC,
+            new SharedAnswer(main, () -> Response.json(metrics.slowSteps()::writeFields)));
     sharedRoutes.forEach(more -> more.accept(server.routes()));
     api.accept(server.routes());
     boolean https = config.self().https();

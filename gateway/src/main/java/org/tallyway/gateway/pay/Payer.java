@@ -1,5 +1,6 @@
 package org.tallyway.gateway.pay;
 
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -15,6 +16,7 @@ import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.flow.Countdown;
+import org.tallyway.runtime.metrics.SlowSteps;
 import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.PayerRule;
@@ -50,7 +52,7 @@ final class Payer {
     notes = new PendingNotes(world.loop(), world.ledger());
     claimConditions = new ClaimConditions(world);
     prover = new Prover(world.loop(), world.archive());
-    presenter = new Presenter(world.loop(), world.ledger());
+    presenter = new Presenter(world);
     rivalWaits = new RivalWaits(world.loop(), this::advance, this::conclude);
     this.claimHeartbeat = claimHeartbeat;
   }
@@ -178,6 +180,7 @@ final class Payer {
   /** The payment is judged again afterwards, since the wait may be long. */
   private void awaitRoom(Payment payment, BankDesk bank) {
     long failuresBefore = unansweredClaims;
+    long queuedAt = world.loop().nanoTime();
     if (payment.forLog) {
       // Or this bank would set the pace for all that the log reads.
       payment.onGrant.run();
@@ -186,6 +189,7 @@ final class Payer {
         payment.priority,
         payment.waitsBriefly,
         booked -> {
+          world.stepEnded(SlowSteps.Stage.BANK_QUEUE, payment.decision().bank(), queuedAt);
           payment.bookedAt = booked ? bank : null;
           if (unansweredClaims != failuresBefore) {
             // Or each roomful would take as long again to learn the same.
@@ -211,6 +215,7 @@ final class Payer {
         presentedAt,
         answer -> {
           wait.end(0);
+          world.stepEnded(SlowSteps.Stage.AT_BANK, payment.decision().bank(), presentedAt.nanos());
           sent(payment, bank, attempt, answer);
         });
   }
@@ -404,6 +409,8 @@ final class Payer {
       payment.finishUnsettled(false);
       return;
     }
+    long grantedAt = world.loop().nanoTime() - Duration.ofMillis(held.ageMillis()).toNanos();
+    world.stepEnded(SlowSteps.Stage.LYING_UNSENT, held.bank(), grantedAt);
     // It is not attended, or it would leave the list for a person with each try.
     payment.onGrant.run();
     if (bank.book(payment.priority)) {

@@ -27,10 +27,7 @@ public final class Payments {
     parts = new Order.Parts(world, payer, paymentsUnderWay, new Standstills(world.loop()));
     var claims =
         new ShardQueues<PlainRun>(
-            world.loop(),
-            world.ledger(),
-            PLAIN_CLAIMS_IN_CALL,
-            runs -> runs.stream().map(PlainRun::bundle).toList());
+            world, PLAIN_CLAIMS_IN_CALL, runs -> runs.stream().map(PlainRun::bundle).toList());
     runParts = new PlainRun.Parts(world, payer, settler, heartbeat, claims);
   }
 

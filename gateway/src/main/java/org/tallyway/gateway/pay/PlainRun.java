@@ -17,6 +17,7 @@ import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.runtime.metrics.SlowSteps;
 import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.PayerRule;
@@ -155,6 +156,7 @@ final class PlainRun implements ShardQueues.Item {
       ClockReading claimedAt,
       ClaimHeartbeat.Wait wait) {
     Attempt attempt = transfer.attempt();
+    String name = transfer.decision().bank();
     wait.add(position - firstPosition, bank);
 
     bank.handOver(
@@ -162,6 +164,7 @@ final class PlainRun implements ShardQueues.Item {
         claimedAt,
         answer -> {
           wait.end(position - firstPosition);
+          parts.world().stepEnded(SlowSteps.Stage.AT_BANK, name, claimedAt.nanos());
           if (answer.word().ending() == Settlement.Ending.EXECUTED && parts.settler().hasRoom()) {
             settle(position, attempt.number());
             if (bank.hasKeys()

@@ -8,7 +8,6 @@ import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PackedReceipts;
 import org.tallyway.protocol.receipt.PublicPart;
-import org.tallyway.runtime.Loop;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.SlotState;
 
@@ -35,9 +34,9 @@ final class Presenter {
   private final LedgerApi ledger;
   private final ShardQueues<Waiting> queues;
 
-  Presenter(Loop loop, LedgerApi ledger) {
-    this.ledger = ledger;
-    queues = new ShardQueues<>(loop, ledger, BATCH_LIMIT, Presenter::bundles);
+  Presenter(World world) {
+    ledger = world.ledger();
+    queues = new ShardQueues<>(world, BATCH_LIMIT, Presenter::bundles);
   }
 
   /** Calls back with nothing if the ledger is out of reach. */

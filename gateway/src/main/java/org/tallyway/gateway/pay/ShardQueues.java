@@ -10,6 +10,7 @@ import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PerShard;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
+import org.tallyway.runtime.metrics.SlowSteps;
 import org.tallyway.spend.SlotState;
 
 /**
@@ -40,14 +41,15 @@ final class ShardQueues<T extends ShardQueues.Item> {
 
   private final Loop loop;
   private final LedgerApi ledger;
+  private final SlowSteps slow;
   private final Function<List<T>, List<Bundle>> bundling;
   private final PerShard<Conveyor<T>> instant;
   private final PerShard<Conveyor<T>> bulk;
 
-  ShardQueues(
-      Loop loop, LedgerApi ledger, int slotsInCall, Function<List<T>, List<Bundle>> bundling) {
-    this.loop = loop;
-    this.ledger = ledger;
+  ShardQueues(World world, int slotsInCall, Function<List<T>, List<Bundle>> bundling) {
+    loop = world.loop();
+    ledger = world.ledger();
+    slow = world.slow();
     this.bundling = bundling;
     instant = conveyors(Priority.INSTANT, slotsInCall);
     bulk = conveyors(Priority.BULK, slotsInCall);
@@ -81,6 +83,11 @@ final class ShardQueues<T extends ShardQueues.Item> {
         bundling.apply(items),
         (reply, mayHaveRun) -> {
           returned.run();
+          slow.ended(
+              SlowSteps.Stage.CLAIMING,
+              items.stream().mapToInt(Item::slots).sum(),
+              loop,
+              now.nanos());
           if (reply.isEmpty()) {
             // The queue fails too, or each batch of it would take as long again to learn the same.
             List<T> unsent = conveyorOf(shard, priority).takeQueued();

@@ -11,6 +11,7 @@ import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.metrics.SlowSteps;
 
 /**
  * All that a gateway's core is handed. Everything in it is used on {@code loop}.
@@ -26,7 +27,8 @@ public record World(
     ArchiveApi archive,
     LedgerApi ledger,
     Map<String, ServedBank> banks,
-    Enrolments enrolments) {
+    Enrolments enrolments,
+    SlowSteps slow) {
   /**
    * @param gateways the names of all that the trust file lists
    */
@@ -47,11 +49,20 @@ public record World(
         archive,
         ledger,
         banks,
-        new Enrolments(loop, ledger, banks, gateways));
+        new Enrolments(loop, ledger, banks, gateways),
+        new SlowSteps());
   }
 
   public World withBanks(Map<String, ServedBank> others) {
-    return new World(genesis, loop, random, outlook, archive, ledger, others, enrolments);
+    return new World(genesis, loop, random, outlook, archive, ledger, others, enrolments, slow);
+  }
+
+  public World tracedBy(SlowSteps record) {
+    return new World(genesis, loop, random, outlook, archive, ledger, banks, enrolments, record);
+  }
+
+  void stepEnded(SlowSteps.Stage stage, String bank, long beganNanos) {
+    slow.ended(stage, bank, loop, beganNanos);
   }
 
   /** The bank, if this gateway serves it by a rail that the slot's shard has accepted. */

@@ -11,6 +11,7 @@ import org.tallyway.log.state.SignedBatch;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.metrics.SlowSteps;
 
 /**
  * Sends each signed batch to a gateway as one frame. Its payouts keep their room at the door until
@@ -24,12 +25,14 @@ final class Frames {
   private final Courier courier;
   private final BulkAllowance allowance;
   private final AuditWait auditWait;
+  private final SlowSteps slow;
   private volatile long progressAt;
 
   /** While nothing at all moves, frames hold no room. */
   private volatile boolean stalled;
 
-  Frames(PayoutWorld world, Courier courier, BulkAllowance allowance) {
+  Frames(PayoutWorld world, Courier courier, BulkAllowance allowance, SlowSteps slow) {
+    this.slow = slow;
     this.world = world;
     this.courier = courier;
     this.allowance = allowance;
@@ -53,6 +56,7 @@ final class Frames {
       longestWait = Math.max(longestWait, now - part.began());
       part.startWaiting(loop);
     }
+    slow.ended(SlowSteps.Stage.LOGGING, toPay.cardinality(), loop, now - longestWait);
     var urgency = parts.getFirst().isInstant() ? Courier.Urgency.INSTANT : Courier.Urgency.BULK;
     Duration timeLeft = world.rules().maxAge().minusNanos(longestWait);
     if (!auditWait.hasRoom()) {
@@ -76,6 +80,7 @@ final class Frames {
     private final Loop loop;
     private final List<FramePart> parts;
     private final long sentAt;
+    private final int payouts;
     private final Loop.Timer hold;
     private boolean holding = true;
 
@@ -86,6 +91,7 @@ final class Frames {
       this.loop = loop;
       this.parts = parts;
       kept = payouts;
+      this.payouts = payouts;
       sentAt = loop.nanoTime();
       hold =
           loop.schedule(
@@ -114,6 +120,7 @@ final class Frames {
 
     @Override
     public void taken() {
+      slow.ended(SlowSteps.Stage.REACHING_GATEWAY, payouts, loop, sentAt);
       if (!holding) {
         parts.forEach(FramePart::sayTaken);
         return;

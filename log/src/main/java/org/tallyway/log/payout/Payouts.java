@@ -33,6 +33,7 @@ import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.ResultSink;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.metrics.SlowSteps;
 
 /**
  * A log node's side of the one-call API. The node that takes a payout has it logged, and carries
@@ -60,6 +61,7 @@ public final class Payouts {
   private final Resuming resuming;
   private final LanePages pages;
   private final Attention attention;
+  private final SlowSteps slow;
 
   /**
    * @param logging gives a decision its receipt once the book has that it is to be paid
@@ -78,6 +80,7 @@ public final class Payouts {
     this.world = world;
     this.working = working;
     this.logging = logging;
+    slow = metrics.slowSteps();
     var room = new Stage.Limits(world.inHandLimit() / 2, MAX_BULK_WAITING);
     bulk = new Stage(world.loop()::nanoTime, BULK_PATIENCE, room, room);
     genesis = world.operator().genesis();
@@ -94,7 +97,7 @@ public final class Payouts {
                     plain.get(),
                     replicaLoop,
                     leaders,
-                    new Frames(world, courier, plain.get().allowance()),
+                    new Frames(world, courier, plain.get().allowance(), slow),
                     this::startCarefully)
                 ::pay;
 
@@ -249,6 +252,7 @@ public final class Payouts {
   }
 
   private void logged(Request request, List<DecisionResult> results) {
+    slow.ended(SlowSteps.Stage.LOGGING, results.size(), request.loop(), request.began());
     var order = new PayoutOrder(genesis, request.sink());
     List<Courier.Load> loads = new ArrayList<>(results.size());
     Map<Integer, DecisionResult.Unknown> repeats = new TreeMap<>();
@@ -272,6 +276,7 @@ public final class Payouts {
     if (!repeats.isEmpty()) {
       boolean hurried =
           request.deadline() - request.loop().nanoTime() < Gateways.QUERY_PATIENCE.toNanos();
+      long askedAt = request.loop().nanoTime();
       questions
           .search()
           .inAnyForm(
@@ -279,7 +284,12 @@ public final class Payouts {
               repeats.values().stream().map(DecisionResult.Unknown::id).toList())
           .thenApply(FoundIds::payouts)
           .exceptionally(_ -> Map.of())
-          .thenAcceptAsync(found -> repeated(request, repeats, found), request.loop());
+          .thenAcceptAsync(
+              found -> {
+                slow.ended(SlowSteps.Stage.FINDING_REPEAT, repeats.size(), request.loop(), askedAt);
+                repeated(request, repeats, found);
+              },
+              request.loop());
     }
   }
 

@@ -31,6 +31,12 @@ public final class Metrics {
 
   private final Map<String, Family> families = new TreeMap<>();
 
+  private final SlowSteps slowSteps = new SlowSteps();
+
+  public SlowSteps slowSteps() {
+    return slowSteps;
+  }
+
   public Counter counter(String name, String help, String... labels) {
     return (Counter) series(name, "counter", help, labels, Counter::new);
   }

@@ -29,7 +29,6 @@ TRIAL_S, CRASH_TRIAL_S = 13, 22
 GENERATOR_START_S = 8
 LONGEST_BANK_S = 3
 """A payout that was due this long before a fault may still be at its bank."""
-WITH_THE_BANKS_TIME = ("at_bank", "awaiting_earlier_try")
 UNUSUAL_MS = 150
 """A second is usual if its longest wait is within this of a calm second's."""
 
@@ -67,7 +66,7 @@ def _slowest_steps(cluster: Cluster, since: float) -> str:
     longest: dict[str, int] = {}
     for node in cluster.deployment.role("log", "gateway", "ledger"):
         for step in cluster.ask(node, "/v1/slow-steps").get("steps", []):
-            if step["utc_ms"] >= int(since) * 1000 and step["stage"] not in WITH_THE_BANKS_TIME:
+            if step["utc_ms"] >= int(since) * 1000 and step["stage"] != "at_bank":
                 longest[step["stage"]] = max(longest.get(step["stage"], 0), step["longest_ms"])
     return " ".join(f"{stage}={ms}" for stage, ms in longest.items())
 

@@ -162,6 +162,11 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void unattended(int shard, List<SlotId> slots, Consumer<Optional<List<SlotId>>> done) {
+    call(shard, LedgerMethods.UNATTENDED, LedgerWire.SLOTS.encode(slots), LedgerWire.SLOTS, done);
+  }
+
+  @Override
   public void returns(int shard, SlotId from, Consumer<Optional<ReturnList<SlotId>>> done) {
     call(shard, LedgerMethods.RETURNS, LedgerWire.SLOT.encode(from), LedgerWire.RETURNS, done);
   }

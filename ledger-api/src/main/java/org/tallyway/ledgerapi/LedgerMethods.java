@@ -44,6 +44,8 @@ public final class LedgerMethods {
   public static final RpcMethod GROUNDS = RpcMethod.of("ledger.grounds", Role.GATEWAY);
   public static final RpcMethod DOUBTS = RpcMethod.of("ledger.doubts", Role.GATEWAY);
 
+  public static final RpcMethod UNATTENDED = RpcMethod.of("ledger.unattended", Role.GATEWAY);
+
   /** Sent to every replica, and not answered. */
   public static final RpcMethod ATTEND = RpcMethod.of("ledger.attend", Role.GATEWAY);
 

@@ -208,6 +208,7 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.REPORTS, request -> outcomes(request, LedgerWire.REPORTS));
     serve(LedgerMethods.OUTCOMES, request -> outcomes(request, LedgerWire.OUTCOMES));
     serve(LedgerMethods.PENDING, this::pending);
+    serve(LedgerMethods.UNATTENDED, this::unattended);
     serve(LedgerMethods.RETURNS, this::returns);
     serve(LedgerMethods.RETURN_CHANGES, this::returnChanges);
     serve(LedgerMethods.FACTS, this::facts);
@@ -781,6 +782,14 @@ public final class Ledger implements AutoCloseable {
     }
     // A deposed leader's word would let a new shard go on without a freeze.
     whenCurrent(request, answer);
+  }
+
+  private void unattended(RpcRequest request) {
+    read(
+        request,
+        LedgerWire.SLOTS,
+        LedgerWire.SLOTS,
+        (state, slots) -> state.openClaims().unattended(slots));
   }
 
   private void grounds(RpcRequest request) {

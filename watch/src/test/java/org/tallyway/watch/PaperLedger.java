@@ -163,6 +163,11 @@ final class PaperLedger implements LedgerApi {
   }
 
   @Override
+  public void unattended(int shard, List<SlotId> slots, Consumer<Optional<List<SlotId>>> done) {
+    throw new UnsupportedOperationException("only gateways wait for claims");
+  }
+
+  @Override
   public void returns(int shard, SlotId from, Consumer<Optional<ReturnList<SlotId>>> done) {
     throw new UnsupportedOperationException("only gateways list returns");
   }

@@ -53,7 +53,7 @@ final class Payer {
     claimConditions = new ClaimConditions(world);
     prover = new Prover(world.loop(), world.archive());
     presenter = new Presenter(world);
-    rivalWaits = new RivalWaits(world.loop(), this::advance, this::conclude);
+    rivalWaits = new RivalWaits(world, this::advance, this::conclude);
     this.claimHeartbeat = claimHeartbeat;
   }
 
@@ -382,20 +382,26 @@ final class Payer {
       return;
     }
     BankDesk bank = served.desk();
+    long askedAt = world.loop().nanoTime();
     var attempt = new Attempt(payment.reference, rival.attempt());
-    if (rival.isOverdue() && !bank.isDue(attempt, payment.payable)) {
+    if (RivalWaits.forResending(payment, rival, bank).isOverdue() && !bank.isDue(attempt, payment.payable)) {
       payment.finishUnsettled(false);
     } else if (!rivalWaits.beforeAsking(payment, rival, bank)) {
       bank.enquireAbout(
           rival,
           payment.reference,
           RivalWaits.isTimeToFence(rival, bank),
-          answer -> heardOfRival(payment, rival, bank, answer));
+          answer -> {
+            world.stepEnded(SlowSteps.Stage.ENQUIRING, rival.bank(), askedAt);
+            heardOfRival(payment, rival, bank, answer);
+          });
     }
   }
 
   private void heardOfRival(Payment payment, OpenClaim rival, BankDesk bank, BankAnswer answer) {
-    if (PayerRule.afterEnquiry(answer.word(), rival, payment.payable) == Step.RESEND) {
+    if (PayerRule.afterEnquiry(
+            answer.word(), RivalWaits.forResending(payment, rival, bank), payment.payable)
+        == Step.RESEND) {
       resend(payment, rival, bank);
     } else if (!rivalWaits.afterAsking(payment, rival, bank, answer)) {
       conclude(payment, rival.attempt(), answer);

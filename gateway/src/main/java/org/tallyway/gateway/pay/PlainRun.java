@@ -32,7 +32,7 @@ import org.tallyway.spend.SlotState;
  * loop.
  */
 final class PlainRun implements ShardQueues.Item {
-  /** A younger claim was never overdue, so no other gateway has had it shared. */
+  /** A younger claim has hardly ever been shared. If it has, a look-up settles it. */
   private static final long UNSHARED_NANOS =
       Duration.ofMillis(OpenClaim.GRACE_MILLIS / 2).toNanos();
 

@@ -2,6 +2,7 @@ package org.tallyway.gateway.pay;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
@@ -21,7 +22,10 @@ final class RivalWaits {
   private static final int LONGEST_BANK_PAUSES = 5;
   private static final int LONGEST_RIVAL_PAUSES = 15;
 
-  /** A log's new leader repeats all that is at the banks. A loop asks about 4,000 a second. */
+  /** A look-up by key takes a request of its own. */
+  private static final int LEAST_PAUSES_WITH_KEYS = 3;
+
+  /** An engine may repeat all that is at the banks. A loop asks about 4,000 a second. */
   private static final int RIVALS_ASKED_IN_PAUSE = 40;
 
   private static final int CROWDED_RIVAL_PAUSES = 300;
@@ -34,10 +38,12 @@ final class RivalWaits {
   private final Loop loop;
   private final Consumer<Payment> presentAgain;
   private final Conclusion conclusion;
+  private final AttendedRivals attended;
   private int awaitingRivals;
 
-  RivalWaits(Loop loop, Consumer<Payment> presentAgain, Conclusion conclusion) {
-    this.loop = loop;
+  RivalWaits(World world, Consumer<Payment> presentAgain, Conclusion conclusion) {
+    loop = world.loop();
+    attended = new AttendedRivals(loop, world.ledger(), Bank.PATIENCE, presentAgain);
     this.presentAgain = presentAgain;
     this.conclusion = conclusion;
   }
@@ -46,6 +52,13 @@ final class RivalWaits {
    * Waits without asking the bank if the rival is slow and its gateway alive, and says if it does.
    */
   boolean beforeAsking(Payment payment, OpenClaim rival, BankDesk bank) {
+    if (isAwaitedPayout(payment, bank)
+        && rival.attention() == OpenClaim.Attention.ATTENDED
+        && mayWait(payment, bank)) {
+      payment.onGrant.run();
+      attended.await(payment);
+      return true;
+    }
     boolean waits = payment.waits >= BRIEF_WAITS && !rival.isUnattended() && mayWait(payment, bank);
     if (waits) {
       awaitRival(payment);
@@ -55,10 +68,11 @@ final class RivalWaits {
 
   /** Waits if the bank's answer leaves the rival under way, and says if it does. */
   boolean afterAsking(Payment payment, OpenClaim rival, BankDesk bank, BankAnswer answer) {
-    if (!isUnderWay(rival, answer, bank) || !mayWait(payment, bank)) {
+    if (!isUnderWay(payment, rival, answer, bank) || !mayWait(payment, bank)) {
       return false;
     }
-    if (answer == BankAnswer.PENDING && seemsJustLost(rival) && bank.canFence()) {
+    if (answer == BankAnswer.PENDING
+        && (bank.canFence() ? seemsJustLost(rival) : isAwaitedPayout(payment, bank))) {
       awaitBank(payment, rival, bank);
     } else {
       awaitRival(payment);
@@ -70,11 +84,12 @@ final class RivalWaits {
     return bank.answersLater() ? rival.isOverdue() : rival.isUnattended();
   }
 
-  private static boolean isUnderWay(OpenClaim rival, BankAnswer answer, BankDesk bank) {
+  private static boolean isUnderWay(
+      Payment payment, OpenClaim rival, BankAnswer answer, BankDesk bank) {
     return switch (answer) {
       case NOT_SEEN -> !rival.isOverdue();
       case PENDING ->
-          !bank.answersLater()
+          answersSoon(payment, bank)
               && (!rival.isOverdue() || rival.ageMillis() < Bank.PATIENCE.toMillis());
       default -> false;
     };
@@ -86,9 +101,29 @@ final class RivalWaits {
   }
 
   private static boolean mayWait(Payment payment, BankDesk bank) {
-    return bank.answersLater()
-        ? payment.waits < BRIEF_WAITS
-        : payment.waited.compareTo(Bank.PATIENCE) < 0;
+    return answersSoon(payment, bank)
+        ? payment.waited.compareTo(Bank.PATIENCE) < 0
+        : payment.waits < BRIEF_WAITS;
+  }
+
+  /**
+   * A provider with keys may settle hours later. But the ledger is told of each transfer that it
+   * answers so, and no payment waits for one of those.
+   */
+  private static boolean answersSoon(Payment payment, BankDesk bank) {
+    return !bank.answersLater() || isAwaitedPayout(payment, bank);
+  }
+
+  private static boolean isAwaitedPayout(Payment payment, BankDesk bank) {
+    return payment.forLog && payment.priority == Priority.INSTANT && !bank.holdsClaimsLong();
+  }
+
+  /**
+   * The rival as the rule for sending it again should see it. A cash-out waits for that no longer
+   * than it would for a fence, since the key makes it safe at any time.
+   */
+  static OpenClaim forResending(Payment payment, OpenClaim rival, BankDesk bank) {
+    return isAwaitedPayout(payment, bank) && rival.isUnattended() ? rival.overdue() : rival;
   }
 
   private void awaitRival(Payment payment) {
@@ -104,12 +139,12 @@ final class RivalWaits {
         });
   }
 
-  /**
-   * A lost gateway's transfer is with the bank, so the ledger will learn nothing of it first. Only
-   * for a bank with fences, which takes enquiries in lists.
-   */
+  /** A lost gateway's transfer is with the bank, so the ledger will learn nothing of it first. */
   private void awaitBank(Payment payment, OpenClaim rival, BankDesk bank) {
-    long beats = Math.min(1 + payment.waited.toSeconds() / 2, LONGEST_BANK_PAUSES);
+    long beats =
+        bank.hasKeys()
+            ? Math.max(LEAST_PAUSES_WITH_KEYS, payment.waited.toSeconds() / 2)
+            : Math.min(1 + payment.waited.toSeconds() / 2, LONGEST_BANK_PAUSES);
     payment.waited = payment.waited.plus(BANK_PAUSE.multipliedBy(beats));
     Consumer<BankAnswer> heard =
         answer -> {

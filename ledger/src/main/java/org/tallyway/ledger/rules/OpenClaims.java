@@ -51,6 +51,21 @@ public final class OpenClaims {
     attendance.note(slots, nanoTime.getAsLong());
   }
 
+  /** Those of the slots that have no claim which a gateway attends. */
+  public List<SlotId> unattended(List<SlotId> slots) {
+    long now = nanoTime.getAsLong();
+    List<SlotId> found = new ArrayList<>();
+    for (SlotId slot : slots) {
+      WholeClaim claim = store.page(slot.run()).whole(slot.offset());
+      if (claim == null
+          || !claim.isHeld()
+          || grace.attention(slot, claim, now) != OpenClaim.Attention.ATTENDED) {
+        found.add(slot);
+      }
+    }
+    return found;
+  }
+
   /** Notes that the banks have these attempts. One that is no longer held is passed over. */
   public void notePending(List<HeldAttempt> attempts) {
     long now = nanoTime.getAsLong();

@@ -28,7 +28,7 @@ public final class SlowSteps {
     CLAIMING(100),
     COMMITTING(100),
     WITNESSING(100),
-    AWAITING_EARLIER_TRY(100),
+    ENQUIRING(100),
     LYING_UNSENT(100),
     AT_BANK(5000);
 

@@ -49,7 +49,7 @@ final class DecisionsApi implements ListApi<Decision, DecisionResult> {
       lanes = IntStream.range(0, trust.lanes()).mapToObj(lane -> route(trust, lane)).toList();
       laneOf = decision -> laneToAsk(trust.genesis(), Decision.hashOfId(decision.id()));
     } else {
-      lanes = List.of(new Route(servers, 0));
+      lanes = List.of(Route.toLeaderOf(servers));
       laneOf = _ -> 0;
     }
   }
@@ -64,8 +64,8 @@ final class DecisionsApi implements ListApi<Decision, DecisionResult> {
   }
 
   private Route route(Trust trust, int lane) {
-    return new Route(
-        trust.group(Role.LOG, lane).stream().map(Node::name).map(byName::get).toList(), 0);
+    return Route.toLeaderOf(
+        trust.group(Role.LOG, lane).stream().map(Node::name).map(byName::get).toList());
   }
 
   @Override

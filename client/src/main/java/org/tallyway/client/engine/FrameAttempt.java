@@ -34,6 +34,7 @@ final class FrameAttempt implements FrameAnswer.Listener {
   private final FrameAnswer.Reader reader = new FrameAnswer.Reader(this);
   private final SortedMap<Integer, JsonValue> others = new TreeMap<>();
   private BitSet executed = new BitSet();
+  private boolean anyExecuted;
   private Runnable whenTaken = () -> {};
   private @Nullable String garbled;
 
@@ -64,25 +65,35 @@ final class FrameAttempt implements FrameAnswer.Listener {
     Server server = route.pickSteadily(lane);
     int count = open.cardinality();
     server.addUntaken(count);
-    whenTaken =
-        () -> {
-          server.addUntaken(-count);
-          progress.taken();
-        };
     Duration timeout = Delivery.timeoutWithin(deadline - outbox.loop().nanoTime());
     Request request =
         Request.post(server.url(), FrameAnswer.PATH, frame, timeout)
             .withBody(FrameAnswer.FRAME_TYPE, frame)
             .withToken(token);
-    server.send(
-        priority.mark(request),
-        route::anyUp,
-        part -> read(server, part),
-        result -> ended(server, result));
+    Runnable giveUp =
+        server.send(
+            priority.mark(request),
+            route::anyUp,
+            part -> read(server, part),
+            result -> ended(server, result));
+    UntakenFrames.Ending ending =
+        priority == Priority.INSTANT ? route.untaken().add(server, giveUp) : _ -> {};
+    whenTaken =
+        () -> {
+          server.addUntaken(-count);
+          // A gateway that turns all of a frame away is quick too.
+          ending.ended(server.isUp() && anyPassed());
+          progress.taken();
+        };
+  }
+
+  private boolean anyPassed() {
+    return anyExecuted || !open.isEmpty();
   }
 
   @Override
   public void executed(int position) {
+    anyExecuted = true;
     close(position);
     executed.set(position);
   }
@@ -149,6 +160,7 @@ final class FrameAttempt implements FrameAnswer.Listener {
     }
     if (!open.isEmpty()) {
       attemptAt(open).hasFailed(server, forTheRest);
+      open.clear();
     }
     taken();
   }

@@ -22,6 +22,7 @@ final class Route {
 
   private final List<Server> servers;
   private final Nearness nearness;
+  private final UntakenFrames untaken = new UntakenFrames();
   private @Nullable Server leader;
   private int turn;
   private OptionalLong spreadUntil = OptionalLong.empty();
@@ -30,6 +31,16 @@ final class Route {
     this.servers = new ArrayList<>(servers);
     nearness = new Nearness(this.servers);
     turn = firstTurn;
+  }
+
+  /** The replicas of one lane. */
+  static Route toLeaderOf(List<Server> replicas) {
+    var route = new Route(replicas, 0);
+    if (replicas.size() > 1) {
+      var search = new LeaderSearch(replicas.getFirst().loop(), replicas, route::follow);
+      replicas.forEach(replica -> replica.whenDoubted(search::replace));
+    }
+    return route;
   }
 
   /** A node that is up if there is one, and any node otherwise. */
@@ -41,7 +52,9 @@ final class Route {
     if (servers.stream().noneMatch(this::isNearAndKeepsUp)) {
       nearness.findNearest();
     }
-    Predicate<Server> wanted = server -> server.isUp() && nearness.isNear(server);
+    Predicate<Server> usable = server -> server.isUp() && nearness.isNear(server);
+    Predicate<Server> prompt = usable.and(server -> !server.isShunned());
+    Predicate<Server> wanted = servers.stream().anyMatch(prompt) ? prompt : usable;
     for (int tried = 0; tried < servers.size(); tried++) {
       Server server = next();
       // A node that has just started is slow, and an equal share would bury it.
@@ -59,6 +72,7 @@ final class Route {
    */
   Server pickSteadily(int first) {
     long now = servers.getFirst().nanoTime();
+    untaken.review(now);
     nearness.review(now);
     if (now - spreadUntil.orElse(now) >= 0
         && servers.stream().noneMatch(server -> server.isUp() && server.isStalled())) {
@@ -70,6 +84,10 @@ final class Route {
       }
     }
     return pick();
+  }
+
+  UntakenFrames untaken() {
+    return untaken;
   }
 
   /** Has {@link #pickSteadily} take the nodes in turn for a while. */
@@ -86,7 +104,11 @@ final class Route {
   }
 
   void follow(Server newLeader) {
+    if (leader != null) {
+      leader.takeForLeader(false);
+    }
     leader = newLeader;
+    leader.takeForLeader(true);
   }
 
   /** The first node after this turn's that is wanted, which may be this turn's own. */

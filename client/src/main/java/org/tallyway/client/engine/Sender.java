@@ -115,6 +115,11 @@ public final class Sender {
     outbox.stopGathering();
   }
 
+  /** For the log, to which "already spent" is as good an answer as "executed". */
+  public void leaveSilentGatewaysSooner() {
+    gateways.forEach(gateway -> gateway.setProbeTimeout(LOG_PROBE_TIMEOUT));
+  }
+
   /** See {@link HttpClient#pushedBackNanos}. A caller may shed load by it. */
   public long pushedBackNanos() {
     return requests.pushedBackNanos();

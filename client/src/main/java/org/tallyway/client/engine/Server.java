@@ -15,6 +15,8 @@ import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
 
 /**
  * One node, and whether it is worth sending to. A request may rightly take seconds, as with a slow
@@ -44,6 +46,12 @@ final class Server {
 
   private static final int MOST_DOUBLINGS = 3;
 
+  /** A silent leader's requests wait this long for a successor, before any node will do. */
+  private static final Duration LEADERS_PROBE_TIMEOUT = Duration.ofMillis(600);
+
+  /** Each trial of a gateway that lags delays some payouts, so the time between them doubles. */
+  private static final long FIRST_SHUNNING_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** A request that is out. */
   private static final class Flight {
     private final BooleanSupplier canGoElsewhere;
@@ -59,10 +67,16 @@ final class Server {
   private final Loop loop;
   private final HttpClient requests;
   private final HttpClient probes;
-  private final Duration probeTimeout;
   private final Set<Flight> flights = new LinkedHashSet<>();
   private final RecentTimes roundTrips = new RecentTimes(ROUND_TRIPS_KEPT);
   private OptionalLong roundTrip = OptionalLong.empty();
+  private Duration probeTimeout;
+  private Consumer<Server> whenDoubted = _ -> {};
+  private boolean leads;
+  private boolean doubted;
+  private long heardAt;
+  private long shunnedUntil;
+  private long shunningNanos;
   private boolean measuring;
   private int untaken;
   private int doublings;
@@ -85,6 +99,57 @@ final class Server {
     this.requests = requests;
     this.probes = probes;
     behindUntil = loop.nanoTime();
+    shunnedUntil = behindUntil;
+  }
+
+  void setProbeTimeout(Duration timeout) {
+    probeTimeout = timeout;
+  }
+
+  /** For a log node. See {@link #isDoubted}. */
+  void whenDoubted(Consumer<Server> listener) {
+    whenDoubted = listener;
+  }
+
+  void takeForLeader(boolean leader) {
+    leads = leader;
+  }
+
+  /** Whether it has requests, and has last been a silent leader or has known of none. */
+  boolean isDoubted() {
+    return doubted && !flights.isEmpty();
+  }
+
+  private void doubt() {
+    doubted = true;
+    whenDoubted.accept(this);
+  }
+
+  void askWhetherItLeads(Consumer<Boolean> done) {
+    probes.send(
+        healthRequest(IDLE_PROBE_TIMEOUT),
+        health -> {
+          boolean leader = isReady(health) && saysItLeads(health);
+          if (leader) {
+            up = true;
+            doubted = false;
+            unreachable = null;
+          }
+          done.accept(leader);
+        });
+  }
+
+  private static boolean saysItLeads(HttpResult health) {
+    try {
+      return health instanceof HttpResult.Answered(Response response)
+          && Json.parse(response.body()).bool("leader");
+    } catch (JsonException notANodesAnswer) {
+      return false;
+    }
+  }
+
+  Loop loop() {
+    return loop;
   }
 
   /**
@@ -118,7 +183,23 @@ final class Server {
 
   /** Whether it is up, makes progress, and has not lately turned work away. */
   boolean keepsUp() {
-    return up && !isStalled() && loop.nanoTime() - behindUntil >= 0;
+    return up && !isStalled() && !isShunned() && loop.nanoTime() - behindUntil >= 0;
+  }
+
+  /** Makes a gateway that lags behind the others the last choice for a while. */
+  void shun() {
+    long now = loop.nanoTime();
+    if (!isShunned()) {
+      shunningNanos =
+          now - shunnedUntil < shunningNanos
+              ? Math.min(2 * shunningNanos, FIRST_SHUNNING_NANOS << MOST_DOUBLINGS)
+              : FIRST_SHUNNING_NANOS;
+      shunnedUntil = now + shunningNanos;
+    }
+  }
+
+  boolean isShunned() {
+    return loop.nanoTime() - shunnedUntil < 0;
   }
 
   void fellBehind() {
@@ -173,8 +254,8 @@ final class Server {
     send(request, canGoElsewhere, _ -> {}, done);
   }
 
-  /** The same for a request whose answer may come in parts. */
-  void send(
+  /** The same for a request whose answer may come in parts. Returns what gives it up. */
+  Runnable send(
       Request request,
       BooleanSupplier canGoElsewhere,
       Consumer<Response> parts,
@@ -182,7 +263,7 @@ final class Server {
     HttpResult known = unreachable;
     if (known != null) {
       loop.execute(() -> done.accept(known));
-      return;
+      return () -> {};
     }
     var flight = new Flight(canGoElsewhere, done);
     flights.add(flight);
@@ -209,6 +290,29 @@ final class Server {
             done.accept(result);
           }
         });
+    return () -> giveUp(flight);
+  }
+
+  private boolean giveUp(Flight flight) {
+    boolean given = flight.canGoElsewhere.getAsBoolean() && flights.remove(flight);
+    if (given) {
+      flight.done.accept(new HttpResult.Unknown(url + ": it stopped answering"));
+    }
+    return given;
+  }
+
+  /** Has its requests go elsewhere, if they can. */
+  void leave() {
+    up = false;
+    doubted = false;
+    int more = Math.min(doublings + 1, MOST_DOUBLINGS);
+    for (Flight flight : List.copyOf(flights)) {
+      if (giveUp(flight)) {
+        doublings = more;
+        gaveUpAt = loop.nanoTime();
+      }
+    }
+    watch();
   }
 
   private void hear(Response response) {
@@ -219,6 +323,11 @@ final class Server {
       fellBehind();
     }
     heard = true;
+    heardAt = loop.nanoTime();
+    doubted = false;
+    if (response.header(Response.NO_LEADER_HEADER) != null) {
+      doubt();
+    }
   }
 
   /** Notes whether a request that has ended gave any item its final result. */
@@ -263,22 +372,25 @@ final class Server {
   }
 
   private void watch() {
+    watch(QUIET);
+  }
+
+  private void watch(Duration untilQuiet) {
     if (!watching && (!up || !flights.isEmpty())) {
       watching = true;
       heard = false;
-      loop.schedule(QUIET, this::look);
+      loop.schedule(untilQuiet, this::look);
     }
   }
 
   private void look() {
     if (up && (heard || flights.isEmpty())) {
       watching = false;
-      watch();
+      watch(QUIET.minusNanos(Math.clamp(loop.nanoTime() - heardAt, 0, QUIET.toNanos())));
     } else {
-      Loop.Timer suspicion = loop.schedule(QUIET, () -> up &= heard);
+      Loop.Timer suspicion = loop.schedule(QUIET, this::suspect);
       doublings = loop.nanoTime() - gaveUpAt < GIVING_UP_MEMORY_NANOS ? doublings : 0;
-      Duration timeout =
-          flights.isEmpty() ? IDLE_PROBE_TIMEOUT : probeTimeout.multipliedBy(1L << doublings);
+      Duration timeout = flights.isEmpty() ? IDLE_PROBE_TIMEOUT : patience();
       long sentAt = loop.nanoTime();
       probes.send(
           healthRequest(timeout),
@@ -292,18 +404,29 @@ final class Server {
     }
   }
 
+  private Duration patience() {
+    Duration doubled = probeTimeout.multipliedBy(1L << doublings);
+    return leads && doubled.compareTo(LEADERS_PROBE_TIMEOUT) < 0 ? LEADERS_PROBE_TIMEOUT : doubled;
+  }
+
+  /** A follower could only pass requests on to the same silent leader, so that keeps them. */
+  private void suspect() {
+    if (leads && !heard) {
+      doubt();
+    } else {
+      up &= heard;
+    }
+  }
+
   private void probed(HttpResult health) {
     boolean answered = health instanceof HttpResult.Answered;
     up = answered ? isReady(health) : up && heard;
     if (!up && !heard && (!answered || leftWhenUnready)) {
-      int more = Math.min(doublings + 1, MOST_DOUBLINGS);
-      for (Flight flight : List.copyOf(flights)) {
-        if (flight.canGoElsewhere.getAsBoolean() && flights.remove(flight)) {
-          doublings = more;
-          gaveUpAt = loop.nanoTime();
-          flight.done.accept(new HttpResult.Unknown(url + ": it stopped answering"));
-        }
-      }
+      leave();
+    } else if (leads && saysItLeads(health)) {
+      doubted = false;
+    } else if (leads && answered && !heard) {
+      doubt();
     }
     watching = false;
     watch();

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallyway.client.log.DecisionJson;
@@ -114,8 +113,13 @@ public final class LogRoutes {
    * it answers, since the request may have waited through an election.
    */
   private static Response namingLeader(Response response, Replica<?> replica) {
-    Optional<String> leader = replica.leading() ? Optional.empty() : replica.leader();
-    return leader.map(name -> response.withHeader(LEADER_HEADER, name)).orElse(response);
+    if (replica.leading()) {
+      return response;
+    }
+    return replica
+        .leader()
+        .map(name -> response.withHeader(LEADER_HEADER, name))
+        .orElseGet(() -> response.withHeader(Response.NO_LEADER_HEADER, "true"));
   }
 
   /** A rotation waits until every node lists the new key. */

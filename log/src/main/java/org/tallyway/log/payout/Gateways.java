@@ -119,6 +119,7 @@ public final class Gateways {
     Opened opened = byLoop.get(loop);
     if (opened == null || !opened.service().equals(now)) {
       opened = new Opened(now, senders.apply(loop, now));
+      opened.sender().leaveSilentGatewaysSooner();
       byLoop.put(loop, opened);
     }
     return opened.sender();

@@ -14,6 +14,9 @@ public record Response(int status, Map<String, String> headers, byte[] body) {
   /** Present when the node is about to stop, so that callers move on before it refuses them. */
   public static final String LEAVING_HEADER = "tallyway-leaving";
 
+  /** Present when a log node knows of no leader, so that callers look for one. */
+  public static final String NO_LEADER_HEADER = "tallyway-no-leader";
+
   private static final Map<String, String> JSON =
       Map.of("content-type", "application/json", "cache-control", "no-store");
 

@@ -74,6 +74,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private final List<Loop.Timer> timers = new ArrayList<>();
   private @Nullable Leadership leadership;
   private @Nullable HandOver handOver;
+  private long tickDueAt;
   private boolean stopping;
   private boolean stopped;
 
@@ -141,6 +142,7 @@ public final class RaftReplica<R> implements Replica<R> {
     new Donor(seat, world, new StateDirectories(seat.dataDir()), applier, this::sharesHistory)
         .start();
     ReplicaGauges.register(world.metrics(), log, applier, restartRollCall, standing);
+    tickDueAt = world.loop().nanoTime();
     repeat(world.tuning().tick(), this::tick);
     // The board's parties do not trust each other's readings.
     if (seat.role() != Role.BOARD && !seat.isPractice()) {
@@ -441,6 +443,9 @@ public final class RaftReplica<R> implements Replica<R> {
   }
 
   private void tick() {
+    long now = world.loop().nanoTime();
+    placement.notePause(now - tickDueAt);
+    tickDueAt = now + world.tuning().tick().toNanos();
     restartRollCall.tick();
     voter.tick();
     mending.tick();

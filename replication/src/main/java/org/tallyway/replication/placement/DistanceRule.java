@@ -55,7 +55,12 @@ final class DistanceRule {
       long now,
       long elapsed) {
     long own = callers.applyAsLong(self) + survey.leastCommit(self);
-    long gain = own - callers.applyAsLong(best) - survey.leastCommit(best);
+    // Neither callers nor a quorum can be nearer by more than the way there. What callers last said
+    // may be from a moment when this node was too busy to answer.
+    long gain =
+        Math.min(
+            own - callers.applyAsLong(best) - survey.leastCommit(best),
+            2 * survey.distance(self, best));
     long enough = Math.max(LEAST_GAIN_NANOS, own / LEAST_PART);
     if (gain < enough) {
       fartherNanos = 0;

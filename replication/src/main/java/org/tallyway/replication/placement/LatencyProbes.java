@@ -40,8 +40,13 @@ final class LatencyProbes {
   private final Map<String, RecentTimes> trips = new TreeMap<>();
   private final Map<String, Heard> heard = new TreeMap<>();
   private final RecentTimes syncs = new RecentTimes(KEPT);
+  private final RecentTimes pauses = new RecentTimes(KEPT);
+  private final Map<String, Long> answeredUpTo = new TreeMap<>();
+  private long pauseNanos;
+  private long heldUpNanos;
   private long soundedAt;
   private int shortTrips;
+  private long lastSyncNanos;
   private boolean syncing;
   private long syncingSince;
 
@@ -51,13 +56,24 @@ final class LatencyProbes {
     this.links = links;
     this.method = method;
     syncs.add(0);
+    pauses.add(0);
   }
 
   /** With {@code mayRest}, it asks less often while every voter answers at once. */
   void sound(List<String> others, boolean mayRest) {
     trips.keySet().retainAll(others);
+    answeredUpTo.keySet().retainAll(others);
     long now = loop.nanoTime();
     heard.values().removeIf(last -> now - last.at() > UNREACHABLE.toNanos());
+    long unanswered =
+        others.stream()
+            .filter(node -> answeredUpTo.getOrDefault(node, soundedAt) != soundedAt)
+            .count();
+    long forQuorum = 2 * unanswered > others.size() ? now - soundedAt : 0;
+    heldUpNanos =
+        Math.max(Math.max(forQuorum, pauseNanos), Math.max(syncOwedFor().toNanos(), lastSyncNanos));
+    pauses.add(pauseNanos);
+    pauseNanos = 0;
     timeDisk(now);
     if (mayRest
         && shortTrips == others.size()
@@ -76,16 +92,30 @@ final class LatencyProbes {
     }
   }
 
+  /** Takes the time by which a timer of this node's was late. */
+  void notePause(long nanos) {
+    pauseNanos = Math.max(pauseNanos, nanos);
+  }
+
+  /** The longest wait for the disk, the processor or a quorum between the last two soundings. */
+  long heldUpJustNow() {
+    return heldUpNanos;
+  }
+
   List<Reading.Trip> trips() {
     return trips.entrySet().stream()
         .map(to -> new Reading.Trip(to.getKey(), to.getValue().least(), to.getValue().usual()))
         .toList();
   }
 
-  /** A sync that outlasts the kept times would otherwise seem quick whenever it has just begun. */
+  /**
+   * An entry's usual wait on this node. A sync that outlasts the kept times would otherwise seem
+   * quick whenever it has just begun.
+   */
   long sync() {
     long last = log.recentSyncNanos();
-    return Math.max(syncs.usual(), last > Placement.PERIOD.toNanos() ? last : 0);
+    return Math.max(
+        Math.max(syncs.usual(), pauses.usual()), last > Placement.PERIOD.toNanos() ? last : 0);
   }
 
   /** For how long the disk has owed the sync that is being timed. */
@@ -105,6 +135,7 @@ final class LatencyProbes {
     boolean answered = false;
     if (result instanceof RpcResult.Reply(byte[] body)) {
       answered = true;
+      answeredUpTo.put(node, sentAt);
       shortTrips += sentAt == soundedAt && now - sentAt < SHORT_NANOS ? 1 : 0;
       heard.put(node, new Heard(Decoder.parse(body, Reading::decode), now));
     }
@@ -123,7 +154,8 @@ final class LatencyProbes {
     log.afterSync(
         () -> {
           syncing = false;
-          syncs.add(loop.nanoTime() - now);
+          lastSyncNanos = loop.nanoTime() - now;
+          syncs.add(lastSyncNanos);
         });
   }
 }

@@ -124,6 +124,11 @@ public final class Placement {
     return reading != null && reading.listed().contains(node);
   }
 
+  /** Takes the time by which a timer on the replica's loop was late. */
+  public void notePause(long nanos) {
+    latencyProbes.notePause(nanos);
+  }
+
   public void noteCommand(int bytes) {
     unreviewedBytes += bytes;
   }
@@ -200,6 +205,7 @@ public final class Placement {
 
   private boolean isBetter(Survey survey, String best, long now, long elapsed) {
     long callersLose = callers.distanceTo(best, survey) - callers.distanceTo(self, survey);
+    slowness.noteHoldUp(latencyProbes.heldUpJustNow() - survey.usualCommit(best));
     if (slowness.review(survey, self, best, callersLose, load, elapsed)) {
       slowness.handedOver(survey, self, now);
       announce("slow", survey, best);

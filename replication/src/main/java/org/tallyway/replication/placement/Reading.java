@@ -10,7 +10,7 @@ import org.tallyway.replication.model.Members;
 /**
  * What one replica has lately measured. Times are in nanoseconds.
  *
- * @param sync how long an entry usually waits for its disk
+ * @param sync how long an entry usually waits for its disk or its processor
  * @param provenLoad the most bytes a second under which it has led without being slow
  * @param gaveUp whether it gave up the lead for being slow, not long ago
  * @param resting whether it should not be handed the lead yet

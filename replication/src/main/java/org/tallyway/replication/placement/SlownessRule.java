@@ -15,6 +15,14 @@ final class SlownessRule {
   /** Longer than one pause stays in the readings. */
   private static final long PATIENCE_NANOS = Duration.ofMillis(1200).toNanos();
 
+  /**
+   * A leader that is held up this much in so many reviews running has had no mere pause. Its
+   * callers fall further behind all the while, so it does not wait for the readings to show that.
+   */
+  private static final long GRAVE_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final int GRAVE_REVIEWS = 4;
+
   /** On a busy shared machine every node waits, and one always happens to wait least. */
   private static final int GAIN_OVER_STRAIN = 4;
 
@@ -31,6 +39,7 @@ final class SlownessRule {
   private long provenLoad;
   private long provenThisTerm;
   private long slowNanos;
+  private int graveReviews;
   private long restsUntil;
   private long gaveUpUntil;
 
@@ -56,6 +65,11 @@ final class SlownessRule {
     return now - restsUntil < 0;
   }
 
+  /** Before each review: how much longer the leader has just waited than its best rival would. */
+  void noteHoldUp(long nanos) {
+    graveReviews = nanos >= GRAVE_NANOS ? graveReviews + 1 : 0;
+  }
+
   /**
    * Takes a leader's review, {@code elapsed} after the last, and says whether to hand over.
    *
@@ -71,7 +85,8 @@ final class SlownessRule {
             && load >= LEAST_LOAD
             && isBearable(load, survey);
     slowNanos = Math.clamp(slowNanos + (slow ? elapsed : -elapsed), 0, PATIENCE_NANOS);
-    return slowNanos == PATIENCE_NANOS;
+    return slowNanos == PATIENCE_NANOS
+        || (slow && graveReviews >= GRAVE_REVIEWS && survey.strain(best) < LEAST_GAIN_NANOS);
   }
 
   /** Keeps the lead from coming straight back, since a follower's slowness may not show. */
@@ -88,12 +103,14 @@ final class SlownessRule {
       giveUp(now);
     }
     slowNanos = 0;
+    graveReviews = 0;
     provenThisTerm = 0;
     wellLoads = new RecentTimes(LOADS_FOR_PROOF);
   }
 
   private void giveUp(long now) {
     slowNanos = 0;
+    graveReviews = 0;
     gaveUpUntil = now + rest.nanos(now);
     restsUntil = gaveUpUntil;
     rest.happened(now);

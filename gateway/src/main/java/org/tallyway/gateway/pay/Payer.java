@@ -384,7 +384,8 @@ final class Payer {
     BankDesk bank = served.desk();
     long askedAt = world.loop().nanoTime();
     var attempt = new Attempt(payment.reference, rival.attempt());
-    if (RivalWaits.forResending(payment, rival, bank).isOverdue() && !bank.isDue(attempt, payment.payable)) {
+    if (RivalWaits.forResending(payment, rival, bank).isOverdue()
+        && !bank.isDue(attempt, payment.payable)) {
       payment.finishUnsettled(false);
     } else if (!rivalWaits.beforeAsking(payment, rival, bank)) {
       bank.enquireAbout(

@@ -158,6 +158,22 @@ class PlacementTest {
     assertThat(sites.leader()).isEqualTo("n4");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"LINK", "DISK"})
+  void aGravelySlowLeaderIsReplacedWithinASecond(Slowness slowness) {
+    var sites = new ThreeSites(13);
+    sites.betweenSites = Duration.ZERO;
+    String slow = sites.settledIn(0).leader();
+    if (slowness == Slowness.LINK) {
+      sites.handicaps.put(slow, () -> Duration.ofMillis(100));
+    } else {
+      sites.rig.life(slow).syncTime = Duration.ofMillis(400);
+    }
+    sites.run(1);
+
+    assertThat(sites.leader()).isNotEqualTo(slow);
+  }
+
   @Test
   void theLeadComesBackOnceADelayIsOverAndNotBefore() {
     var sites = new ThreeSites(5).settledIn(2);

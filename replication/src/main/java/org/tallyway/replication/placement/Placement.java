@@ -154,6 +154,9 @@ public final class Placement {
       callers.forget();
       slowness.forgetTerm(now);
       distance.forgetTerm();
+      if (slowness.isResting(now) && !log.blank()) {
+        slowness.reviewRest(survey(), self, now);
+      }
       return Optional.empty();
     }
     Survey survey = survey();

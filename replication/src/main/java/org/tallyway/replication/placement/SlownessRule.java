@@ -41,6 +41,7 @@ final class SlownessRule {
   private long slowNanos;
   private int graveReviews;
   private long restsUntil;
+  private long plainDelayNanos = Long.MAX_VALUE;
   private long gaveUpUntil;
 
   SlownessRule(long now) {
@@ -93,6 +94,16 @@ final class SlownessRule {
   void handedOver(Survey survey, String self, long now) {
     giveUp(now);
     if (survey.strain(self) < LEAST_GAIN_NANOS) {
+      restsUntil = now + SHORT_REST_NANOS;
+    } else {
+      plainDelayNanos = survey.leastCommit(self) + LEAST_GAIN_NANOS;
+    }
+  }
+
+  /** A plain delay passes for strain until it has lasted through all of the readings. */
+  void reviewRest(Survey survey, String self, long now) {
+    if (survey.leastCommit(self) >= plainDelayNanos && survey.strain(self) < LEAST_GAIN_NANOS) {
+      plainDelayNanos = Long.MAX_VALUE;
       restsUntil = now + SHORT_REST_NANOS;
     }
   }

@@ -580,6 +580,21 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/payments/follow:
+    post:
+      tags: [gateway]
+      summary: The outcomes of payments in flight, after asking the banks about those whose gateway is lost
+      description: The log makes this call by itself, for repeated cash-outs. `at_bank` then means that a gateway or the bank is at work on it.
+      security: [gateway: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
+            example: {slots: [{lane: 0, slot: 5}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/payments/{lane}/{slot}:
     get:
       tags: [gateway]

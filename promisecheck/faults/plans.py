@@ -56,7 +56,7 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "kill-thrice": processes.kill_thrice,
     "kill-with-gateways": processes.kill_with_gateways,
     "far-apart": distance.far_apart,
-    "freeze": stalling.freeze,
+    "suspend": stalling.suspend,
     "crash": stalling.crash,
     "slow-disk": stalling.slow_disk,
     "slow-processor": stalling.slow_processor,
@@ -170,9 +170,9 @@ WIDE, FIVE = Shape(lanes=2, shards=2), Shape(replicas=5)
 BANK_FAULTS = each("down slow lose-replies", "bank")
 GROWTH_STEPS = "add-lanes add-shards add-bank replace-party add-lanes add-shards retire-bank"
 STALLS = {
-    "frozen-log": ["freeze:log-leader"],
-    "frozen-ledger": ["freeze:ledger-leader"],
-    "frozen-gateway": ["freeze:gateway-busy"],
+    "frozen-log": ["suspend:log-leader"],
+    "frozen-ledger": ["suspend:ledger-leader"],
+    "frozen-gateway": ["suspend:gateway-busy"],
     "lost-site": each("cut-site split-site", "log-leader"),
     "one-slow-disk": each("slow-disk", f"{LEADERS} {STATEFUL}"),
     "one-slow-processor": each("slow-processor", f"{LEADERS} gateway-busy {STATEFUL}"),

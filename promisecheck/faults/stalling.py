@@ -29,7 +29,7 @@ def spread_over_sites(deployment: Deployment, net: Isolation) -> None:
     net.delay([rule for pair in pairs for rule in net.packets(*pair)], ONE_WAY_BETWEEN_SITES_MS)
 
 
-def freeze(trial: Trial) -> None:
+def suspend(trial: Trial) -> None:
     with trial.frozen(trial.victims()):
         time.sleep(LOST_S)
 

@@ -32,6 +32,7 @@ import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.gateway.doubt.LogKeys;
 import org.tallyway.gateway.doubt.ReturnFeed;
 import org.tallyway.gateway.doubt.Ruling;
+import org.tallyway.gateway.doubt.UnderWay;
 import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.WarmUp;
@@ -143,6 +144,7 @@ public final class GatewayRoutes {
         call -> serveList(call, cancellationForm, payments -> payments::cancel));
     routes.get("/v1/payments/{lane}/{slot}", Access.TOKEN, call -> atSlot(call, this::state));
     routes.post("/v1/payments/outcomes", Access.TOKEN, this::outcomes);
+    routes.post("/v1/payments/follow", Access.TOKEN, this::follow);
     routes.post("/v1/payments/park", Access.TOKEN, call -> park(call, true));
     routes.post("/v1/payments/unpark", Access.TOKEN, call -> park(call, false));
     routes.get("/v1/banks", Access.TOKEN, this::banks);
@@ -251,6 +253,13 @@ public final class GatewayRoutes {
   private void outcomes(Exchange call) {
     LedgerApi ledger = core(call).world().ledger();
     OUTCOMES.handler((slots, done) -> LedgerOutcomes.read(ledger, slots, done)).accept(call);
+  }
+
+  private void follow(Exchange call) {
+    Gateway core = core(call);
+    OUTCOMES
+        .handler((slots, done) -> UnderWay.follow(core.world(), core.settler(), slots, done))
+        .accept(call);
   }
 
   private void park(Exchange call, boolean parked) {

@@ -67,8 +67,8 @@ public interface LedgerApi extends OutcomeReader {
   /** Tells every replica that this gateway is waiting for these slots' banks. It may be lost. */
   void attend(int shard, List<SlotId> slots);
 
-  /** Those of the slots that have no claim which a gateway attends. It only paces payments. */
-  void unattended(int shard, List<SlotId> slots, Consumer<Optional<List<SlotId>>> done);
+  /** These slots' claims whose gateways seem to be lost. It only paces enquiries. */
+  void unattended(int shard, List<SlotId> slots, Consumer<Optional<List<OpenClaim>>> done);
 
   /** Records a return, if the payment was executed, and says how it stands afterwards. */
   void returned(Return word, Consumer<Optional<PaymentReport>> done);

@@ -162,8 +162,8 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
-  public void unattended(int shard, List<SlotId> slots, Consumer<Optional<List<SlotId>>> done) {
-    call(shard, LedgerMethods.UNATTENDED, LedgerWire.SLOTS.encode(slots), LedgerWire.SLOTS, done);
+  public void unattended(int shard, List<SlotId> slots, Consumer<Optional<List<OpenClaim>>> done) {
+    call(shard, LedgerMethods.UNATTENDED, LedgerWire.SLOTS.encode(slots), LedgerWire.DOUBTS, done);
   }
 
   @Override

@@ -788,7 +788,7 @@ public final class Ledger implements AutoCloseable {
     read(
         request,
         LedgerWire.SLOTS,
-        LedgerWire.SLOTS,
+        LedgerWire.DOUBTS,
         (state, slots) -> state.openClaims().unattended(slots));
   }
 

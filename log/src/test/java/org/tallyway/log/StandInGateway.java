@@ -138,7 +138,7 @@ final class StandInGateway {
               "results",
               Json.parse(request.body()).list("receipts", this::cancel),
               PaymentReply::write);
-      case "/v1/payments/outcomes" -> reportsOn(request, _ -> {});
+      case "/v1/payments/outcomes", "/v1/payments/follow" -> reportsOn(request, _ -> {});
       case "/v1/payments/park" -> reportsOn(request, parked::add);
       case "/v1/payments/unpark" -> reportsOn(request, parked::remove);
       default -> new byte[0];

@@ -163,7 +163,7 @@ final class PaperLedger implements LedgerApi {
   }
 
   @Override
-  public void unattended(int shard, List<SlotId> slots, Consumer<Optional<List<SlotId>>> done) {
+  public void unattended(int shard, List<SlotId> slots, Consumer<Optional<List<OpenClaim>>> done) {
     throw new UnsupportedOperationException("only gateways wait for claims");
   }
 

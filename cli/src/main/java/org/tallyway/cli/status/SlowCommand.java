@@ -29,7 +29,7 @@ import picocli.CommandLine.Mixin;
       "Show where payouts have lately been slow, by second, node, stage and bank.",
       "It needs only the trust file, and exits with 1 if a node gave no answer."
     },
-    footer = "  tallyway slow | tail -40")
+    footer = "  tallyway slow --trust trust.json")
 public final class SlowCommand extends Subcommand {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 

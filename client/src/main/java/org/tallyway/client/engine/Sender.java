@@ -246,6 +246,14 @@ public final class Sender {
     new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
   }
 
+  /**
+   * For the log: their outcomes, once the banks have been asked about claims that nobody attends.
+   */
+  public void follow(List<SlotId> slots, Duration patience, Progress<PaymentReport> progress) {
+    var api = new OutcomesApi("/v1/payments/follow", outcomes.gateways(), outcomes.token());
+    new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
+  }
+
   private void checkIdleLogs() {
     long now = loop.nanoTime();
     if (now - logsCheckedAt >= LOG_CHECK_NANOS) {

@@ -53,7 +53,7 @@ final class Payer {
     claimConditions = new ClaimConditions(world);
     prover = new Prover(world.loop(), world.archive());
     presenter = new Presenter(world);
-    rivalWaits = new RivalWaits(world, this::advance, this::conclude);
+    rivalWaits = new RivalWaits(world.loop(), this::advance, this::conclude);
     this.claimHeartbeat = claimHeartbeat;
   }
 

@@ -38,12 +38,10 @@ final class RivalWaits {
   private final Loop loop;
   private final Consumer<Payment> presentAgain;
   private final Conclusion conclusion;
-  private final AttendedRivals attended;
   private int awaitingRivals;
 
-  RivalWaits(World world, Consumer<Payment> presentAgain, Conclusion conclusion) {
-    loop = world.loop();
-    attended = new AttendedRivals(loop, world.ledger(), Bank.PATIENCE, presentAgain);
+  RivalWaits(Loop loop, Consumer<Payment> presentAgain, Conclusion conclusion) {
+    this.loop = loop;
     this.presentAgain = presentAgain;
     this.conclusion = conclusion;
   }
@@ -52,13 +50,6 @@ final class RivalWaits {
    * Waits without asking the bank if the rival is slow and its gateway alive, and says if it does.
    */
   boolean beforeAsking(Payment payment, OpenClaim rival, BankDesk bank) {
-    if (isAwaitedPayout(payment, bank)
-        && rival.attention() == OpenClaim.Attention.ATTENDED
-        && mayWait(payment, bank)) {
-      payment.onGrant.run();
-      attended.await(payment);
-      return true;
-    }
     boolean waits = payment.waits >= BRIEF_WAITS && !rival.isUnattended() && mayWait(payment, bank);
     if (waits) {
       awaitRival(payment);

@@ -8,6 +8,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.gateway.doubt.UnderWay;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
 
 /**
@@ -21,19 +25,39 @@ class InFlightTest {
   private final List<Receipt> batch = keyed.issue(PAYOUTS, "A1");
 
   @Test
-  void whatAWorkingGatewayHasIsWaitedForWithoutAWordToItsBank() {
+  void whatAWorkingGatewayHasIsFollowedWithoutAWordToItsBank() {
     sendToABankThatTakes(3000);
     long requests = requestsAtTheBank();
 
-    assertThat(millisUntilAll("already_spent", new SentBatch(side, 1, batch))).isLessThan(3200);
+    assertThat(followedAfter(2500)).containsOnly(PaymentOutcome.AT_BANK);
+    assertThat(followedAfter(600)).containsOnly(PaymentOutcome.PAID);
     // The gateways may have listed the returns meanwhile.
     assertThat(requestsAtTheBank() - requests).isLessThanOrEqualTo(PaymentSide.GATEWAYS);
-    assertThat(keyed.executions()).isEqualTo(PAYOUTS);
+  }
+
+  @Test
+  void followingSettlesWhatALostGatewaysBankHasExecuted() {
+    sendToABankThatTakes(800);
+    side.loopOf(0).pause();
+
+    assertThat(followedAfter(400)).containsOnly(PaymentOutcome.AT_BANK);
+    assertThat(followedAfter(400)).containsOnly(PaymentOutcome.PAID);
+  }
+
+  @Test
+  void followingSendsNothingAndShowsWhatMustBePresented() {
+    assertThat(followedAfter(0)).containsOnly(PaymentOutcome.NOT_SENT);
+    keyed.connecting = new ArrayList<>();
+    sendToABankThatTakes(800);
+    side.loopOf(0).pause();
+
+    assertThat(followedAfter(400)).containsOnly(PaymentOutcome.IN_DOUBT);
+    assertThat(keyed.executions()).isZero();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1000})
-  void whatALostGatewayLeftAtTheBankIsFollowedToItsEnd(int lostAfterMillis) {
+  void whatALostGatewayLeftAtTheBankIsWaitedForWhenPresented(int lostAfterMillis) {
     sendToABankThatTakes(3000);
     side.outside.schedule(Duration.ofMillis(lostAfterMillis), side.loopOf(0)::pause);
 
@@ -74,6 +98,19 @@ class InFlightTest {
     var first = new SentBatch(side, 0, batch);
     side.runFor(Duration.ofMillis(100));
     assertThat(first.taken).isTrue();
+  }
+
+  private List<PaymentOutcome> followedAfter(int millis) {
+    side.runFor(Duration.ofMillis(millis));
+    List<SlotId> slots = batch.stream().map(each -> SlotId.of(each.publicPart())).toList();
+    return side
+        .clock
+        .await(
+            side.<List<PaymentReport>>on(
+                1, (core, done) -> UnderWay.follow(core.world(), core.settler(), slots, done)))
+        .stream()
+        .map(PaymentReport::outcome)
+        .toList();
   }
 
   private long requestsAtTheBank() {

@@ -51,16 +51,18 @@ public final class OpenClaims {
     attendance.note(slots, nanoTime.getAsLong());
   }
 
-  /** Those of the slots that have no claim which a gateway attends. */
-  public List<SlotId> unattended(List<SlotId> slots) {
+  /** These slots' claims whose gateways seem to be lost, and whose banks may be asked now. */
+  public List<OpenClaim> unattended(List<SlotId> slots) {
     long now = nanoTime.getAsLong();
-    List<SlotId> found = new ArrayList<>();
+    List<OpenClaim> found = new ArrayList<>();
     for (SlotId slot : slots) {
       WholeClaim claim = store.page(slot.run()).whole(slot.offset());
-      if (claim == null
-          || !claim.isHeld()
-          || grace.attention(slot, claim, now) != OpenClaim.Attention.ATTENDED) {
-        found.add(slot);
+      if (claim != null
+          && claim.isHeld()
+          && !AttemptNumber.isForgotten(claim.attempt())
+          && grace.attention(slot, claim, now) != OpenClaim.Attention.ATTENDED
+          && takeTurnToAsk(slot, claim.bank())) {
+        found.add(describe(slot, claim));
       }
     }
     return found;

@@ -12,6 +12,7 @@ import org.tallyway.log.book.Tracked;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
 
@@ -76,6 +77,8 @@ final class Asks {
                 tracked.filter(had -> had.asked() || had.isFinished()).isPresent()
                     ? NoReceiptResults.lookUp(id, Decisions.LOOK_UP)
                     : NoReceiptResults.outsideBatch(id));
+      } else if (tracked.filter(this::isOnItsWay).isPresent()) {
+        asking.ticket().finish(OnItsWay.of(asking.whole()));
       } else if (tracked
           .filter(had -> (had.asked() && rules.barsRepeat(had)) || had.hasGoneOut())
           .isPresent()) {
@@ -89,6 +92,15 @@ final class Asks {
     if (!news.isEmpty()) {
       loop.execute(() -> submit(news));
     }
+  }
+
+  private boolean isOnItsWay(Tracked had) {
+    return had.asked()
+        && (had.outcome() == PaymentOutcome.AT_BANK || !(had.handedBack() || had.hasGoneOut()))
+        && !rules.barsRepeat(had)
+        && !had.awaitsRef()
+        && !had.withheld()
+        && !rules.isOlder(had, rules.firstTry());
   }
 
   private void submit(List<Asking> askings) {

@@ -177,7 +177,7 @@ final class NoReceiptResults {
     return result instanceof DecisionResult.Retry retry ? leaderChanged(retry.id()) : result;
   }
 
-  static DecisionResult lookUp(String id, String reason) {
+  static DecisionResult.Unknown lookUp(String id, String reason) {
     return new DecisionResult.Unknown(
         id, reason, "The payout is logged. Send it again, or look it up by its id.");
   }

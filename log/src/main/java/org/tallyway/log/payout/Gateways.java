@@ -31,6 +31,7 @@ import org.tallyway.runtime.http.Problem;
 public final class Gateways {
   static final Duration QUERY_PATIENCE = Duration.ofSeconds(3);
 
+  static final Duration FOLLOW_PATIENCE = Duration.ofSeconds(2);
   private static final Duration REVIEW = Duration.ofSeconds(1);
   private static final Duration SILENCE = Duration.ofMillis(300);
   private static final int MOST_ASKED = 3;
@@ -133,6 +134,16 @@ public final class Gateways {
   void reports(
       Loop loop, List<SlotId> slots, Duration patience, Consumer<List<PaymentReport>> done) {
     ask(loop, slots, patience, progress -> from(loop).outcomes(slots, patience, progress), done);
+  }
+
+  /** The same, except that {@code AT_BANK} means that a gateway or a bank is at work on it. */
+  void follow(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
+    ask(
+        loop,
+        slots,
+        FOLLOW_PATIENCE,
+        progress -> from(loop).follow(slots, FOLLOW_PATIENCE, progress),
+        done);
   }
 
   /** The same, once the ledger has parked the slots, or has lifted that. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -19,6 +20,7 @@ import org.tallyway.log.book.Origin;
 import org.tallyway.log.brakes.CurrentClearing;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.Intake;
+import org.tallyway.log.issue.OnItsWay;
 import org.tallyway.log.issue.Purpose;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.EarlierLanes;
@@ -26,6 +28,7 @@ import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Stage;
@@ -44,6 +47,7 @@ public final class Payouts {
   private static final int MAX_BULK_WAITING = 20_000;
   private static final Duration BULK_PATIENCE = Duration.ofSeconds(10);
 
+  private static final Duration LONGEST_FOLLOWING = Duration.ofSeconds(20);
   private static final Set<String> REPEATS = Set.of(Decisions.LOOK_UP, Decisions.LOOK_UP_FIRST);
 
   private final PayoutWorld world;
@@ -229,6 +233,18 @@ public final class Payouts {
       return new Request(loop, urgency, began, deadline, some, Optional.of(some));
     }
 
+    /** Leaves time for the last question, and then for the careful path. */
+    long lastFollowing() {
+      return began
+          + Math.min(
+              deadline - began - Gateways.FOLLOW_PATIENCE.plus(Gateways.QUERY_PATIENCE).toNanos(),
+              LONGEST_FOLLOWING.toNanos());
+    }
+
+    boolean mayWaitForBanks() {
+      return urgency.instant() && loop.nanoTime() - lastFollowing() < 0;
+    }
+
     boolean follows(int index) {
       return followers.isPresent() && followers.get().has(index);
     }
@@ -256,6 +272,7 @@ public final class Payouts {
     var order = new PayoutOrder(genesis, request.sink());
     List<Courier.Load> loads = new ArrayList<>(results.size());
     Map<Integer, DecisionResult.Unknown> repeats = new TreeMap<>();
+    SortedMap<Integer, DecisionResult.Issued> inFlight = new TreeMap<>();
     for (int i = 0; i < results.size(); i++) {
       switch (results.get(i)) {
         case DecisionResult.Issued issued -> {
@@ -269,10 +286,40 @@ public final class Payouts {
             request.sink().put(i, PayoutOrder.uncleared(genesis, pending));
         case DecisionResult.Unknown unknown when REPEATS.contains(unknown.reason()) ->
             repeats.put(i, unknown);
+        case DecisionResult.Unknown unknown when OnItsWay.is(unknown) -> {
+          DecisionResult.Issued payout = OnItsWay.read(unknown);
+          if (request.follows(i) || !request.mayWaitForBanks()) {
+            repeats.put(i, OnItsWay.toLookUp(payout));
+          } else {
+            inFlight.put(i, payout);
+          }
+        }
         case DecisionResult other -> request.sink().put(i, new PayoutResult.NotLogged(other));
       }
     }
     carry(request, order, loads, world.rules().maxAge());
+    lookUp(request, repeats);
+    if (!inFlight.isEmpty()) {
+      follow(request, inFlight);
+    }
+  }
+
+  private void follow(Request request, SortedMap<Integer, DecisionResult.Issued> inFlight) {
+    new RepeatsInFlight(
+            world.gateways(),
+            request.loop(),
+            request.lastFollowing(),
+            (place, payout) ->
+                request.sink().put(place, PayoutOrder.logged(genesis, payout, PaymentOutcome.PAID)),
+            others -> {
+              Map<Integer, DecisionResult.Unknown> repeats = new TreeMap<>();
+              others.forEach((place, payout) -> repeats.put(place, OnItsWay.toLookUp(payout)));
+              lookUp(request, repeats);
+            })
+        .follow(inFlight);
+  }
+
+  private void lookUp(Request request, Map<Integer, DecisionResult.Unknown> repeats) {
     if (!repeats.isEmpty()) {
       boolean hurried =
           request.deadline() - request.loop().nanoTime() < Gateways.QUERY_PATIENCE.toNanos();

@@ -1,0 +1,113 @@
+package org.tallyway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.runtime.flow.Urgency;
+
+/** A leader dies with a cash-out at a gateway, and the engine repeats it at the next. */
+class RepeatsInFlightTest {
+  private final Rig rig = PlainPathTest.roomyRig(1);
+  private final List<PayoutResult> results = new ArrayList<>();
+  private final DecisionResult.Issued issued;
+
+  RepeatsInFlightTest() {
+    rig.gateway.takesNoPayments = true;
+    send(0, Rig.decision("a"), 30);
+    rig.run(0.1);
+    issued = (DecisionResult.Issued) new Caller(rig).decide(rig.node(0), Rig.decision("a"));
+    ledgerSays(PaymentOutcome.AT_BANK);
+    rig.node(0).crash();
+    rig.gateway.takesNoPayments = false;
+    rig.node(1).lead();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void itIsAnsweredWithItsReceiptOnceItsBankHasPaidAndIsNotPresented(int node) {
+    send(node, Rig.decision("a"), 30);
+    rig.run(3);
+    assertThat(results).isEmpty();
+
+    ledgerSays(PaymentOutcome.PAID);
+    rig.run(0.35);
+    assertThat(answer().isExecuted()).isTrue();
+    assertThat(answer().issued()).isEqualTo(issued);
+    assertThat(rig.gateway.presented).isZero();
+  }
+
+  @Test
+  void soItIsIfTheNewLeaderHasAlreadyAskedAboutIt() {
+    rig.run(2);
+    itIsAnsweredWithItsReceiptOnceItsBankHasPaidAndIsNotPresented(1);
+  }
+
+  @Test
+  void oneThatNeverLeftIsSentAtOnce() {
+    rig.gateway.reports.clear();
+    send(1, Rig.decision("a"), 30);
+    rig.run(0.1);
+
+    assertThat(answer().isExecuted()).isTrue();
+    assertThat(rig.gateway.paidSlots).containsExactly(issued.slot());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"returned", "rejected", "cancelled"})
+  void anyOtherEndIsToldAsItIs(String outcome) {
+    send(1, Rig.decision("a"), 30);
+    rig.run(1);
+    ledgerSays(PaymentOutcome.of(outcome));
+    rig.run(1);
+
+    assertThat(answer().outcome().code()).isEqualTo(outcome);
+  }
+
+  @Test
+  void otherContentUnderItsIdIsRefused() {
+    send(1, Rig.decision("a", 1, 999), 30);
+    rig.run(0.5);
+
+    assertThat(results).singleElement().isInstanceOf(PayoutResult.NotLogged.class);
+  }
+
+  @Test
+  void itsCallerHearsWithinItsWait() {
+    rig.gateway.takesNoPayments = true;
+    send(1, Rig.decision("a"), 8);
+    rig.run(8.1);
+
+    assertThat(answer().outcome()).isEqualTo(PaymentOutcome.AT_BANK);
+  }
+
+  private void ledgerSays(PaymentOutcome outcome) {
+    rig.gateway.reports.put(issued.slot(), PaymentReport.of(outcome));
+  }
+
+  private PayoutResult.Logged answer() {
+    assertThat(results).hasSize(1);
+    return (PayoutResult.Logged) results.getFirst();
+  }
+
+  private void send(int node, Decision decision, int waitSeconds) {
+    RigNode at = rig.node(node);
+    at.core
+        .payouts()
+        .pay(
+            at.loop,
+            List.of(decision),
+            Urgency.INSTANT,
+            Duration.ofSeconds(waitSeconds),
+            (_, result) -> results.add(result));
+  }
+}

@@ -82,6 +82,21 @@ public final class Steward {
         && loop.nanoTime() - startedAt > WAIT_BEFORE_FORCE.toNanos()
         && hosts(Role.WATCH).stream().allMatch(Host::hasLostADisk)) {
       resume(leader);
+    } else if (state == ShardState.SERVING && ruling) {
+      send(Request.get(leader.node().url(), "/health", PERIOD), its -> vouchIfAsked(leader, its));
+    }
+  }
+
+  /** A shard that has no mark on the board cannot tell that it lost no return. */
+  private void vouchIfAsked(Host leader, JsonValue health) {
+    if (health.has("concerns")
+        && health.list("concerns", JsonValue::text).stream()
+            .anyMatch(concern -> concern.contains("--returns-recorded"))) {
+      journal.note("vouched for the returns", leader);
+      send(
+          Request.post(
+              leader.node().url(), ShardState.RETURNS_RECORDED_PATH, Json.object(_ -> {}), PERIOD),
+          _ -> {});
     }
   }
 

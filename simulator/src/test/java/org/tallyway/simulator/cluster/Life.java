@@ -1,5 +1,6 @@
 package org.tallyway.simulator.cluster;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.marks.RosterMarks;
 import org.tallyway.objects.HttpPeer;
@@ -28,6 +30,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.testkit.MemoryDisk;
@@ -150,11 +153,20 @@ final class Life {
   }
 
   Routes listen(BooleanSupplier ready) {
+    return listen(ready, List::of);
+  }
+
+  Routes listen(BooleanSupplier ready, Supplier<List<String>> concerns) {
+    Json.Fields health =
+        out -> {
+          out.writeBooleanField("leader", host.leads());
+          Json.writeList(out, "concerns", concerns.get(), JsonGenerator::writeString);
+        };
     Routes routes = cluster.http.listen(host.name(), loop);
     routes.get(
         "/health",
         Routes.Access.PUBLIC,
-        call -> call.respond(Response.json(ready.getAsBoolean() ? 200 : 503, new byte[0])));
+        call -> call.respond(Response.json(ready.getAsBoolean() ? 200 : 503, Json.object(health))));
     return routes;
   }
 

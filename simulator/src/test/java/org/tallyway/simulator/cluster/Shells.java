@@ -260,7 +260,8 @@ final class Shells {
                 () -> life.host.heard().nodes(Role.BOARD).stream().map(Node::name).toList(),
                 life.random,
                 life.metrics));
-    new ShardRoutes(ledger, () -> life.host.heard().lanes()).addTo(life.listen(() -> true));
+    new ShardRoutes(ledger, () -> life.host.heard().lanes())
+        .addTo(life.listen(() -> true, () -> ledger.health().concerns()));
   }
 
   static void gateway(Life life) {

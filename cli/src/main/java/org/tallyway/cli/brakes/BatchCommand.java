@@ -99,7 +99,7 @@ public final class BatchCommand extends Group {
   @Command(
       name = "cancel",
       description = "Cancel all of a batch that has not left for a bank, and say how many had.",
-      footer = "  tallyway batch cancel week-01 --reason 'wrong rates'")
+      footer = "  tallyway batch cancel week-01")
   static final class Cancel extends OfBatch {
     @Mixin private ReasonOption reason = new ReasonOption();
 

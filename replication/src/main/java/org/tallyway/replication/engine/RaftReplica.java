@@ -418,7 +418,9 @@ public final class RaftReplica<R> implements Replica<R> {
 
   /** A quorum of replaced replicas would confirm a state of the past. */
   private void confirm(long nonce, LongConsumer then) {
-    if (nonce == ONLY_CONTACT || !mayBeReplaced()) {
+    if (nonce == ONLY_CONTACT) {
+      asLeader(leader -> leader.confirmInTime(then));
+    } else if (!mayBeReplaced()) {
       asLeader(leader -> leader.confirm(then));
     }
   }

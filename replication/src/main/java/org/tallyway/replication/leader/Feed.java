@@ -126,6 +126,7 @@ final class Feed {
 
   /** Sends no entries. A follower that has missed a message rejects it, which resends the rest. */
   void heartbeat(boolean urgent) {
+    restedTicks = 0;
     skipIfForgotten();
     lastSerial = sender.append(node, next - 1, List.of(), urgent);
     toldCommit = log.commitIndex();

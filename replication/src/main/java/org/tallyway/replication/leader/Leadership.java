@@ -150,9 +150,7 @@ public final class Leadership {
    * this node still leads. It never calls back if they do not.
    */
   public void confirm(LongConsumer done) {
-    if (reads.size() < MAX_WAITING_READS) {
-      reads.add(new Read(serial, Math.max(firstIndex, log.commitIndex()), done));
-    }
+    confirmInTime(done);
     if (!heartbeatScheduled) {
       heartbeatScheduled = true;
       loop.execute(
@@ -160,6 +158,13 @@ public final class Leadership {
             heartbeatScheduled = false;
             feeds.values().forEach(feed -> feed.heartbeat(true));
           });
+    }
+  }
+
+  /** The same, by the messages that would be sent anyway. */
+  public void confirmInTime(LongConsumer done) {
+    if (reads.size() < MAX_WAITING_READS) {
+      reads.add(new Read(serial, Math.max(firstIndex, log.commitIndex()), done));
     }
     count();
   }

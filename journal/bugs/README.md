@@ -349,6 +349,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [silent-first-node-stalls-commands](silent-first-node-stalls-commands.md) | One frozen node stalled a cancellation for 30 s |
 | [silent-lane-counts-as-upgraded](silent-lane-counts-as-upgraded.md) | `amend submit` counted a log node that it could not reach as upgraded |
 | [sleeping-gateway-sends-after-ruling](sleeping-gateway-sends-after-ruling.md) | A gateway whose machine had slept could send after a ruling |
+| [slow-backlog-moves-the-lead](slow-backlog-moves-the-lead.md) | A group whose disks were all behind changed its leader for nothing |
 | [slow-clock-resends-expired-key](slow-clock-resends-expired-key.md) | A slow clock sent an expired idempotency key again |
 | [slow-disk-blocks-every-election](slow-disk-blocks-every-election.md) | One slow disk blocked every election, and an honest operator lost the bond |
 | [slow-first-status-fails-a-receipt](slow-first-status-fails-a-receipt.md) | A sound receipt was "not verified" while the first status was slow |

@@ -113,7 +113,8 @@ final class LatencyProbes {
    * quick whenever it has just begun.
    */
   long sync() {
-    long last = log.recentSyncNanos();
+    // With a backlog, one timing is many syncs long.
+    long last = Math.max(log.recentSyncNanos(), syncing ? lastSyncNanos : 0);
     return Math.max(
         Math.max(syncs.usual(), pauses.usual()), last > Placement.PERIOD.toNanos() ? last : 0);
   }

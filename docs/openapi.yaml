@@ -14,6 +14,7 @@ servers:
   - {url: "http://127.0.0.1:7020", description: its watch}
 security: []
 tags:
+  - {name: engine, description: "Not a role: the routes that a payout engine calls."}
   - {name: log, description: "The operator's log, which issues receipts."}
   - {name: gateway, description: Takes each receipt to its bank at most once.}
   - {name: ledger, description: Remembers spent receipts. Its own API is on the peer port.}
@@ -24,7 +25,8 @@ tags:
 paths:
   /v1/payouts:
     post:
-      tags: [log]
+      operationId: payOut
+      tags: [engine, log]
       summary: Log each decision and take it to its bank
       description: A payout that is logged needs no further call. The same decision again gets its current result.
       security: [log: []]
@@ -51,7 +53,8 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PayoutResult"}}}}}, application/x-ndjson: {schema: {$ref: "#/components/schemas/ResultLine"}}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
-      tags: [log]
+      operationId: findPayouts
+      tags: [engine, log]
       summary: One decision by its id, a search, or a list of those that are not finished
       description: With `id`, the answer is that decision, or 404 if it has no slot. For a list, give `outcome` or `needs_person`. For a search, give `worker`, `account`, `reference` or `batch`. A parameter that does not apply is a 400.
       security: [log: []]
@@ -74,6 +77,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/limits:
     get:
+      operationId: getLimits
       tags: [log]
       summary: The limits in force
       security: [log: []]
@@ -81,6 +85,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putLimits
       tags: [log]
       summary: Replace all limits
       description: Needs `admin`. It answers once every lane has them.
@@ -97,7 +102,8 @@ paths:
 
   /v1/batches/{batch}:
     get:
-      tags: [log]
+      operationId: getBatch
+      tags: [engine, log]
       summary: A batch's state, count, totals and progress
       security: [log: []]
       parameters:
@@ -108,7 +114,8 @@ paths:
 
   /v1/batches/{batch}/approve:
     post:
-      tags: [log]
+      operationId: approveBatch
+      tags: [engine, log]
       summary: Close a batch, and have it paid
       description: Needs `approve`. A 409 unless the count and totals are those logged, and a 403 for a caller who sent any of it. It is safe to repeat.
       security: [log: []]
@@ -126,7 +133,8 @@ paths:
 
   /v1/batches/{batch}/cancel:
     post:
-      tags: [log]
+      operationId: cancelBatch
+      tags: [engine, log]
       summary: Cancel all of a batch that has not left for a bank
       description: Needs `cancel`. It is safe to repeat.
       security: [log: []]
@@ -143,7 +151,8 @@ paths:
 
   /v1/payouts/resume:
     post:
-      tags: [log]
+      operationId: resumePayouts
+      tags: [engine, log]
       summary: Pay what waits for a person and was never sent
       description: Give either `ids` or `bank`. It is safe to repeat.
       security: [log: []]
@@ -164,7 +173,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/payouts/logged:
     post:
-      tags: [log]
+      operationId: findLoggedIds
+      tags: [engine, log]
       summary: Which of these ids have a slot, just as they are written
       security: [log: []]
       requestBody:
@@ -182,7 +192,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/events:
     get:
-      tags: [log]
+      operationId: getEvents
+      tags: [engine, log]
       summary: Each change to how a decision stands, at least once
       description: An unknown parameter, or a cursor beyond the feed's end, is a 400.
       security: [log: []]
@@ -194,7 +205,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/totals:
     get:
-      tags: [log]
+      operationId: getTotals
+      tags: [engine, log]
       summary: A period's totals by bank, currency, kind and outcome
       description: records.md says what counts. The answer is 503 sooner than short.
       security: [log: []]
@@ -206,7 +218,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/export:
     get:
-      tags: [log]
+      operationId: exportRows
+      tags: [engine, log]
       summary: A row for each decision and each later change, oldest first
       description: Give `from` or `after`. While `more` is true, ask again with `next` as `after`, and the first answer's `until` as `to`.
       security: [log: []]
@@ -219,6 +232,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/index/page:
     get:
+      operationId: getIndexPage
       tags: [log]
       summary: "For the operator's index: the next decisions and events of this lane"
       security: [index: []]
@@ -232,6 +246,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/index/decisions:
     get:
+      operationId: getIndexDecisions
       tags: [log]
       summary: "For the operator's index: a few decisions from a slot on"
       security: [index: []]
@@ -243,6 +258,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/index/trust:
     get:
+      operationId: getIndexTrust
       tags: [log]
       summary: "For the operator's index: the amended trust file"
       security: [index: []]
@@ -251,7 +267,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/decisions:
     post:
-      tags: [log]
+      operationId: decide
+      tags: [engine, log]
       summary: Give each decision a slot and a receipt
       description: The same decision again gets the same receipt. A follower names its lane's leader in the Tallyway-Leader header.
       security: [log: []]
@@ -271,6 +288,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/lanes:
     get:
+      operationId: getLanes
       tags: [log]
       summary: Whether each lane issues receipts
       security: [log: []]
@@ -279,6 +297,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/object-stores:
     get:
+      operationId: getObjectStores
       tags: [log]
       summary: The log's object stores, and what each lacks as far as this node knows
       security: [log: []]
@@ -286,6 +305,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ObjectStores"}}}}
         default: {$ref: "#/components/responses/Problem"}
     post:
+      operationId: postObjectStores
       tags: [log]
       summary: Change the log's object stores
       description: Only the leader of lane 0 takes it, and other nodes answer 503. The answer is 409 if `version` is not the one in force.
@@ -307,6 +327,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/pause:
     post:
+      operationId: postPause
       tags: [log]
       summary: Seal everything and stop reserving
       description: Repeat it until `sealed` is true.
@@ -318,6 +339,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/resume:
     post:
+      operationId: postResume
       tags: [log]
       summary: End a pause
       description: Repeat it until `issuing` is true.
@@ -329,6 +351,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/shutdown/begin:
     post:
+      operationId: postShutdownBegin
       tags: [log]
       summary: Pause for a shutdown, as `down` does
       description: Repeat it until `sealed` is true. A pause by the operator, earlier or later, takes its place.
@@ -338,6 +361,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/shutdown/end:
     post:
+      operationId: postShutdownEnd
       tags: [log]
       summary: End a shutdown's pause, and no other
       security: [log: []]
@@ -346,6 +370,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     post:
+      operationId: postTokens
       tags: [log]
       summary: Create a caller's token
       description: "Needs `admin`. Give `token` yourself, as `twk1.` and 32 random bytes in base64url, to make the call safe to repeat. A name that a valid token has is a 409."
@@ -360,6 +385,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [name, token], properties: {name: {type: string}, token: {type: string}}}}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
+      operationId: getTokens
       tags: [log]
       summary: List the tokens, without their secrets
       description: "Needs `admin`."
@@ -369,6 +395,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/tokens/{name}:
     delete:
+      operationId: deleteTokensByName
       tags: [log]
       summary: Revoke a token
       description: "Needs `admin`. It answers once no node takes the token, or else 503 with the reason `unknown`."
@@ -381,6 +408,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/freezes:
     post:
+      operationId: postFreezes
       tags: [log]
       summary: Stop the money, at one bank or at all
       description: "Needs `freeze`. It answers once no further claim will be granted, or else 503 with the reason `unknown`. The same order again gives the same freeze."
@@ -395,6 +423,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [id, already_granted, references], properties: {id: {type: string}, already_granted: {type: integer, description: Payments that were granted earlier and have no outcome yet.}, references: {type: array, description: The first 500 of those in each shard., items: {type: string}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
+      operationId: getFreezes
       tags: [log]
       summary: List the freezes that stand
       description: "Needs `read`, `freeze` or `approve`. `complete` is false unless every shard has just confirmed the list."
@@ -404,6 +433,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/freezes/{id}:
     delete:
+      operationId: deleteFreezesById
       tags: [log]
       summary: Lift a freeze
       description: "Needs `approve`. It is safe to repeat."
@@ -416,6 +446,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/audit-events:
     get:
+      operationId: getAuditEvents
       tags: [log]
       summary: What callers have ordered, from a cursor on
       description: "Needs `read`. Each event also names what it acted on. `complete` is false if a lane or shard gave no answer, and its events then come in a later page."
@@ -427,6 +458,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/freeze-orders:
     post:
+      operationId: postFreezeOrders
       tags: [gateway]
       summary: Take the log's freezes to every shard
       description: "Only the log makes this call, and signs it with the operator's key. Its bytes may change with any release."
@@ -439,6 +471,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/acts:
     get:
+      operationId: getActs
       tags: [gateway]
       summary: The payment side's part of the audit feed
       description: "Only the log reads this. Its bytes may change with any release."
@@ -450,6 +483,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/trust:
     get:
+      operationId: getTrust
       tags: [log]
       summary: The node's trust file
       description: For a client on the same machine. Any other needs the file to tell the node from an impostor.
@@ -459,6 +493,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/keys:
     get:
+      operationId: getKeys
       tags: [log]
       summary: The public halves of the signing keys that this node holds
       security: [log: []]
@@ -467,6 +502,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/locked-keys:
     get:
+      operationId: getLockedKeys
       tags: [log]
       summary: The keys to up to 1,024 decisions from a slot on, each locked with its bank's key
       description: For `reconcile`. Ask a node of that lane, with the gateways' token. The list ends before the first slot that has no key.
@@ -479,7 +515,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/payments:
     post:
-      tags: [gateway]
+      operationId: pay
+      tags: [engine, gateway]
       summary: Pay receipts, each at most once
       security: [gateway: []]
       parameters:
@@ -505,7 +542,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/cancellations:
     post:
-      tags: [gateway, log]
+      operationId: cancel
+      tags: [engine, gateway, log]
       summary: Spend receipts without paying them
       description: A gateway takes `receipts`, and a log takes `ids`, and bars for good any that no decision has. Each takes its own token.
       security: [gateway: [], log: []]
@@ -525,6 +563,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/payments/outcomes:
     post:
+      operationId: postPaymentsOutcomes
       tags: [gateway]
       summary: What the ledger has for each slot, without asking a bank
       description: A slot that was never issued reads `not_sent`.
@@ -540,6 +579,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/payments/batch:
     post:
+      operationId: postPaymentsBatch
       tags: [gateway]
       summary: Pay a batch that the log has just signed
       description: The log makes this call by itself, and its formats may change with any release. A payment may be answered for before the ledger has recorded it.
@@ -552,6 +592,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/payments/park:
     post:
+      operationId: postPaymentsPark
       tags: [gateway]
       summary: Refuse the log's own requests to pay these slots
       description: The log makes this call by itself, before it lists a payout as unsent. A result is `unknown` unless the ledger has recorded it.
@@ -567,6 +608,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/payments/unpark:
     post:
+      operationId: postPaymentsUnpark
       tags: [gateway]
       summary: Take the log's requests for these slots again
       description: The log makes this call by itself, when a payout is resumed.
@@ -582,6 +624,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/payments/follow:
     post:
+      operationId: postPaymentsFollow
       tags: [gateway]
       summary: The outcomes of payments in flight, after asking the banks about those whose gateway is lost
       description: The log makes this call by itself, for repeated cash-outs. `at_bank` then means that a gateway or the bank is at work on it.
@@ -597,7 +640,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/payments/{lane}/{slot}:
     get:
-      tags: [gateway]
+      operationId: getPayment
+      tags: [engine, gateway]
       summary: A payment's state, without paying it
       security: [gateway: []]
       parameters:
@@ -608,7 +652,8 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks:
     get:
-      tags: [gateway]
+      operationId: getBanks
+      tags: [engine, gateway]
       summary: The banks that this gateway serves
       security: [gateway: []]
       responses:
@@ -616,6 +661,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}/payments:
     get:
+      operationId: getBanksPaymentsByBank
       tags: [gateway]
       summary: The payments that went to one bank, in slot order
       description: >-
@@ -632,6 +678,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}/fetch:
     post:
+      operationId: postBanksFetchByBank
       tags: [gateway]
       summary: Take a file bank's next file, for its transport to send
       description: >-
@@ -645,6 +692,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}/fetched:
     post:
+      operationId: postBanksFetchedByBank
       tags: [gateway]
       summary: Confirm that the transport has a file
       description: The payments of a file that is not confirmed within 5 s are in doubt until it is.
@@ -662,6 +710,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}/files/{file}:
     get:
+      operationId: getBanksFilesByBankAndFile
       tags: [gateway]
       summary: The references of the transfers in one of a bank's files
       description: A gateway that sends the bank no files, or whose directory does not list that one, answers 503.
@@ -674,6 +723,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/doubts:
     get:
+      operationId: getDoubts
       tags: [gateway]
       summary: Up to 1,000 payments in doubt, from a slot on
       security: [gateway: []]
@@ -686,6 +736,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/doubts/{lane}/{slot}:
     post:
+      operationId: postDoubtsByLaneAndSlot
       tags: [gateway]
       summary: Record the bank's word on a payment in doubt
       description: >-
@@ -710,6 +761,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/returns:
     get:
+      operationId: getReturns
       tags: [gateway]
       summary: The slots of up to 256 payments in one lane that came back whole, from a slot on
       description: After a rollback has lost returns, this list and that of changes answer 503 until a person has recorded those again.
@@ -722,6 +774,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/facts:
     get:
+      operationId: getFacts
       tags: [gateway]
       summary: The ledger's facts about one lane's payments, from a cursor on
       description: Only the log reads this. Its bytes may change with any release.
@@ -735,6 +788,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/returns/changes:
     get:
+      operationId: getReturnsChanges
       tags: [gateway]
       summary: Every change to what came back of one lane's payments, from a cursor on
       description: >-
@@ -750,6 +804,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/returns/{lane}/{slot}:
     post:
+      operationId: postReturnsByLaneAndSlot
       tags: [gateway]
       summary: Record that some or all of an executed payment came back, or take that back
       description: >-
@@ -771,6 +826,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/proofs:
     post:
+      operationId: postProofs
       tags: [log, watch]
       summary: RFC 6962 inclusion proofs for sealed slots, used or void
       requestBody:
@@ -784,6 +840,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/consistency:
     get:
+      operationId: getConsistency
       tags: [log, watch]
       summary: The RFC 6962 proof that one checkpoint extends another
       parameters:
@@ -795,6 +852,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/statements:
     post:
+      operationId: postStatements
       tags: [log, watch]
       summary: One page of an account's history in one lane
       description: >-
@@ -813,6 +871,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/census:
     post:
+      operationId: postCensus
       tags: [watch]
       summary: The watch's signed count of an account's sealed leaves in one lane, and those leaves by slot
       description: For the next page, give one more than the last slot and one more than the highest ordinal so far.
@@ -827,6 +886,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/relevant-convictions:
     post:
+      operationId: postRelevantConvictions
       tags: [watch]
       summary: The watch's signed word on which convictions an account's statement must hold, if it cannot read them all
       description: Among the board's first `convictions`, or as many as the watch has read, these are the first 64 that name the account, and all that cost a bond or are for a missed seal.
@@ -841,6 +901,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/outcomes:
     post:
+      operationId: postOutcomes
       tags: [watch]
       summary: What became of an account's sealed leaves, signed by the watch from the ledger
       description: >-
@@ -857,6 +918,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/leaves:
     post:
+      operationId: postLeaves
       tags: [log, watch]
       summary: Up to 16,384 leaves of one window under one proof
       description: Takes a LeavesRequest, and gives CertifiedLeaves.
@@ -868,6 +930,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/count-pages:
     post:
+      operationId: postCountPages
       tags: [log, watch]
       summary: Up to 128 pages of a lane's counts, for a log replica whose own are damaged
       description: For the deployment's own nodes. Its bytes are not a public format.
@@ -881,6 +944,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/entries:
     get:
+      operationId: getEntries
       tags: [log, watch]
       summary: An EntryPage of up to 4,096 entries of one window, from a used slot on
       parameters:
@@ -892,6 +956,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/journal:
     get:
+      operationId: getJournal
       tags: [log, watch]
       summary: Up to 64 encrypted pieces of a lane's journal of ids, from a window and part on
       parameters:
@@ -904,6 +969,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/objects:
     get:
+      operationId: getObjects
       tags: [log, watch]
       summary: Up to 1 MiB of an immutable object, for a node that lacks it
       description: The answer is 404, with the reason `no_copy`, if this node has none. The caller checks the bytes.
@@ -919,6 +985,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/records:
     get:
+      operationId: getRecords
       tags: [watch]
       summary: Up to 4,096 entries of one sealed window as they are stored, for a log that has lost them
       parameters:
@@ -929,6 +996,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
+      operationId: getStatus
       tags: [board]
       summary: The bond and every lane's state
       parameters:
@@ -938,6 +1006,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/funds:
     get:
+      operationId: getFunds
       tags: [board]
       summary: The bond and all balances
       parameters:
@@ -947,6 +1016,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/windows/{lane}/{window}:
     get:
+      operationId: getWindowsByLaneAndWindow
       tags: [board]
       summary: One window, or 404 if it is not reserved
       parameters:
@@ -958,6 +1028,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/convictions:
     get:
+      operationId: getConvictions
       tags: [board]
       summary: Convictions, oldest first
       parameters:
@@ -969,6 +1040,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/blocks:
     get:
+      operationId: getBlocks
       tags: [board]
       summary: The blocks that this node keeps
       parameters:
@@ -980,6 +1052,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/evidence:
     post:
+      operationId: postEvidence
       tags: [board]
       summary: File evidence of an offence
       description: The reply waits up to 2 s, and 2 ms more for each item.
@@ -994,6 +1067,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/endorsements:
     post:
+      operationId: postEndorsements
       tags: [board]
       summary: This node's signature on an amendment that the parties concerned have signed
       description: "`tallyway amend submit` gathers four. A node refuses with 400 one that does not fit its trust file, and never signs a seat over."
@@ -1007,6 +1081,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/calls/{name}:
     post:
+      operationId: postCallsByName
       tags: [board]
       summary: A binary call, as formats.md defines
       parameters:
@@ -1019,6 +1094,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/demands:
     get:
+      operationId: getDemands
       tags: [board]
       summary: Open demands, oldest first
       parameters:
@@ -1029,6 +1105,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OpenDemands"}}}}
         default: {$ref: "#/components/responses/Problem"}
     post:
+      operationId: postDemands
       tags: [board, watch]
       summary: File demands, or follow them by sending them again
       description: A watch takes inclusion and entry demands with no credential, up to 1 MiB a request, and files them in its own account's turn.
@@ -1043,6 +1120,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /:
     get:
+      operationId: getWorkerPage
       tags: [watch]
       summary: The worker's page
       responses:
@@ -1050,6 +1128,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /{link}:
     get:
+      operationId: getWorkerPageByLink
       tags: [watch]
       summary: The worker's page, for a link whose hash sign was escaped or lost on its way. Any other path is 404
       parameters:
@@ -1059,6 +1138,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /trust.json:
     get:
+      operationId: getTrustJson
       tags: [watch]
       summary: The deployment's public trust file, as this watch holds it
       responses:
@@ -1066,6 +1146,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /dashboard:
     get:
+      operationId: getDashboard
       tags: [watch]
       summary: The public dashboard
       responses:
@@ -1073,6 +1154,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /dashboard/:
     get:
+      operationId: getDashboardWithSlash
       tags: [watch]
       summary: The public dashboard, at its address with a closing slash
       responses:
@@ -1080,6 +1162,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/audit:
     get:
+      operationId: getAudit
       tags: [watch]
       summary: The audit's progress, and each lane's vouch
       parameters:
@@ -1090,6 +1173,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/clear:
     post:
+      operationId: postClear
       tags: [watch]
       summary: Resume vouching after a stop
       security: [admin: []]
@@ -1098,6 +1182,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/genesis:
     get:
+      operationId: getGenesis
       tags: [watch]
       summary: The encoded Genesis
       responses:
@@ -1105,6 +1190,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/parties:
     get:
+      operationId: getParties
       tags: [watch]
       summary: Each board node's health, as this watch sees it
       responses:
@@ -1112,6 +1198,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /board/v1/status:
     get:
+      operationId: getBoardStatus
       tags: [watch]
       summary: The board's /v1/status, relayed
       parameters:
@@ -1121,6 +1208,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /board/v1/windows/{lane}/{window}:
     get:
+      operationId: getBoardWindowsByLaneAndWindow
       tags: [watch]
       summary: The board's /v1/windows, relayed
       parameters:
@@ -1132,6 +1220,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /board/v1/convictions:
     get:
+      operationId: getBoardConvictions
       tags: [watch]
       summary: The board's /v1/convictions, relayed
       parameters:
@@ -1143,6 +1232,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /board/v1/blocks:
     get:
+      operationId: getBoardBlocks
       tags: [watch]
       summary: The board's /v1/blocks, relayed
       parameters:
@@ -1154,6 +1244,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /board/v1/evidence:
     post:
+      operationId: postBoardEvidence
       tags: [watch]
       summary: The board's /v1/evidence, relayed
       requestBody:
@@ -1167,6 +1258,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /board/v1/calls/{name}:
     post:
+      operationId: postBoardCallsByName
       tags: [watch]
       summary: The board's /v1/calls, relayed
       parameters:
@@ -1179,6 +1271,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /board/v1/demands:
     post:
+      operationId: postBoardDemands
       tags: [watch]
       summary: The board's /v1/demands, relayed
       requestBody:
@@ -1192,6 +1285,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/group/members:
     get:
+      operationId: getGroupMembers
       tags: [board, log, ledger]
       summary: The members of this node's group
       security: [admin: []]
@@ -1200,6 +1294,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/group/add:
     post:
+      operationId: postGroupAdd
       tags: [board, log, ledger]
       summary: Make a node a voter
       description: Repeat it while it is `waiting`.
@@ -1215,6 +1310,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/group/remove:
     post:
+      operationId: postGroupRemove
       tags: [board, log, ledger]
       summary: Take a node out of the group
       description: Repeat it while it is `waiting`.
@@ -1230,6 +1326,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/group/recover:
     post:
+      operationId: postGroupRecover
       tags: [board, log, ledger]
       summary: Say whom this node waits for, or stop waiting
       description: Forcing can lose confirmed data. Read replication.md first.
@@ -1245,6 +1342,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/shard:
     get:
+      operationId: getShard
       tags: [ledger]
       summary: Where the shard stands with its witnesses
       description: Only the leader gives a state.
@@ -1254,6 +1352,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/shard/resume:
     post:
+      operationId: postShardResume
       tags: [ledger]
       summary: Go on after a rollback, barring what may be forgotten
       description: >-
@@ -1280,6 +1379,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/shard/returns-recorded:
     post:
+      operationId: postShardReturnsRecorded
       tags: [ledger]
       summary: Say that the returns which a rollback lost have been recorded again
       description: >-
@@ -1292,6 +1392,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /health:
     get:
+      operationId: getHealth
       tags: [log, gateway, ledger, board, watch, bank]
       summary: Whether the node is ready
       responses:
@@ -1300,6 +1401,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/amendments:
     get:
+      operationId: getAmendments
       tags: [log, gateway, ledger, board, watch, bank]
       summary: How many amendments the node follows, and the checks of the bank keys that it has in use
       responses:
@@ -1307,6 +1409,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/amendments/saved:
     get:
+      operationId: getAmendmentsSaved
       tags: [board]
       summary: An amendment as this node has saved it, with no certificate
       parameters:
@@ -1316,12 +1419,14 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/retirements:
     get:
+      operationId: getRetirements
       tags: [board]
       summary: Each party's newest retirement of TLS certificates
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Retirements"}}}}
         default: {$ref: "#/components/responses/Problem"}
     post:
+      operationId: postRetirements
       tags: [board]
       summary: Publish retirements. The node passes over false ones, and answers with all that it has
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Retirements"}, example: {version: 1, retirements: []}}}}
@@ -1330,6 +1435,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
+      operationId: getMetrics
       tags: [log, gateway, ledger, board, watch, bank]
       summary: Prometheus metrics
       responses:
@@ -1337,6 +1443,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/slow-steps:
     get:
+      operationId: getSlowSteps
       tags: [log, gateway, ledger, board, watch, bank]
       summary: Where payouts have lately been slow on this node, by second, stage and bank
       description: The last 2,000 rows since the node started, oldest first. See faults.md for the stages.
@@ -1363,6 +1470,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/transfers:
     get:
+      operationId: getTransfers
       tags: [bank]
       summary: Executed transfers, repeats included, 10,000 at a time
       security: [sandbox: []]
@@ -1373,6 +1481,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/faults:
     post:
+      operationId: postFaults
       tags: [bank, crooked-log]
       summary: Set a bank's mode, or arm a cheat for a decision not yet sent
       security: [sandbox: []]
@@ -1387,6 +1496,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}:
     get:
+      operationId: getBanksByBank
       tags: [bank]
       summary: Whether the bank takes transfers
       description: This route and the next two are what the HTTP adapter asks of any bank. See banks.md.
@@ -1398,6 +1508,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}/transfers:
     post:
+      operationId: postBanksTransfersByBank
       tags: [bank]
       summary: Hand transfers over
       security: [sandbox: []]
@@ -1416,6 +1527,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}/enquiries:
     post:
+      operationId: postBanksEnquiriesByBank
       tags: [bank]
       summary: Ask what became of attempts
       security: [sandbox: []]
@@ -1432,6 +1544,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}/orders:
     post:
+      operationId: postBanksOrdersByBank
       tags: [bank]
       summary: Hand one transfer over, under the Idempotency-Key header
       security: [sandbox: []]
@@ -1447,6 +1560,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/KeyedVerdict"}}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
+      operationId: getBanksOrdersByBank
       tags: [bank]
       summary: Look one transfer up
       security: [sandbox: []]
@@ -1459,6 +1573,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}/returns:
     get:
+      operationId: getBanksReturnsByBank
       tags: [bank]
       summary: The next payments that came back
       security: [sandbox: []]
@@ -1470,6 +1585,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/faults/keys:
     post:
+      operationId: postFaultsKeys
       tags: [bank]
       summary: Set how a bank treats requests with keys, and read its counts of them
       security: [sandbox: []]
@@ -1484,6 +1600,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/faults/returns:
     post:
+      operationId: postFaultsReturns
       tags: [bank]
       summary: Have a bank with keys return a payment
       security: [sandbox: []]

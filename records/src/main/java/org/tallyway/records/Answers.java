@@ -92,12 +92,10 @@ record Answers(Lanes lanes, Genesis genesis) {
             found.addAll(rows);
           }
           RowKey cut = next;
+          found.removeIf(row -> row.key().compareTo(cut) >= 0);
+          found.sort(Comparator.comparing(Row::key));
           List<ExportRow> rows =
-              found.stream()
-                  .filter(row -> row.key().compareTo(cut) < 0)
-                  .sorted(Comparator.comparing(Row::key))
-                  .map(row -> exported(all.get(row.key().lane()), row))
-                  .toList();
+              found.parallelStream().map(row -> exported(all.get(row.key().lane()), row)).toList();
           return new ExportPage(rows, cut.orLater(from).cursor(), !cut.equals(end), coverage);
         });
   }

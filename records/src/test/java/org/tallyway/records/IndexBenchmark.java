@@ -58,13 +58,13 @@ import org.tallyway.runtime.store.RocksKeyValue;
  * question through a log node, and checks each answer. {@code scripts/records-figures} runs it.
  */
 final class IndexBenchmark {
-  private static final int MADE_UP = 4;
+  private static final int MADE_UP = 8;
 
   private final SplittableRandom dice = new SplittableRandom();
   private final long startMs =
       (System.currentTimeMillis() / MadeUpLane.DAY_MS - 32) * MadeUpLane.DAY_MS;
   private final List<MadeUpLane> madeUp;
-  private final List<String> launcher;
+  private final String launcher;
   private final Path scratch;
   private final PartyDirectory files;
   private final Trust trust;
@@ -74,7 +74,7 @@ final class IndexBenchmark {
 
   private IndexBenchmark(String tallyway, Path scratch, long payouts, Loop loop) {
     this.scratch = scratch;
-    launcher = List.of(tallyway);
+    launcher = tallyway;
     long each = payouts / MADE_UP / MadeUpLane.MIXED * MadeUpLane.MIXED;
     madeUp =
         IntStream.rangeClosed(1, MADE_UP)
@@ -100,9 +100,18 @@ final class IndexBenchmark {
         new IndexBenchmark(
             args[0], Path.of(args[1]), Long.parseLong(args[2]), loops.newLoop("caller"));
     benchmark.serve(loops);
+    String seconds = "" + Math.max(35, Long.parseLong(args[2]) / 500_000);
     Process traffic =
         benchmark.start(
-            "traffic", "bench", "--rate", args[3], "--batch", "500", "--seconds", "100", "--json");
+            "traffic",
+            "bench",
+            "--rate",
+            args[3],
+            "--batch",
+            "500",
+            "--seconds",
+            seconds,
+            "--json");
     benchmark.timeQuestions();
     benchmark.timeExports(List.of(args).subList(4, args.length));
     traffic.onExit().join();
@@ -325,7 +334,7 @@ final class IndexBenchmark {
   }
 
   private Process start(String output, String... arguments) throws IOException {
-    return new ProcessBuilder(Stream.concat(launcher.stream(), Stream.of(arguments)).toList())
+    return new ProcessBuilder(Stream.concat(Stream.of(launcher), Stream.of(arguments)).toList())
         .directory(scratch.toFile())
         .redirectOutput(scratch.resolve(output).toFile())
         .redirectError(scratch.resolve(output + ".err").toFile())

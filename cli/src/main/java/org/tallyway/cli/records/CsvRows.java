@@ -2,7 +2,6 @@ package org.tallyway.cli.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -11,40 +10,35 @@ import org.tallyway.client.records.ExportColumn;
 import org.tallyway.client.records.ExportRow;
 import org.tallyway.csv.SpreadsheetText;
 
-/** Writes an export for a spreadsheet, where text must stay text. */
-final class CsvRows implements RowWriter {
+/** An export for a spreadsheet, where text must stay text. */
+final class CsvRows {
   private static final String LINE_END = "\r\n";
 
-  private final OutputStream out;
+  private CsvRows() {}
 
-  CsvRows(OutputStream out) throws IOException {
-    this.out = new BufferedOutputStream(out, 1 << 16);
+  static RowWriter open(OutputStream out) throws IOException {
     String header =
         ExportColumn.ALL.stream().map(ExportColumn::name).collect(Collectors.joining(","));
-    this.out.write((SpreadsheetText.BYTE_ORDER_MARK + header + LINE_END).getBytes(UTF_8));
+    out.write((SpreadsheetText.BYTE_ORDER_MARK + header + LINE_END).getBytes(UTF_8));
+    return RowWriter.ofLines(out, CsvRows::lines);
   }
 
-  @Override
-  public void write(List<ExportRow> rows) throws IOException {
+  private static byte[] lines(List<ExportRow> rows) {
+    var lines = new StringBuilder();
     for (ExportRow row : rows) {
-      var line = new StringBuilder(512);
       for (ExportColumn column : ExportColumn.ALL) {
         switch (column.value().apply(row)) {
           case null -> {}
           case String text ->
-              line.append('"').append(SpreadsheetText.of(text).replace("\"", "\"\"")).append('"');
-          case Long number -> line.append(number.longValue());
-          case Object time -> line.append(time);
+              lines.append('"').append(SpreadsheetText.of(text).replace("\"", "\"\"")).append('"');
+          case Long number -> lines.append(number.longValue());
+          case Object time -> lines.append(time);
         }
-        line.append(',');
+        lines.append(',');
       }
-      line.setLength(line.length() - 1);
-      out.write(line.append(LINE_END).toString().getBytes(UTF_8));
+      lines.setLength(lines.length() - 1);
+      lines.append(LINE_END);
     }
-  }
-
-  @Override
-  public void finish() throws IOException {
-    out.flush();
+    return lines.toString().getBytes(UTF_8);
   }
 }

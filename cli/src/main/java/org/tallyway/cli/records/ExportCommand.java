@@ -117,7 +117,7 @@ public final class ExportCommand extends RecordsCommand {
     }
   }
 
-  /** Fetches each page while the one before is written, and gives the last. */
+  /** Decodes each page while the one before is written, and gives the last. */
   private ExportPage writeAll(Iterator<ExportPage> pages, RowWriter writer) throws IOException {
     long toldNanos = System.nanoTime();
     ExportPage page = pages.next();

@@ -29,11 +29,11 @@ enum ExportFormat {
 
   RowWriter open(OutputStream out) throws IOException {
     return switch (this) {
-      case CSV -> new CsvRows(out);
+      case CSV -> CsvRows.open(out);
       case JSONL ->
-          rows ->
-              out.write(
-                  Json.lines(rows.stream().<Json.Fields>map(row -> row::writeFields).toList()));
+          RowWriter.ofLines(
+              out,
+              rows -> Json.lines(rows.stream().<Json.Fields>map(row -> row::writeFields).toList()));
       case PARQUET -> new ParquetRows(out);
     };
   }

@@ -9,13 +9,17 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.hadoop.api.WriteSupport;
+import org.apache.parquet.column.ColumnWriteStore;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.compression.CompressionCodecFactory;
+import org.apache.parquet.hadoop.CodecFactory;
+import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
+import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -24,100 +28,117 @@ import org.apache.parquet.schema.Types;
 import org.tallyway.client.records.ExportColumn;
 import org.tallyway.client.records.ExportRow;
 
-/** Writes an export as Parquet. It holds one group of rows in memory. */
+/**
+ * Writes an export as Parquet, with its columns side by side. It holds one group of rows in memory.
+ */
 final class ParquetRows implements RowWriter {
   private static final long GROUP_BYTES = 64 << 20;
+  private static final ParquetProperties SETTINGS = ParquetProperties.builder().build();
 
-  private final ParquetWriter<ExportRow> writer;
+  private final List<Column> columns = ExportColumn.ALL.stream().map(Column::new).toList();
+  private final ParquetFileWriter file;
+  private long rowsInGroup;
 
   ParquetRows(OutputStream out) throws IOException {
-    writer =
-        new Builder(new Destination(out))
-            .withCompressionCodec(CompressionCodecName.SNAPPY)
-            .withRowGroupSize(GROUP_BYTES)
-            .build();
+    file =
+        new ParquetFileWriter(
+            new Destination(out),
+            schemaOf(ExportColumn.ALL),
+            ParquetFileWriter.Mode.CREATE,
+            GROUP_BYTES,
+            0,
+            null,
+            SETTINGS);
+    file.start();
   }
 
   @Override
   public void write(List<ExportRow> rows) throws IOException {
-    for (ExportRow row : rows) {
-      writer.write(row);
+    rowsInGroup += rows.size();
+    if (columns.parallelStream().mapToLong(column -> column.write(rows)).sum() >= GROUP_BYTES) {
+      endGroup();
     }
   }
 
   @Override
   public void finish() throws IOException {
-    writer.close();
+    if (rowsInGroup > 0) {
+      endGroup();
+    }
+    file.end(Map.of());
   }
 
-  private static final class Builder extends ParquetWriter.Builder<ExportRow, Builder> {
-    Builder(OutputFile file) {
-      super(file);
+  private void endGroup() throws IOException {
+    file.startBlock(rowsInGroup);
+    for (Column column : columns) {
+      column.moveTo(file);
     }
-
-    @Override
-    protected Builder self() {
-      return this;
-    }
-
-    @Override
-    @SuppressWarnings("deprecation") // It is abstract all the same.
-    protected WriteSupport<ExportRow> getWriteSupport(Configuration unused) {
-      return new Columns();
-    }
+    file.endBlock();
+    rowsInGroup = 0;
   }
 
-  @SuppressWarnings("NullAway.Init") // The writer calls prepareForWrite first.
-  private static final class Columns extends WriteSupport<ExportRow> {
-    private RecordConsumer out;
+  private static MessageType schemaOf(List<ExportColumn> columns) {
+    return new MessageType("payouts", columns.stream().map(ParquetRows::typeOf).toList());
+  }
 
-    @Override
-    @SuppressWarnings("deprecation") // It is abstract all the same.
-    public WriteContext init(Configuration unused) {
-      return new WriteContext(
-          new MessageType("payouts", ExportColumn.ALL.stream().map(Columns::typeOf).toList()),
-          Map.of());
+  private static Type typeOf(ExportColumn column) {
+    return switch (column.type()) {
+      case TEXT ->
+          Types.optional(PrimitiveTypeName.BINARY)
+              .as(LogicalTypeAnnotation.stringType())
+              .named(column.name());
+      case NUMBER -> Types.optional(PrimitiveTypeName.INT64).named(column.name());
+      case TIME ->
+          Types.optional(PrimitiveTypeName.INT64)
+              .as(LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MILLIS))
+              .named(column.name());
+    };
+  }
+
+  /** One column's part of the group that is being written. */
+  private static final class Column {
+    private final ExportColumn column;
+    private final MessageType schema;
+    private final CompressionCodecFactory.BytesInputCompressor compressor =
+        new CodecFactory(new Configuration(), SETTINGS.getPageSizeThreshold())
+            .getCompressor(CompressionCodecName.SNAPPY);
+    private ColumnChunkPageWriteStore pages;
+    private ColumnWriteStore values;
+
+    Column(ExportColumn column) {
+      this.column = column;
+      schema = schemaOf(List.of(column));
+      begin();
     }
 
-    @Override
-    public void prepareForWrite(RecordConsumer consumer) {
-      out = consumer;
-    }
-
-    @Override
-    public void write(ExportRow row) {
-      out.startMessage();
-      for (int i = 0; i < ExportColumn.ALL.size(); i++) {
-        ExportColumn column = ExportColumn.ALL.get(i);
-        Object value = column.value().apply(row);
-        if (value != null) {
-          out.startField(column.name(), i);
-          switch (column.type()) {
-            case TEXT ->
-                out.addBinary(Binary.fromConstantByteArray(((String) value).getBytes(UTF_8)));
-            case NUMBER -> out.addLong((Long) value);
-            case TIME -> out.addLong(((Instant) value).toEpochMilli());
-          }
-          out.endField(column.name(), i);
+    /** Gives the bytes that it then holds. */
+    long write(List<ExportRow> rows) {
+      ColumnWriter out = values.getColumnWriter(schema.getColumns().getFirst());
+      for (ExportRow row : rows) {
+        // The two numbers say that the value is in no list, and whether it is present.
+        switch (column.value().apply(row)) {
+          case null -> out.writeNull(0, 0);
+          case Long number -> out.write(number.longValue(), 0, 1);
+          case Instant time -> out.write(time.toEpochMilli(), 0, 1);
+          case Object text ->
+              out.write(Binary.fromConstantByteArray(text.toString().getBytes(UTF_8)), 0, 1);
         }
+        values.endRecord();
       }
-      out.endMessage();
+      return values.getBufferedSize();
     }
 
-    private static Type typeOf(ExportColumn column) {
-      return switch (column.type()) {
-        case TEXT ->
-            Types.optional(PrimitiveTypeName.BINARY)
-                .as(LogicalTypeAnnotation.stringType())
-                .named(column.name());
-        case NUMBER -> Types.optional(PrimitiveTypeName.INT64).named(column.name());
-        case TIME ->
-            Types.optional(PrimitiveTypeName.INT64)
-                .as(
-                    LogicalTypeAnnotation.timestampType(
-                        true, LogicalTypeAnnotation.TimeUnit.MILLIS))
-                .named(column.name());
-      };
+    void moveTo(ParquetFileWriter file) throws IOException {
+      values.flush();
+      pages.flushToFileWriter(file);
+      begin();
+    }
+
+    private void begin() {
+      pages =
+          new ColumnChunkPageWriteStore(
+              compressor, schema, SETTINGS.getAllocator(), SETTINGS.getColumnIndexTruncateLength());
+      values = SETTINGS.newColumnWriteStore(schema, pages);
     }
   }
 

@@ -3,6 +3,7 @@ package org.tallyway.client.records;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -20,16 +21,21 @@ public record ExportPage(List<ExportRow> rows, String next, boolean more, Covera
   public static final String BYTES = "application/octet-stream";
 
   public static ExportPage decode(Decoder in) {
+    boolean more = in.bool();
+    String next = in.text(in.remaining());
     return new ExportPage(
-        in.list(in.remaining(), ExportRow::decode),
-        in.text(in.remaining()),
-        in.bool(),
-        Coverage.decode(in));
+        in.list(in.remaining(), ExportRow::decode), next, more, Coverage.decode(in));
+  }
+
+  /** Reads only where a page goes on, if it does. */
+  static Optional<String> goesOnAt(byte[] page) {
+    var in = new Decoder(page).at(1);
+    return in.bool() ? Optional.of(in.text(in.remaining())) : Optional.empty();
   }
 
   @Override
   public void encode(Encoder out) {
-    out.list(rows).text(next).bool(more).put(coverage);
+    out.bool(more).text(next).list(rows).put(coverage);
   }
 
   public void writeFields(JsonGenerator out) throws IOException {

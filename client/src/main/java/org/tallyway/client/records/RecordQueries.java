@@ -5,11 +5,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.InTurn;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.json.Json;
 
@@ -22,6 +25,10 @@ public final class RecordQueries {
   public static final String EXPORT_PATH = "/v1/export";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+
+  private record Fetched(byte[] page, Optional<CompletableFuture<byte[]>> next) {}
 
   private final InTurn logs;
 
@@ -42,26 +49,54 @@ public final class RecordQueries {
   }
 
   /**
-   * The rows of a period, without those before the cursor. The first page is fetched now, and each
-   * other when the stream reaches it. If the period has not ended, they end at the time of this
-   * call.
+   * The rows of a period, without those before the cursor. If the period has not ended, they end at
+   * the time of this call. Each page is fetched while the one before is read.
    */
   public Stream<ExportPage> export(Instant from, Instant to, Optional<String> after) {
     logs.startWithFollower();
-    ExportPage first = exportPage(from, to, after.orElse(null));
+    Query period = new Query(EXPORT_PATH).with("from", from);
+    byte[] bytes = get(period.with("to", to).with("after", after.orElse(null)), ExportPage.BYTES);
+    Coverage coverage = Decoder.parse(bytes, ExportPage::decode).coverage();
+    Query rest = period.with("to", coverage.until());
     return Stream.iterate(
-            Optional.of(first),
+            Optional.of(withNext(bytes, rest)),
             Optional::isPresent,
-            last ->
-                last.filter(ExportPage::more)
-                    .map(page -> exportPage(from, first.coverage().until(), page.next())))
-        .map(Optional::orElseThrow)
-        .map(page -> new ExportPage(page.rows(), page.next(), page.more(), first.coverage()));
+            last -> last.flatMap(Fetched::next).map(next -> withNext(await(next), rest)))
+        .map(fetched -> Decoder.parse(fetched.orElseThrow().page(), ExportPage::decode))
+        .map(page -> new ExportPage(page.rows(), page.next(), page.more(), coverage));
   }
 
-  private ExportPage exportPage(Instant from, Instant to, @Nullable String after) {
-    Query query = new Query(EXPORT_PATH).with("from", from).with("to", to).with("after", after);
-    return Decoder.parse(get(query, ExportPage.BYTES), ExportPage::decode);
+  private Fetched withNext(byte[] page, Query period) {
+    return new Fetched(
+        page,
+        ExportPage.goesOnAt(page)
+            .map(
+                cursor ->
+                    CompletableFuture.supplyAsync(
+                        () -> getPatiently(period.with("after", cursor)),
+                        Thread::startVirtualThread)));
+  }
+
+  private static byte[] await(CompletableFuture<byte[]> page) {
+    try {
+      return page.join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof Problem problem ? problem : failure;
+    }
+  }
+
+  /** A long export should outlast a restart of the index. */
+  private byte[] getPatiently(Query query) {
+    for (long began = System.nanoTime(); ; LockSupport.parkNanos(RETRY_PAUSE.toNanos())) {
+      try {
+        return get(query, ExportPage.BYTES);
+      } catch (Problem problem) {
+        if ((problem.status() != 503 && problem.status() != 429)
+            || System.nanoTime() - began > TIMEOUT.toNanos()) {
+          throw problem;
+        }
+      }
+    }
   }
 
   private byte[] get(Query query, String type) {

@@ -1,0 +1,71 @@
+package org.tallyway.cli.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blue.strategic.parquet.ParquetReader;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.client.records.DatedOutcome;
+import org.tallyway.client.records.ExportRow;
+import org.tallyway.client.records.LoggedDecision;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.wire.Bytes;
+
+class ExportFormatTest {
+  @Test
+  void aLongExportToParquetHasEveryRowInSeveralGroups(@TempDir Path folder) throws IOException {
+    var dice = new Random(1);
+    Path file = folder.resolve("rows.parquet");
+    try (OutputStream out = Files.newOutputStream(file)) {
+      RowWriter writer = ExportFormat.of(file).open(out);
+      byte[] noise = new byte[380];
+      for (int page = 0; page < 150; page++) {
+        writer.write(
+            Stream.generate(
+                    () -> {
+                      dice.nextBytes(noise);
+                      return row(Bytes.wrap(noise).base64());
+                    })
+                .limit(1000)
+                .toList());
+      }
+      writer.finish();
+    }
+
+    assertThat(ParquetReader.readMetadata(file.toFile()).getBlocks())
+        .hasSize(2)
+        .matches(
+            groups -> groups.stream().mapToLong(group -> group.getRowCount()).sum() == 150_000);
+  }
+
+  @Test
+  void textStaysTextInASpreadsheet() throws IOException {
+    var out = new ByteArrayOutputStream();
+    ExportFormat.CSV.open(out).write(List.of(row("=A1&\"x\",\n2")));
+
+    assertThat(out.toString(UTF_8))
+        .contains(",\"'=A1&\"\"x\"\",\n2\",", ",\"'007\",", ",\"'dec-17\",");
+  }
+
+  private static ExportRow row(String reason) {
+    var decision =
+        Decision.of("dec-17", "w", Kind.PAY, 1, "EUR", "bank-0", "007", reason, null, null);
+    return new ExportRow(
+        0,
+        "TW",
+        new LoggedDecision(0, decision, "", "", 1),
+        false,
+        DatedOutcome.NONE,
+        DatedOutcome.loggedAt(1));
+  }
+}

@@ -184,6 +184,20 @@ class BatchesTest {
   }
 
   @Test
+  void aNewLeaderDoesNotTakeWhatItHasJustReleasedForItsPredecessors() {
+    engine.send(IN_BATCH, file);
+    rig.node(1).lead();
+    rig.run(10);
+    rig.gateway.takesNoPayments = true;
+
+    rig.clock.await(approve("ana", sums(40)));
+    rig.run(5);
+
+    assertThat(show().uncleared()).isZero();
+    assertThat(rig.gateway.askedAbout).isZero();
+  }
+
+  @Test
   void cancellingAnOpenBatchSpendsEveryReceiptAndItCanNeverBeApproved() {
     engine.send(IN_BATCH, file);
 

@@ -79,6 +79,13 @@ final class Page implements Wire {
   private int used;
   private long loggedUtcMs;
 
+  /**
+   * The slots of batches that were cleared at about {@link #releasedUtcMs}, and share that time.
+   */
+  private final BitSet released = new BitSet();
+
+  private long releasedUtcMs;
+
   Page(long number) {
     this.number = number;
   }
@@ -113,6 +120,8 @@ final class Page implements Wire {
       }
       if (in.remaining() > 0) {
         page.uncleared.or(Offsets.decode(in));
+        page.released.or(Offsets.decode(in));
+        page.releasedUtcMs = in.number();
         for (int left = in.number(SLOTS); left > 0; left--) {
           page.batches.put(in.text(Origin.MAX_BATCH_BYTES), Offsets.decode(in));
         }
@@ -153,6 +162,8 @@ final class Page implements Wire {
     }
     if (braked) {
       Offsets.encode(out, uncleared);
+      Offsets.encode(out, released);
+      out.number(releasedUtcMs);
       out.number(batches.size());
       batches.forEach((name, slots) -> Offsets.encode(out.text(name), slots));
     }
@@ -258,7 +269,12 @@ final class Page implements Wire {
     }
     uncleared.clear(at);
     flag(at, finding == Verdicts.Finding.QUEUE ? HANDED_BACK : 0, 0);
-    sinceUtcMs.put(at, since);
+    releasedUtcMs = released.isEmpty() ? since : releasedUtcMs;
+    if (Math.abs(since - releasedUtcMs) > SHARED_TIME_MS) {
+      sinceUtcMs.put(at, since);
+    } else {
+      released.set(at);
+    }
     return Optional.empty();
   }
 
@@ -537,7 +553,8 @@ final class Page implements Wire {
   }
 
   private long since(int at) {
-    return sinceUtcMs.isEmpty() ? loggedUtcMs : sinceUtcMs.getOrDefault(at, loggedUtcMs);
+    long shared = released.get(at) ? releasedUtcMs : loggedUtcMs;
+    return sinceUtcMs.isEmpty() ? shared : sinceUtcMs.getOrDefault(at, shared);
   }
 
   private Change standing(int at) {

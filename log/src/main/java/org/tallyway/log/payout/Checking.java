@@ -21,6 +21,17 @@ import org.tallyway.spend.PayerRule.Step;
 final class Checking implements Errand {
   private static final int AT_ONCE = 2048;
 
+  /** Where and when this leader began. */
+  record Takeover(long nextSlot, long utcMs) {
+    /** Two leaders' calendars may differ by this much. */
+    private static final long SLACK_MS = 5_000;
+
+    /** An old slot that was taken in hand later, as from a batch, is not the last leader's. */
+    boolean inherits(long slot, long sinceUtcMs) {
+      return slot < nextSlot && sinceUtcMs < utcMs + SLACK_MS;
+    }
+  }
+
   private final PayoutWorld world;
   private final Lane lane;
   private final Notes notes;
@@ -28,7 +39,7 @@ final class Checking implements Errand {
   private final Parking parking;
   private final AwaitedFacts awaited;
   private final Group group;
-  private final long inheritedBelow;
+  private final Takeover takeover;
   private long nextSlot;
 
   Checking(
@@ -38,7 +49,7 @@ final class Checking implements Errand {
       RefSifting sifting,
       AwaitedFacts awaited,
       Group group,
-      long inheritedBelow) {
+      Takeover takeover) {
     this.awaited = awaited;
     this.sifting = sifting;
     this.world = world;
@@ -46,7 +57,7 @@ final class Checking implements Errand {
     this.notes = notes;
     this.group = group;
     parking = new Parking(world.gateways(), world.loop(), lane.number());
-    this.inheritedBelow = inheritedBelow;
+    this.takeover = takeover;
   }
 
   @Override
@@ -78,7 +89,8 @@ final class Checking implements Errand {
   }
 
   private boolean isDue(long slot, long sinceUtcMs) {
-    return slot < inheritedBelow || !world.rules().isTooNew(group.stage(), sinceUtcMs);
+    return takeover.inherits(slot, sinceUtcMs)
+        || !world.rules().isTooNew(group.stage(), sinceUtcMs);
   }
 
   private CompletableFuture<Step> check(StoredBook.Found found, long readUtcMs) {

@@ -57,6 +57,8 @@ final class Reconciler {
   /** The last leader had most of these slots in hand, and may be dead. Negative while following. */
   private long inheritedBelow = -1;
 
+  private long inheritedUtcMs;
+
   Reconciler(
       PayoutWorld world,
       Lane lane,
@@ -140,6 +142,7 @@ final class Reconciler {
                 entriesSeen = entries;
                 if (inheritedBelow < 0) {
                   inheritedBelow = found.get().getKey();
+                  inheritedUtcMs = world.rules().clock().millis();
 
                   run(new Try(beat, new OldReturns(world, lane, notes), 0, term));
                   run(
@@ -166,7 +169,15 @@ final class Reconciler {
           && group.stage() != Stage.UNCLEARED
           && tours.putIfAbsent(group, tour) == null) {
         List<Errand> errands = new ArrayList<>();
-        errands.add(new Checking(world, lane, notes, sifting, awaited, group, inheritedBelow));
+        errands.add(
+            new Checking(
+                world,
+                lane,
+                notes,
+                sifting,
+                awaited,
+                group,
+                new Checking.Takeover(inheritedBelow, inheritedUtcMs)));
         if (group.stage().isCarried()) {
           var sending = new Sending(world, lane, courier, notes, sifting, awaited, group);
           errands.add(sending);

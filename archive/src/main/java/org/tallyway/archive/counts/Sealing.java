@@ -23,6 +23,9 @@ final class Sealing {
   /** Roughly what a lone account's tiles take in their stream. */
   private static final int PATH_BYTES = 256;
 
+  /** A fuller bucket counts as several pages, so that even a small window takes many cores. */
+  private static final int ROWS_IN_USUAL_PAGE = 5;
+
   private static final int GROUP_BITS = 2 * Tile.HEIGHT;
 
   private final BucketStore store;
@@ -63,8 +66,13 @@ final class Sealing {
     starts[count] = rows.length;
     hashes = new long[count * Rows.HASH_LONGS];
     sizes = new int[count];
+    long weight =
+        Math.max(1, store.tree.rootPlace().rows() / CountsTree.BUCKETS / ROWS_IN_USUAL_PAGE);
     undone =
-        Reads.each(groups.size(), Math.ceilDiv(count, Math.max(1, groups.size())), this::hashGroup);
+        Reads.each(
+            groups.size(),
+            (int) Math.ceilDiv(count * weight, Math.max(1, groups.size())),
+            this::hashGroup);
   }
 
   private byte[] hashGroup(int group) {

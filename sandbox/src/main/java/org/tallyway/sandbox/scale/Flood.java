@@ -94,7 +94,7 @@ public final class Flood {
   private final CountDownLatch unsentLots;
   private volatile boolean ended;
 
-  /** Fetches and signs the receipts, and files nothing yet. */
+  /** Signs the receipts, and files nothing yet. */
   public Flood(Site site, Plan plan) throws IOException, InterruptedException {
     this.site = site;
     this.plan = plan;

@@ -1,72 +1,59 @@
 package org.tallyway.sandbox.scale;
 
-import java.net.URI;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import org.tallyway.client.archive.HttpArchive;
-import org.tallyway.protocol.archive.CertifiedLeaves;
-import org.tallyway.protocol.archive.LeavesRequest;
+import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.merkle.MemoryTree;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
-import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
-import org.tallyway.sandbox.cluster.ClusterException;
+import org.tallyway.sandbox.scale.preload.History;
+import org.tallyway.sandbox.scale.preload.ReservingBlocks;
+import org.tallyway.sandbox.scale.preload.SeededLog;
 
 /**
  * Signs the receipts that the log would have given for preloaded entries. Each is from a full
  * batch, so its demand is as large as any.
  */
 final class OldReceipts {
-  private static final int BATCH_LEVELS = Integer.numberOfTrailingZeros(BatchHeader.MAX_COUNT);
-  private static final int SLOTS_PER_REQUEST = 512;
-  private static final int REQUESTS_AT_ONCE = 8;
+  private final SeededLog log;
+  private final ReservingBlocks blocks;
 
   private final Site site;
   private final SigningKey key;
   private final SigningKey wrongKey = SigningKey.generate(new SecureRandom());
 
-  OldReceipts(Site site) {
+  OldReceipts(Site site) throws IOException {
+    log = SeededLog.open(site.directory(), site.operator());
+    blocks = ReservingBlocks.open(site.directory());
     this.site = site;
     key = site.operator().signingKeys().getFirst();
   }
 
   /** That many different receipts from all over the tree, in no order. */
   List<PublicPart> spread(int count, long seed) {
-    long[] slots = site.history().spreadSlots(count, seed);
-    var requests = new ConcurrentLinkedQueue<List<Long>>();
-    Arrays.stream(slots)
-        .boxed()
-        .collect(Collectors.groupingBy(Windows::windowOf))
-        .values()
-        .forEach(
-            inWindow ->
-                inWindow.stream()
-                    .gather(Gatherers.windowFixed(SLOTS_PER_REQUEST))
-                    .forEach(requests::add));
-    var signed = new ConcurrentLinkedQueue<PublicPart>();
-    new BlockingTasks()
-        .start(
-            REQUESTS_AT_ONCE,
-            _ -> {
-              for (List<Long> next = requests.poll(); next != null; next = requests.poll()) {
-                signed.addAll(receipts(next));
-              }
-            })
-        .finish();
-    List<PublicPart> receipts = new ArrayList<>(signed);
+    List<PublicPart> receipts =
+        site
+            .history()
+            .spread(count, seed)
+            .boxed()
+            .collect(Collectors.groupingBy(decision -> decision / BatchHeader.MAX_COUNT))
+            .values()
+            .parallelStream()
+            .flatMap(this::receipts)
+            .collect(Collectors.toCollection(ArrayList::new));
+
     Collections.shuffle(receipts, new SplittableRandom(seed));
     return receipts;
   }
@@ -78,28 +65,23 @@ final class OldReceipts {
     return receipt(real.slot(), other, real.path(), real.header().blockHash(), wrongKey);
   }
 
-  private List<PublicPart> receipts(List<Long> slots) {
-    List<URI> servers = new ArrayList<>(site.archives());
-    Collections.shuffle(servers);
-    CertifiedLeaves sealed =
-        new HttpArchive(site.http(), site.genesis(), _ -> servers)
-            .leaves(LeavesRequest.of(0, slots.stream().mapToLong(Long::longValue).toArray()))
-            .join()
-            .orElseThrow(
-                () ->
-                    new ClusterException(
-                        "no node proves the preloaded entries", "See `tallyway status`."));
-    WindowRecord window = sealed.window();
-    return sealed.leaves().proof().split(window.used()).stream()
+  /** For decisions of one batch. It asks no node, so their history stays cold. */
+  private Stream<PublicPart> receipts(List<Long> decisions) {
+    List<Bytes> leaves = log.batch(decisions.getFirst() / BatchHeader.MAX_COUNT);
+    var tree = new MemoryTree();
+    leaves.forEach(leaf -> tree.add(Merkle.leaf(leaf.array())));
+    return decisions.stream()
+        .map(History::slot)
         .map(
-            proof ->
-                receipt(
-                    window.firstSlot() + proof.only().index(),
-                    proof.only().leaf(),
-                    proof.fullPath(proof.only().index(), window.used()).subList(0, BATCH_LEVELS),
-                    window.reserved().blockHash(),
-                    key))
-        .toList();
+            slot -> {
+              int index = (int) (slot % BatchHeader.MAX_COUNT);
+              return receipt(
+                  slot,
+                  leaves.get(index),
+                  tree.path(index),
+                  blocks.hashFor(Windows.windowOf(slot)),
+                  key);
+            });
   }
 
   private PublicPart receipt(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -70,6 +71,9 @@ public final class WatchNode {
   private static final int ARCHIVE_THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 3, 8);
 
+  private static final int DOWNLOAD_LOOPS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+
   private static final int READER_THREADS = 2;
 
   private WatchNode() {}
@@ -91,14 +95,19 @@ public final class WatchNode {
                   config.dataDir(),
                   node.newWorkers("seal-" + lane, ARCHIVE_THREADS),
                   archive -> archive.keepHistoryIn(objects, packer)));
-          HttpClient downloads = node.httpClient(node.newLoop("download-" + lane));
+          List<HttpClient> downloads =
+              Stream.generate(() -> node.httpClient(node.newLoop("download-" + lane)))
+                  .limit(DOWNLOAD_LOOPS)
+                  .toList();
           return new Watch.Lane(
               node.newLoop("audit-" + lane),
               stores.getLast(),
               sources(node, downloads, lane),
               () ->
                   HttpHistory.of(
-                      downloads, trust.genesis(), node.trust().group(Role.LOG, lane).reversed()),
+                      downloads.getFirst(),
+                      trust.genesis(),
+                      node.trust().group(Role.LOG, lane).reversed()),
               DiskDirectory.mendingHeaders(journalIn(config.dataDir(), lane)),
               new PackedPieces.Home(objects),
               node.newWorker("journal-" + lane));
@@ -276,9 +285,11 @@ public final class WatchNode {
     return new Health(fault.isEmpty(), false, fault);
   }
 
-  /** The lane's log nodes, then the other watches. Pages are checked on a thread of their own. */
-  private static Supplier<List<ArchiveApi>> sources(NodeContext node, HttpClient http, int lane) {
+  /** The lane's log nodes, then the other watches. Pages are checked on the clients' loops. */
+  private static Supplier<List<ArchiveApi>> sources(
+      NodeContext node, List<HttpClient> clients, int lane) {
     return () -> {
+      HttpClient http = clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
       Trust trust = node.trust();
       return Stream.concat(
               trust.group(Role.LOG, lane).reversed().stream(),

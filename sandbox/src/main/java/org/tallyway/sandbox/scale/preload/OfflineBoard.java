@@ -2,7 +2,9 @@ package org.tallyway.sandbox.scale.preload;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
@@ -48,6 +50,7 @@ final class OfflineBoard {
   private final Genesis genesis;
   private final SigningKey operator;
   private final BoardStore store;
+  private final NavigableMap<Long, Hash> blockHashes = new TreeMap<>();
   private final RandomGenerator nonces = new SplittableRandom(0);
 
   OfflineBoard(KeyValue files, Genesis genesis, SigningKey operator) {
@@ -91,6 +94,11 @@ final class OfflineBoard {
           Execution.run(store, block.toBytes(), 0, genesis) == 0,
           "the board takes every preloaded window");
     }
+    blockHashes.put(last.lane(0).sealedWindows(), store.head().status().blockHash());
+  }
+
+  ReservingBlocks blocks() {
+    return new ReservingBlocks(blockHashes);
   }
 
   /** Gives an archive every window's record, under a certificate by the parties with these keys. */

@@ -119,6 +119,7 @@ public final class Preload {
           Archive.openOnDisk(0, scratch.resolve(LaneStore.ARCHIVE), Runnable::run)
               .keepHistoryIn(StoredObjects.localOnly(made.folder), Runnable::run)) {
         windows.addRecent(archive);
+        board.blocks().save(directory);
         board.mirrorInto(archive, partyKeys(), ids::note);
         install(archive, ids, boardFiles, made);
         built =

@@ -16,8 +16,10 @@ import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.merkle.Frontier;
 import org.tallyway.protocol.merkle.MemoryTree;
 import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.config.NodeConfig;
 
@@ -47,6 +49,14 @@ public final class SeededLog {
 
   public Decision decision(long number) {
     return accounts.payment(History.id(number), accountOf(number));
+  }
+
+  /** The leaves of a signed batch, by its number. */
+  public List<Bytes> batch(long batch) {
+    long first = batch * BatchHeader.MAX_COUNT;
+    return LongStream.range(first, first + BatchHeader.MAX_COUNT)
+        .mapToObj(number -> entry(number).leaf())
+        .toList();
   }
 
   List<RawEntry> window(long window) {

@@ -64,7 +64,7 @@ final class BucketStore implements Stored {
       patches = open(files, "patches", mark.patchesSize());
       tree = new TileTree(open(files, "tiles", mark.tilesSize()), root, mark.root());
       log = new ChangeLog(open(files, "changes", mark.changesSize()), mark.sweptTiles());
-      log.readBack(mark.changesFrom(), tree::readBack);
+      tree.readTilesAfter(log.open(mark.changesFrom(), tree::readBack));
     } catch (DamagedException damage) {
       streams.forEach(SegmentedFile::close);
       throw damage;
@@ -256,6 +256,12 @@ final class BucketStore implements Stored {
   @Override
   public List<SegmentedFile> files() {
     return streams;
+  }
+
+  @Override
+  public void close() {
+    var _ = tree.awaitLog();
+    Stored.super.close();
   }
 
   private <T> T whileHeld(Supplier<T> read) {

@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
@@ -26,6 +28,7 @@ final class ChangeLog {
   private record Start(long sweptTiles, long position) {}
 
   private static final int READ_BACK_BYTES = 16 << 20;
+  private static final int SHORT_BYTES = 1 << 20;
   private static final int USUAL_CHANGE_BYTES = 72;
   private static final int RECORD_BYTES = 128 << 10;
 
@@ -46,17 +49,33 @@ final class ChangeLog {
   }
 
   /**
-   * Several threads call the reader, each for its own children of the root, and each in order.
+   * Checks the records now, and gives a long log to the reader in the background, while the node
+   * starts. Several threads call it, each for its own children of the root, and each in order.
    *
    * @throws DamagedException at a bad record
    */
-  void readBack(long from, Reader reader) {
+  CompletableFuture<?> open(long from, Reader reader) {
     for (long position = from; position < file.size(); ) {
+      byte[] record = file.read(position);
+      noteStart(new Decoder(record).number(), position);
+      position += SegmentedFile.span(record.length);
+    }
+    long end = file.size();
+    Executor thread =
+        end - from < SHORT_BYTES
+            ? Runnable::run
+            : Thread.ofPlatform().daemon().name("counts-open")::start;
+    return CompletableFuture.runAsync(() -> readBack(from, end, reader), thread);
+  }
+
+  private void readBack(long from, long end, Reader reader) {
+
+    for (long position = from; position < end; ) {
       var records = new ArrayList<byte[]>();
       long first = position;
-      while (position < Math.min(file.size(), first + READ_BACK_BYTES)) {
+      while (position < Math.min(end, first + READ_BACK_BYTES)) {
         records.add(file.read(position));
-        noteStart(new Decoder(records.getLast()).number(), position);
+
         position += SegmentedFile.span(records.getLast().length);
       }
       int shares =

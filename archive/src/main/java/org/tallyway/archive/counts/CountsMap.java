@@ -196,6 +196,11 @@ public final class CountsMap implements Stored {
     return store.files();
   }
 
+  @Override
+  public void close() {
+    store.close();
+  }
+
   /** A tag's count and link as of the newest seal. */
   public Latest latest(Hash tag) {
     return checked(tag, find(tag).stored());

@@ -1,11 +1,14 @@
 package org.tallyway.archive.counts;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
@@ -38,6 +41,7 @@ final class TileTree {
       new AtomicReferenceArray<>(Page.LOWEST_TILES);
 
   private long size;
+  private volatile CompletableFuture<Boolean> hasLog = completedFuture(true);
 
   TileTree(SegmentedFile file, Hash root, Place place) {
     this.file = file;
@@ -45,6 +49,15 @@ final class TileTree {
     holder.set(0, root, place.rows());
     holder.setPlace(0, place);
     holder.skipReading();
+  }
+
+  void readTilesAfter(CompletableFuture<?> readingBack) {
+    hasLog = readingBack.handle((_, failure) -> failure == null);
+  }
+
+  /** Says whether all of the log could be read back. If not, every tile is missing. */
+  boolean awaitLog() {
+    return hasLog.join();
   }
 
   /** Takes a change from the log, before any tile is read. */
@@ -289,8 +302,12 @@ final class TileTree {
     }
   }
 
-  /** Returns false if the tile has a record, and may not read it. */
+  /** Returns false if it may not read, and the tile needs its record or the rest of the log. */
   private boolean read(Branch tile, Branch parent, boolean mayRead) {
+    if (!mayRead && !hasLog.isDone()) {
+      return false;
+    }
+    boolean whole = awaitLog();
     Place place;
     Hash expected;
     synchronized (parent) {
@@ -300,7 +317,7 @@ final class TileTree {
     if (!mayRead && place.at() != Place.NONE) {
       return false;
     }
-    if (place.equals(Place.MISSING)) {
+    if (place.equals(Place.MISSING) || !whole) {
       throw new MissingPages(List.of(tile.page), null);
     }
     try {

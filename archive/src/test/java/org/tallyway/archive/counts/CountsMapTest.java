@@ -71,6 +71,27 @@ class CountsMapTest {
   }
 
   @Test
+  void aMapGivesNoStaleCountWhileItsLongLogIsStillReadBack() {
+    segmentBytes = 16 << 20;
+    map = open(CountsMark.EMPTY);
+    var random = new SplittableRandom(1);
+    List<Hash> tags = Stream.generate(() -> Hash.random(random)).limit(30_000).toList();
+    for (long count : List.of(1L, 2L)) {
+      seal(tags.stream().collect(Collectors.toMap(tag -> tag, _ -> count)));
+    }
+    CountsMark.Paged mark = save();
+    assertThat(mark.changesSize() - mark.changesFrom()).isGreaterThan(1 << 20);
+
+    map = open(mark);
+    map = open(save());
+
+    assertThat(map.findInMemory(tags.getLast())).isNull();
+    assertThat(tags).allMatch(tag -> map.latest(tag).count() == 2);
+    seal(Map.of(tags.getFirst(), 3L));
+    assertThat(map.root()).isEqualTo(TestLane.countsRootOf(new TreeMap<>(countsAfter.getLast())));
+  }
+
+  @Test
   void theFilesDoNotGrowWithHistory() {
     var random = new SplittableRandom(3);
     long most = 0;

@@ -27,6 +27,7 @@ public final class HandlingPacker {
   private final IdWorld world;
   private final StoredIds.Guard guard;
   private final String folder;
+  private final HandlingObjects objects;
   private final List<StoredHandlings.Span> block = new ArrayList<>();
   private final List<Function<ObjectId, BlockStub>> stubs = new ArrayList<>();
   private final List<byte[]> blocks = new ArrayList<>();
@@ -43,7 +44,8 @@ public final class HandlingPacker {
     this.world = world;
     this.guard = guard;
     folder = "lane-" + world.lane() + "/handlings";
-    world.objects().keep(folder, new HandlingObjects(index));
+    objects = new HandlingObjects(index);
+    world.objects().keep(folder, objects);
   }
 
   /** No crash may take the lane back before this slot, or before its ids had a key. Any thread. */
@@ -102,15 +104,16 @@ public final class HandlingPacker {
   }
 
   private void finish() {
-    long number = new HandlingObjects(index).end();
+
     try (ObjectWriter out = world.objects().local().create()) {
       blocks.forEach(out::write);
-      ObjectId object = out.finish(folder + "/" + number);
-      var write = new Batch().put(Keys.HANDLING_OBJECTS.of(number), object.toBytes());
+      ObjectId object = out.finish(folder + "/" + objects.end());
+      var write = new Batch();
       stubs.stream()
           .map(stub -> stub.apply(object))
           .forEach(stub -> write.put(Keys.PACKED_HANDLINGS.of(stub.lastSlot()), stub.toBytes()));
-      index.write(write.deleteRange(Keys.HANDLINGS.of(deletedBelow), Keys.HANDLINGS.of(readBelow)));
+      objects.add(
+          object, write.deleteRange(Keys.HANDLINGS.of(deletedBelow), Keys.HANDLINGS.of(readBelow)));
     }
     deletedBelow = readBelow;
     stubs.clear();

@@ -119,7 +119,7 @@ class LocalRun:
             anew = hastily or "pay-anew" in actions
             naming = "name-seals" in actions
             load = Load(deployment, first_launcher, record, self.rate, self.seed, anew, hastily, naming)
-            load = replace(load, brakes="brakes" in actions)
+            load = replace(load, brakes="brakes" in actions, races="rivals" in actions)
             with load.running(twins):
                 self._inject(cluster, isolation, line, record)
             collect_ending(

@@ -4,6 +4,7 @@ Its old requests keep arriving afterwards, as from a queue. It runs beside the c
 """
 
 import asyncio
+import itertools
 import random
 import time
 from collections.abc import Coroutine
@@ -24,6 +25,8 @@ WAGES_A_SECOND = 25
 PAUSE_S = 1.0
 READ_GAP_S = 0.1
 STALE_COPIES = 3
+RIVALS = 3
+WAGES_FOR_A_RACE = 5
 DRAIN_S = 90
 
 
@@ -81,11 +84,12 @@ def invitation_in(said: Json) -> str | None:
 
 
 class Employer:
-    def __init__(self, deployment: Deployment, record: Record, hasty: bool) -> None:
+    def __init__(self, deployment: Deployment, record: Record, hasty: bool, races: bool) -> None:
         """A `hasty` one goes against the manual, and also pays anew when a look-up says `not_sent`."""
         self._deployment, self._run, self._hasty = deployment, Run.load(record), hasty
         self._rng, self._tape = random.Random(f"{self._run.seed}/employer"), Tape(record.wages)
         self._http = Http(deployment)
+        self._races = races
         self._as_admin = Http(deployment, gateway=deployment.token(deployment.role("gateway")[0], "admin"))
         self._keyed_banks = deployment.banks_with_adapter("sandbox_keys")
         self._tries: dict[str, Try] = {}
@@ -97,6 +101,8 @@ class Employer:
         while not stop.is_set():
             self._deployment.refresh()
             self._begin(wages, 0, self._rng.choice([*Twist]))
+            if self._races and wages % WAGES_FOR_A_RACE == 0:
+                self._start(self._race(wages, held=self._rng.random() < 0.5))
             wages += 1
             await asyncio.sleep(1 / WAGES_A_SECOND)
         deadline = time.monotonic() + DRAIN_S
@@ -129,6 +135,28 @@ class Employer:
         self._start(self._see_through(it))
         if twist is Twist.CANCELLED:
             self._start(self._cancel(it))
+
+    async def _race(self, wage: int, held: bool) -> None:
+        """Releases a hold, or reissues a rejection, several times at once. Only one can fit."""
+        account = f"{self._run.name}C{self._run.employer}R{wage}"
+        ids = (self._run.decision_id(self._run.employer, f"r{wage}.{n}") for n in itertools.count())
+        bank = self._rng.choice(self._deployment.banks)
+        rival = {"worker": f"r-{wage}", "amount_minor": 60, "currency": "EUR", "bank": bank, "account": account}
+        first = rival | {"id": next(ids), "amount_minor": 100}
+        first |= {"kind": "hold"} if held else {"kind": "pay", "account": f"CLOSED{account}"}
+        rival |= {"kind": "release", "ref": first["id"]} if held else {"kind": "pay", "replaces": first["id"]}
+        await self._end_of(first)
+        ends: list[str] = []
+        while "paid" not in ends:
+            ends = await asyncio.gather(*(self._end_of(rival | {"id": next(ids)}) for _ in range(RIVALS)))
+        await self._end_of(rival | {"id": next(ids)})
+
+    async def _end_of(self, decision: Json) -> str:
+        while True:
+            said = await self._call("log", "/v1/payouts", {"decisions": [decision], "wait_ms": 500})
+            if said.get("status") in ("executed", "refused"):
+                return str(said.get("outcome", "refused"))
+            await asyncio.sleep(PAUSE_S * self._rng.random())
 
     async def _see_through(self, it: Try) -> None:
         await asyncio.sleep(self._rng.uniform(0, 0.03))
@@ -248,5 +276,5 @@ class Employer:
         return exchange.answer
 
 
-def run_employer(deployment: Deployment, record: Record, hasty: bool, stop: Event) -> None:
-    asyncio.run(Employer(deployment, record, hasty).run(stop))
+def run_employer(deployment: Deployment, record: Record, hasty: bool, races: bool, stop: Event) -> None:
+    asyncio.run(Employer(deployment, record, hasty, races).run(stop))

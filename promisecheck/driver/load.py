@@ -38,6 +38,8 @@ class Load:
     """Whether an engine that pays anew runs beside the clients, and whether it goes against the manual."""
     names_seals: bool = False
     brakes: bool = False
+    races: bool = False
+    """Whether that engine also races releases and reissues."""
 
     @contextmanager
     def running(self, more_logs: list[Node]) -> Iterator[None]:
@@ -57,7 +59,7 @@ class Load:
             for reader in (run_statement_readers, run_feed)
         ]
         if self.pays_anew:
-            employer = (self.deployment, self.record, self.hastily, stop_clients)
+            employer = (self.deployment, self.record, self.hastily, self.races, stop_clients)
             clients.append(context.Process(target=run_employer, args=employer))
         if self.brakes:
             payroll = (self.deployment, self.record, stop_clients)

@@ -124,6 +124,7 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "store-spoilt": stores.spoil,
     "pay-anew": _only_shapes_the_run,
     "brakes": _only_shapes_the_run,
+    "rivals": _only_shapes_the_run,
     "name-seals": _only_shapes_the_run,
     **{f"party-{verb}": lying.as_leader(lies) for verb, lies in lying.LIES.items()},
     "party-rewrites": lying.false_history,
@@ -348,6 +349,16 @@ ALONE = [
             "empty:log",
         ],
         Shape(lanes=2),
+    ),
+    Plan(
+        "rivals",
+        [
+            "pay-anew:log+rivals:log+kill:log-leader+pause:gateway",
+            "lose-replies:bank+pause:log-leader+kill:ledger-leader",
+            "kill:log-all",
+            "restore:log+kill:gateway",
+        ],
+        WIDE,
     ),
     Plan("throttled", ["throttle:bank", "throttle:bank+kill:ledger-leader+kill:log-leader"]),
     Plan(

@@ -24,7 +24,7 @@ def judge_wages(
         for decision in (decision for sent in exchange.sent for decision in sent.get("decisions", ())):
             began.setdefault(wage_of(decision["id"]), exchange.start)
     held: dict[str, list[str]] = defaultdict(list)
-    for name in (transfer["id"] for transfer in transfers):
+    for name in (transfer["id"] for transfer in transfers if transfer.get("kind") != "hold"):
         if name in sent_back:
             sent_back.remove(name)
         else:

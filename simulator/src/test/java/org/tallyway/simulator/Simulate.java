@@ -49,6 +49,11 @@ public final class Simulate implements Callable<Integer> {
       description = "Make the payouts with an engine that pays anew whenever it is invited to.")
   boolean anew;
 
+  @Option(
+      names = "--rivals",
+      description = "Add an engine that releases and reissues each wage many times.")
+  boolean rivals;
+
   @Option(names = "--cold", description = "Keep closed history only in object stores, which fail.")
   boolean cold;
 
@@ -98,6 +103,9 @@ public final class Simulate implements Callable<Integer> {
     }
     if (brakes) {
       return Simulation.runWithBrakes(seed, lines);
+}
+    if (rivals) {
+      return Simulation.runWithRivals(seed, lines);
     }
     if (site) {
       return Simulation.runRollingBackASite(seed, lines);

@@ -33,6 +33,7 @@ import org.tallyway.simulator.clients.Engine;
 import org.tallyway.simulator.clients.Forger;
 import org.tallyway.simulator.clients.PayoutEngine;
 import org.tallyway.simulator.clients.Payroll;
+import org.tallyway.simulator.clients.Rivals;
 import org.tallyway.simulator.clients.Steward;
 import org.tallyway.simulator.clients.Treasurer;
 import org.tallyway.simulator.cluster.Cluster;
@@ -192,6 +193,29 @@ public final class Simulation {
           }
         };
     return run(seed, variant, trace, run -> run.workUnderFaults(false, () -> GROWING_RUN));
+}
+
+  /** A third of the seeds add lanes meanwhile, and a third have a bank with keys. */
+  public static Result runWithRivals(long seed, Consumer<String> trace) {
+    Defect variant =
+        List.of(new LaneGrowth(), new WithKeys() {}, Defect.NONE).get(Math.floorMod(seed, 3));
+    return run(
+        seed,
+        variant,
+        trace,
+        run -> {
+          run.startRivals();
+          if (variant instanceof LaneGrowth) {
+            run.workUnderFaults(false, () -> GROWING_RUN);
+          } else {
+            run.workUnderFaults();
+          }
+        });
+  }
+
+  private void startRivals() {
+    clientHosts.add(Rivals.HOST);
+    new Rivals(cluster, dice.split(), journal, referee).oweWages(16, Duration.ofSeconds(6));
   }
 
   public static Result runAddingLanes(long seed, Consumer<String> trace) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.tallyway.archive.Archive;
@@ -14,7 +15,6 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
@@ -151,7 +151,7 @@ public final class Transfers {
     Decision decision = receipt.open();
     PublicPart part = receipt.publicPart();
     boolean sealed = part.window() < board.newest().lane(part.lane()).sealedWindows();
-    if (decision.kind() != Kind.PAY) {
+    if (!decision.kind().paysWorker()) {
       journal.check(
           sealed && isAuditedAndReadable(part, decision),
           AUDITED_BEFORE_TAKING,
@@ -182,6 +182,7 @@ public final class Transfers {
         decision.amountMinor(),
         decision.currency(),
         decision.bank(),
-        decision.account());
+        decision.account(),
+        Objects.requireNonNullElse(decision.ref(), ""));
   }
 }

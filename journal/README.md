@@ -89,6 +89,8 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [gateway-cores](gateway-cores.md) | Each of a gateway's loops is an independent gateway. |
 | [file-rail](file-rail.md) | Hard links in a shared directory let a payment file leave at most once. |
 | [reconciling](reconciling.md) | The ledger remembers each payment's bank, and only an amount that came in is recorded as a return. |
+| [reserving-parts](reserving-parts.md) | The lane of a named decision reserves what each release, claw-back or reissue takes; and holds at banks that carry only payments. |
+| [real-rails](real-rails.md) | Routing numbers, tokens and addresses; settling from a statement; checking an adapter. |
 | [following-a-ref](following-a-ref.md) | A hold or claw-back is judged by the decision that it names before every trip, and no verdict is stored. |
 | [amounts-in-spreadsheets](amounts-in-spreadsheets.md) | An amount that can be read two ways is refused. |
 | [payment-path](payment-path.md) | Where a payment's time went, and how its path was rebuilt. |

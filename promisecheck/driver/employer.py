@@ -141,7 +141,13 @@ class Employer:
         account = f"{self._run.name}C{self._run.employer}R{wage}"
         ids = (self._run.decision_id(self._run.employer, f"r{wage}.{n}") for n in itertools.count())
         bank = self._rng.choice(self._deployment.banks)
-        rival = {"worker": f"r-{wage}", "amount_minor": 60, "currency": "EUR", "bank": bank, "account": account}
+        rival = {
+            "worker": f"r-{wage}",
+            "amount_minor": 60,
+            "currency": "EUR",
+            "bank": bank,
+            "account": account,
+        }
         first = rival | {"id": next(ids), "amount_minor": 100}
         first |= {"kind": "hold"} if held else {"kind": "pay", "account": f"CLOSED{account}"}
         rival |= {"kind": "release", "ref": first["id"]} if held else {"kind": "pay", "replaces": first["id"]}

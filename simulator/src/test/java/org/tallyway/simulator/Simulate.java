@@ -103,7 +103,7 @@ public final class Simulate implements Callable<Integer> {
     }
     if (brakes) {
       return Simulation.runWithBrakes(seed, lines);
-}
+    }
     if (rivals) {
       return Simulation.runWithRivals(seed, lines);
     }

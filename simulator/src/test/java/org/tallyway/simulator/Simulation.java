@@ -193,7 +193,7 @@ public final class Simulation {
           }
         };
     return run(seed, variant, trace, run -> run.workUnderFaults(false, () -> GROWING_RUN));
-}
+  }
 
   /** A third of the seeds add lanes meanwhile, and a third have a bank with keys. */
   public static Result runWithRivals(long seed, Consumer<String> trace) {

@@ -247,6 +247,11 @@ class BinaryFuzzTest {
 
   private static Stream<byte[]> textsWithAForm() {
     return Stream.of(
+        new Encoder()
+            .bytes(
+                Decision.of("id", "w", Kind.HOLD, 1, "EUR", "b", "A1", null, null, null).toBytes())
+            .number(1)
+            .toArray(),
         new Encoder().put(new PostalAddress("Quay", "1", "20457", "Hamburg", null, "DE")).toArray(),
         new Encoder().text("https://store.example:9000/history/lane?region=eu-1").toArray());
   }

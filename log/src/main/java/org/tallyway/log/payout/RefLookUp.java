@@ -22,6 +22,7 @@ import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
+import org.tallyway.spend.OutcomeRule;
 
 /**
  * Finds what {@link RefRule} needs, in whichever lanes, for decisions that all name another. None
@@ -168,8 +169,8 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
       return found.barred().contains(id) ? new Named.Barred() : new Named.Absent();
     }
     Optional<Decision> opened = payout.decision();
-    if (opened.isPresent() && !payout.hasWholeReceipt()) {
-      // Nothing can be reserved without its key.
+    if (opened.isPresent() && !payout.hasWholeReceipt() && OutcomeRule.hasEnded(payout.outcome())) {
+      // Its lane still withholds its key, without which nothing can be reserved.
       return new Named.Unheard();
     } else if (opened.isPresent()) {
       return new Named.Logged(opened.get(), payout.outcome(), payout.remarks().returnedMinor());

@@ -59,7 +59,7 @@ public final class Rivals {
   public void oweWages(int count, Duration within) {
     for (int i = 0; i < count; i++) {
       var race = new Race("race" + i, i % 2 == 0);
-      loop.schedule(dice.millis(0, (int) within.toMillis()), race::round);
+      loop.schedule(dice.millis(0, within.toMillis()), race::round);
     }
   }
 

@@ -86,7 +86,14 @@ public final class PassbookCommand extends Subcommand {
     // With no form in this directory, the log may still have one that allows more than the usual.
     AccountForm form = key.accounts().equals(AccountForm.USUAL) ? AccountForm.WORD : key.accounts();
     Optional<String> slip = Slips.in(key.accounts().spell(trial), form);
-    if (slip.isPresent()) {
+    if (form.equals(AccountForm.WORD) && form.faultOf(trial.account()).isPresent()) {
+      throw new Failure(
+          Exit.USAGE,
+          "account must be 1 to 34 ASCII letters and digits",
+          "Check --account. If the bank's accounts have another form, put its "
+              + bank
+              + ".accounts beside its key.");
+    } else if (slip.isPresent()) {
       throw new InvalidException(slip.get());
     }
   }

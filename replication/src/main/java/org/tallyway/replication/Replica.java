@@ -46,6 +46,11 @@ public interface Replica<R> extends AutoCloseable {
   /** The name of the node believed to lead, which may be this one. Any thread. */
   Optional<String> leader();
 
+  /** The voter that this node has just told to take over, as the quicker. Any thread may ask. */
+  default Optional<String> successor() {
+    return Optional.empty();
+  }
+
   /** The group's voters, by this node's log. None while it has no log. */
   List<String> voters();
 

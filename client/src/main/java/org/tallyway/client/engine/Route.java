@@ -104,11 +104,12 @@ final class Route {
   }
 
   void follow(Server newLeader) {
-    if (leader != null) {
-      leader.takeForLeader(false);
-    }
+    Server former = leader;
     leader = newLeader;
-    leader.takeForLeader(true);
+    newLeader.takeForLeader();
+    if (former != null && !former.equals(newLeader)) {
+      former.takeForFollower();
+    }
   }
 
   /** The first node after this turn's that is wanted, which may be this turn's own. */

@@ -56,6 +56,8 @@ final class Server {
   private static final class Flight {
     private final BooleanSupplier canGoElsewhere;
     private final Consumer<HttpResult> done;
+    private boolean mayHaveLeft;
+    private boolean recalled;
 
     Flight(BooleanSupplier canGoElsewhere, Consumer<HttpResult> done) {
       this.canGoElsewhere = canGoElsewhere;
@@ -111,8 +113,19 @@ final class Server {
     whenDoubted = listener;
   }
 
-  void takeForLeader(boolean leader) {
-    leads = leader;
+  void takeForLeader() {
+    leads = true;
+  }
+
+  /** A slow leader pushes back, and what has queued for it should not pass through it now. */
+  void takeForFollower() {
+    leads = false;
+    for (Flight flight : List.copyOf(flights)) {
+      flight.recalled = true;
+      if (!flight.mayHaveLeft) {
+        giveUp(flight);
+      }
+    }
   }
 
   /** Whether it has requests, and has last been a silent leader or has known of none. */
@@ -271,7 +284,10 @@ final class Server {
     requests.send(
         request,
         // Or a node that thaws would be sent everything that has since gone elsewhere.
-        () -> flights.contains(flight),
+        () -> {
+          flight.mayHaveLeft = true;
+          return !flight.recalled && flights.contains(flight);
+        },
         part -> {
           if (flights.contains(flight)) {
             hear(part);
@@ -279,6 +295,9 @@ final class Server {
           }
         },
         result -> {
+          if (flight.recalled && result instanceof HttpResult.NotSent) {
+            giveUp(flight);
+          }
           if (flights.remove(flight)) {
             if (result instanceof HttpResult.Answered(Response response)) {
               hear(response);

@@ -9,8 +9,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
@@ -23,7 +27,8 @@ class LeavingTest {
   private final SimulatedClock clock = new SimulatedClock();
   private final SimulatedLoop loop = clock.newLoop();
   private final Set<String> frozen = new HashSet<>();
-  private final ScriptedHttp http = new ScriptedHttp(loop, this::answer);
+  private final ScriptedHttp script = new ScriptedHttp(loop, this::answer);
+  private final HttpClient http = new Queueing();
   private final List<Server> servers =
       Stream.of("a", "b", "c")
           .map(
@@ -90,6 +95,18 @@ class LeavingTest {
   }
 
   @Test
+  void whatHasQueuedForALeaderGoesToItsSuccessor() {
+    route.follow(a);
+    send(a, "/queued");
+    runFor(50);
+    route.follow(a);
+    assertThat(givenUp).isEmpty();
+
+    route.follow(b);
+    assertThat(givenUp).containsExactly(a);
+  }
+
+  @Test
   void aGatewayThatAnotherOvertakesLosesItsFramesAndIsTriedAgainLater() {
     frameTo(a);
     runFor(260);
@@ -117,6 +134,33 @@ class LeavingTest {
 
     assertThat(givenUp).isEmpty();
     assertThat(route.pickSteadily(0)).isEqualTo(a);
+  }
+
+  /** Never finds room for a request to "/queued". */
+  private final class Queueing implements HttpClient {
+    @Override
+    public void send(Request request, Consumer<HttpResult> done) {
+      script.send(request, done);
+    }
+
+    @Override
+    public void send(
+        Request request,
+        BooleanSupplier wanted,
+        Consumer<Response> parts,
+        Consumer<HttpResult> done) {
+      if (!request.path().equals("/queued") && wanted.getAsBoolean()) {
+        send(request, done);
+      }
+    }
+
+    @Override
+    public Loop loop() {
+      return loop;
+    }
+
+    @Override
+    public void close() {}
   }
 
   private UntakenFrames.Ending frameTo(Server gateway) {

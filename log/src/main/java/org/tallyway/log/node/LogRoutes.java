@@ -117,7 +117,8 @@ public final class LogRoutes {
       return response;
     }
     return replica
-        .leader()
+        .successor()
+        .or(replica::leader)
         .map(name -> response.withHeader(LEADER_HEADER, name))
         .orElseGet(() -> response.withHeader(Response.NO_LEADER_HEADER, "true"));
   }

@@ -74,6 +74,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private final List<Loop.Timer> timers = new ArrayList<>();
   private @Nullable Leadership leadership;
   private @Nullable HandOver handOver;
+  private volatile Optional<String> successor = Optional.empty();
   private long tickDueAt;
   private boolean stopping;
   private boolean stopped;
@@ -188,6 +189,11 @@ public final class RaftReplica<R> implements Replica<R> {
   @Override
   public Optional<String> leader() {
     return standing.leader();
+  }
+
+  @Override
+  public Optional<String> successor() {
+    return successor;
   }
 
   @Override
@@ -440,6 +446,7 @@ public final class RaftReplica<R> implements Replica<R> {
     Optional<String> better = placement.review(leadership != null, successors);
     if (better.isPresent() && handOver == null) {
       handOver = HandOver.atOnce(better.get());
+      successor = better;
       settle();
     }
   }
@@ -447,6 +454,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private void tick() {
     long now = world.loop().nanoTime();
     placement.notePause(now - tickDueAt);
+    voter.notePause(now - tickDueAt);
     tickDueAt = now + world.tuning().tick().toNanos();
     restartRollCall.tick();
     voter.tick();
@@ -542,6 +550,7 @@ public final class RaftReplica<R> implements Replica<R> {
     HandOver waiting = handOver;
     if (waiting != null && waiting.advance(leadership, readiness.termHasCommitted())) {
       handOver = null;
+      successor = Optional.empty();
       if (leadership == null) {
         submissions.abandon();
       }

@@ -97,6 +97,11 @@ final class Voter {
     }
   }
 
+  /** Takes the time by which the next tick is late. */
+  void notePause(long nanos) {
+    electionBackoff.notePause(nanos);
+  }
+
   void tick() {
     bidDelay.tick(log.ballot().term(), leader().isPresent());
     slowVotes.tick(leader().isPresent());

@@ -5,12 +5,14 @@ import static org.tallyway.replication.placement.ThreeSites.siteOf;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.rig.Life;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.CallerRoundTrips;
 import org.tallyway.runtime.rpc.LeaderCalls;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcResult;
@@ -240,6 +242,43 @@ class PlacementTest {
     assertThat(siteOf(sites.leaders.getLast())).isOne();
     sites.run(30, () -> starveAll(sites));
     assertThat(sites.moves()).isOne();
+  }
+
+  @Test
+  void aGroupThatIsStarvedAllOverBearsWithALeadersLongerPause() {
+    var sites = new ThreeSites(14);
+    sites.betweenSites = Duration.ZERO;
+    Life leader = sites.settledIn(0).rig.awaitLeader();
+    for (int pause = 0; pause < 4; pause++) {
+      sites.rig.lives.values().forEach(life -> life.loop.pause());
+      sites.run(0.1);
+      sites.rig.lives.values().forEach(life -> life.loop.resume());
+      sites.run(0.3);
+    }
+    leader.loop.pause();
+    sites.run(0.45);
+    leader.loop.resume();
+    sites.run(2);
+
+    assertThat(sites.moves()).isZero();
+  }
+
+  @Test
+  void whatCallersSaidOfALeaderThatWasBusyDoesNotMakeItFarAfterwards() {
+    var sites = new ThreeSites(15);
+    sites.betweenSites = Duration.ZERO;
+    Life leader = sites.settledIn(0).rig.awaitLeader();
+    sites.callersSite = ThreeSites.NOWHERE;
+    sites.run(5);
+    sites.rig.listed.forEach(node -> sites.handicaps.put(node, () -> Duration.ofMillis(5)));
+    sites.run(6);
+    String other = leader.name.equals("n0") ? "n1" : "n0";
+    leader.replica.noteCaller(new CallerRoundTrips(Map.of(other, 0L)).text(), 1 << 20);
+    sites.run(0.1);
+    sites.handicaps.clear();
+    sites.run(10);
+
+    assertThat(sites.moves()).isZero();
   }
 
   private static void starveAll(ThreeSites sites) {

@@ -24,7 +24,7 @@ from promisecheck.faults.stalling import spread_over_sites
 from promisecheck.faults.trial import Trial
 from promisecheck.record import Json, Record
 
-TRIAL_S, CRASH_TRIAL_S = 13, 22
+TRIAL_S, CRASH_TRIAL_S = 10, 17
 """Long enough for the fault, and for a group to forget that its election timeout ran out."""
 GENERATOR_START_S = 8
 LONGEST_BANK_S = 3

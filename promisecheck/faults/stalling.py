@@ -10,8 +10,8 @@ from promisecheck.faults.trial import Trial
 
 SITES = 3
 ONE_WAY_BETWEEN_SITES_MS = 15
-LOST_S = 5
-SLOW_S = 8
+LOST_S = 4
+SLOW_S = 7
 SLOW_SYNC_MS = 400
 SLOW_LINK_MS = 200
 RUNNING_S, STARVED_S = 0.01, 0.09

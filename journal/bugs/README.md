@@ -177,11 +177,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [log-memory-never-shown-to-level-off](log-memory-never-shown-to-level-off.md) | The log's resident memory had not been shown to level off |
 | [lone-ledger-halts-at-start](lone-ledger-halts-at-start.md) | A shard of one replica could halt as it started |
 | [lone-replica-slashed-by-init-node](lone-replica-slashed-by-init-node.md) | Listing a second node stopped a lane of one from sealing |
+| [long-cold-look-up-is-always-refused](long-cold-look-up-is-always-refused.md) | A look-up of over 500 payouts in object stores was refused every time |
 | [long-lists-weigh-one-item](long-lists-weigh-one-item.md) | A lane's leader admitted a list of 10,000 ids as one item |
 | [look-up-behind-the-answer](look-up-behind-the-answer.md) | A look-up said `at_bank` just after a final outcome was told |
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
 | [lost-counts-wait-for-a-store](lost-counts-wait-for-a-store.md) | A lane that had lost its counts waited for an object store before it sealed |
 | [lost-entry-blanks-later-outcomes](lost-entry-blanks-later-outcomes.md) | After one lost entry, every later payment read `unknown` in statements |
+| [lost-entry-stops-packing](lost-entry-stops-packing.md) | An entry that nobody had stopped the packing for good |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
 | [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it |
 | [lost-outcomes-leave-no-next-step](lost-outcomes-leave-no-next-step.md) | A connection lost while outcomes loaded left no next step |
@@ -362,6 +364,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [squatter-blocks-all-growth](squatter-blocks-all-growth.md) | After a replacement at a squatted address, nobody could merge or add a node |
 | [stale-certificate-statement](stale-certificate-statement.md) | A statement was complete and verified with 5 of 11 entries |
 | [stale-funding-alarm](stale-funding-alarm.md) | `status` went on saying that a funding account was short |
+| [stale-look-up-reads-on-the-loop](stale-look-up-reads-on-the-loop.md) | A decision that had waited long made every replica's loop read its disk |
 | [stalled-disk-slashes-the-operator](stalled-disk-slashes-the-operator.md) | A leader with a stalled disk kept the lead, and the lane missed its seals |
 | [stalled-disk-stops-the-shard](stalled-disk-stops-the-shard.md) | A leader with a stalled disk stopped its shard |
 | [started-gateway-slashes-during-fork-alarm](started-gateway-slashes-during-fork-alarm.md) | A gateway that had just started could have an honest operator slashed during a fork alarm |

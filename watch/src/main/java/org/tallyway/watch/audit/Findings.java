@@ -30,6 +30,12 @@ final class Findings implements Wire {
     return marker.length == 0 ? new Findings() : Decoder.parse(marker, Findings::decode);
   }
 
+  static Findings clean(long checkedWindows) {
+    var findings = new Findings();
+    findings.checkedWindows = checkedWindows;
+    return findings;
+  }
+
   private static Findings decode(Decoder in) {
     var findings = new Findings();
     findings.checkedWindows = in.number();

@@ -48,6 +48,11 @@ public final class LaneWatch {
     running = open(new Loss());
   }
 
+  /** The marker of a preloaded mirror, as if a watch had found nothing wrong in its windows. */
+  public static byte[] foundingMarker(long sealedWindows) {
+    return Findings.clean(sealedWindows).toBytes();
+  }
+
   /** The mirror as it is now. Ask again for each use. */
   public Archive archive() {
     return running.archive();

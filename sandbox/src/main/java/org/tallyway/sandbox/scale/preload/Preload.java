@@ -41,6 +41,7 @@ import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.sandbox.cluster.LocalCluster;
 import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.watch.audit.LaneWatch;
 
 /**
  * Builds one archive, one id index and one board state with the production code, and hard-links
@@ -224,8 +225,8 @@ public final class Preload {
     for (LocalNode local : cluster.nodes(Role.WATCH)) {
       if (WatchTeam.holds(local.node(), 0, cluster.trust())) {
         NodeConfig node = cluster.config(local.node());
-        // With no findings saved, a watch compares every window's roots with the board's at start.
-        export(archive, new byte[0], node.dataDir().resolve("lane-0"));
+        export(
+            archive, LaneWatch.foundingMarker(history.windows()), node.dataDir().resolve("lane-0"));
         made.linkInto(node.dataDir(), Set.of(Recipes.Piece.WINDOW));
         useTestStores(node, own);
       }

@@ -89,6 +89,26 @@ class CallersTest {
   }
 
   @Test
+  void aLaneThatStartsOnDisksWithoutARevocationNeverTakesTheToken() {
+    String leaked = create("leaked", "'read'");
+    List<RigNode> first = rig.nodes.subList(0, Rig.REPLICAS);
+    first.forEach(RigNode::crash);
+    assertThat(call(3, "DELETE", "/v1/tokens/leaked", OPERATOR, "").status()).isEqualTo(503);
+    rig.network.setLinkDelay(
+        (from, to) ->
+            Duration.ofMillis(from.startsWith("log-0-") == to.startsWith("log-0-") ? 0 : 500));
+    first.forEach(RigNode::restart);
+    rig.run(0.05);
+    rig.node(0).lead();
+
+    for (int i = 0; i < 150; i++) {
+      assertThat(statusesWith(leaked)).doesNotContain(200);
+      rig.run(0.02);
+    }
+    assertThat(statusesWith(leaked)).containsOnly(401);
+  }
+
+  @Test
   void anAddedLaneInheritsTokensAndRevocations() {
     String leaked = create("leaked", "'read'");
     String engine = create("engine", "'read'");

@@ -64,6 +64,25 @@ class FetchingTest {
   }
 
   @Test
+  void aFreezeKeepsFilesWhereTheyAreAndPutsNoneInDoubt() throws IOException {
+    site.handOver(gateway, 1);
+    site.roundAfter(1, gateway);
+    FileExchange gathering = site.gateway(30);
+    site.handOver(gathering, 2);
+    ledger.frozen = true;
+    for (int seconds : new int[] {1, 60, 3600}) {
+      site.roundAfter(seconds, gathering);
+      assertThat(gathering.fetch(() -> true)).isInstanceOf(Fetched.Unavailable.class);
+      assertThat(ask(gathering, 1, 2)).containsOnly(BankAnswer.PENDING);
+    }
+
+    ledger.frozen = false;
+    site.roundAfter(5, gathering);
+    assertThat(referencesIn(fetchThrough(gathering)))
+        .containsExactlyInAnyOrder(attempt(1).reference(), attempt(2).reference());
+  }
+
+  @Test
   void aFileThatItsTransportNeverConfirmsIsInDoubt() throws IOException {
     site.handOver(gateway, 1);
     var lost = (Fetched.File) gateway.fetch(() -> true);

@@ -19,6 +19,7 @@ final class PaperRegister implements Register {
   final Map<Attempt, PaymentOutcome> outcomes = new HashMap<>();
   private final Set<Attempt> freed = new HashSet<>();
   boolean silent;
+  boolean frozen;
   boolean awaitsRetelling;
 
   /** Runs once, after the next file has been named and before its gateway hears so. */
@@ -41,7 +42,7 @@ final class PaperRegister implements Register {
 
   @Override
   public synchronized Map<Attempt, String> name(Map<Attempt, String> expected, String file) {
-    if (silent) {
+    if (silent || (frozen && Departure.isFile(file))) {
       return Map.of();
     }
     var after = new HashMap<Attempt, String>();

@@ -16,6 +16,10 @@ public enum Promise {
   WAGE_PAID_ONCE,
   /** Nothing passes a limit without a person, and a batch leaves only as it was approved. */
   BRAKES_HOLD,
+  /** Under a freeze, a bank is paid only what its answer named as already granted. */
+  FREEZE_HOLDS,
+  /** No node takes a token once it is revoked, or calls a valid one unknown. */
+  TOKENS_HOLD,
   /** Despite a liar, honest board nodes sign one history, and never go back in it. */
   ONE_HISTORY,
   /** Despite a liar, signed board time never gains more than 2 s on real time. */

@@ -57,6 +57,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--cold", description = "Keep closed history only in object stores, which fail.")
   boolean cold;
 
+  @Option(names = "--freezes", description = "Freeze and lift, and create and revoke tokens.")
+  boolean freezes;
+
   @Option(names = "--lanes", description = "Add lanes.")
   boolean lanes;
 
@@ -109,6 +112,9 @@ public final class Simulate implements Callable<Integer> {
     }
     if (site) {
       return Simulation.runRollingBackASite(seed, lines);
+    }
+    if (freezes) {
+      return Simulation.runFreezing(seed, keys, lines);
     }
     if (cold) {
       return Simulation.runWithColdHistory(seed, lines);

@@ -76,6 +76,9 @@ public final class Simulation {
   public interface Defect extends Taps {
     Defect NONE = new Defect() {};
 
+    /** Called as a bank executes a transfer. */
+    default void executed(String reference, String bank) {}
+
     /** Called once, before any node starts. */
     default void plant(Cluster cluster) {}
 
@@ -96,6 +99,12 @@ public final class Simulation {
 
   /** A run in which a {@link Payroll} makes the payouts. */
   interface Braking extends Defect {}
+
+  private static final class FreezingWithKeys extends Freezing implements WithKeys {
+    FreezingWithKeys(boolean growing) {
+      super(growing);
+    }
+  }
 
   private record PayingAnewWithKeys() implements PayingAnew, WithKeys {}
 
@@ -218,6 +227,12 @@ public final class Simulation {
     new Rivals(cluster, dice.split(), journal, referee).oweWages(16, Duration.ofSeconds(6));
   }
 
+  /** Even seeds add lanes or shards too. */
+  public static Result runFreezing(long seed, boolean withKeys, Consumer<String> trace) {
+    Defect variant = withKeys ? new FreezingWithKeys(seed % 2 == 0) : new Freezing(seed % 2 == 0);
+    return run(seed, variant, trace, run -> run.workUnderFaults(false, () -> Freezing.RUN));
+  }
+
   public static Result runAddingLanes(long seed, Consumer<String> trace) {
     return run(seed, new LaneGrowth(), trace, run -> run.workUnderFaults(false, () -> GROWING_RUN));
   }
@@ -240,6 +255,7 @@ public final class Simulation {
           var dice = new Dice(new SplittableRandom(seed));
           var deployment = new Deployment(dice.split(), defect instanceof WithKeys);
           var referee = new Referee(deployment, journal);
+          referee.transfers.onExecution(defect::executed);
           try (var cluster = new Cluster(clock, deployment, dice.split(), defect, referee)) {
             defect.plant(cluster);
             new Simulation(clock, journal, dice, cluster, referee, defect)

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.tallyway.archive.Archive;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.doubt.Ruling;
@@ -49,6 +50,7 @@ public final class Transfers {
   private final Map<SlotId, RawEntry> audited = new HashMap<>();
 
   private final long[] vouchedWindows;
+  private BiConsumer<String, String> onExecution = (_, _) -> {};
 
   /** How many windows of each lane the last resumption barred. */
   private List<Long> barredWindows = List.of();
@@ -87,6 +89,11 @@ public final class Transfers {
       return Ruling.REJECTED;
     }
     return Ruling.NOT_EXECUTED;
+  }
+
+  /** {@code listener} is given the reference and the bank. */
+  public void onExecution(BiConsumer<String, String> listener) {
+    onExecution = listener;
   }
 
   public void noteResumption(List<Long> reservedWindows) {
@@ -131,6 +138,7 @@ public final class Transfers {
     String reference = attempt.reference();
     String id = instruction.id();
     journal.note("executed", id + " " + reference);
+    onExecution.accept(reference, instruction.bank());
     journal.check(
         executed.put(reference, id) == null, PAID_ONCE, () -> reference + " was executed twice");
     journal.check(

@@ -168,6 +168,8 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [other-features](other-features.md) | Statements and proofs are fetched side by side, and what else was slow. |
 | [runs-behind-0.1.0](runs-behind-0.1.0.md) | The commits and runs behind the first release's figures. |
 | [launcher-and-start-up](launcher-and-start-up.md) | A folder for each build, the class cache, and the cost of a start. |
+| [closing-a-month](closing-a-month.md) | A lane's replicated time, and what a total counts. |
+| [records-index](records-index.md) | RocksDB against DuckDB and SQLite, and how the index knows that it is complete. |
 | [containers](containers.md) | Read-only configuration, mounted secrets, the image and the dashboard. |
 | [starting-fast](starting-fast.md) | What a replica does between its start and leading, and why the first payments were slow. |
 | [cores-in-use](cores-in-use.md) | Why polling went, and where the processor time goes now. |

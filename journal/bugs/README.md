@@ -26,6 +26,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [board-health-under-slow-callers](board-health-under-slow-callers.md) | A board node once answered `/health` with 503 under a crowd |
 | [board-party-exhausts-watch-heap](board-party-exhausts-watch-heap.md) | One board party's endless answers halted every watch |
 | [booked-rows-are-passed-over](booked-rows-are-passed-over.md) | `reconcile` passed over rows that had moved money |
+| [busy-node-accepts-no-connection](busy-node-accepts-no-connection.md) | A busy node took no new connection in time |
 | [camt-balances-unchecked](camt-balances-unchecked.md) | `reconcile` passed a camt whose balances showed that a debit was left out |
 | [camt-parser-exception](camt-parser-exception.md) | A DOCTYPE with a rare character crashed `reconcile` |
 | [camt-with-hidden-debit-passes](camt-with-hidden-debit-passes.md) | A camt passed, or recorded a return, though its pages, interim balance or summary showed a missing debit |

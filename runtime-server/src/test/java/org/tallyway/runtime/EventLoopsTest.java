@@ -2,9 +2,12 @@ package org.tallyway.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.runtime.config.Address;
@@ -39,5 +42,43 @@ class EventLoopsTest {
           .isInstanceOf(HttpResult.Answered.class);
     }
     assertThat(threads.getLast().join(Duration.ofMinutes(1))).as("it ends with the rest").isTrue();
+  }
+
+  @Test
+  void aBusyLoopTakesACrowdOfWaitingConnectionsInOneTurn() throws IOException {
+    int crowd = 100;
+    var accepted = new AtomicInteger();
+    var inTheFirstTurn = new CompletableFuture<Integer>();
+    var busy = new CompletableFuture<Void>();
+    var allWait = new CompletableFuture<Void>();
+    try (var loops = new EventLoops()) {
+      EventLoop loop = EventLoop.of(loops.newLoop("busy"));
+      Address address = TestDeployment.freeAddress();
+      var _ =
+          loop.listen(
+                  address.host(),
+                  address.port(),
+                  connection -> {
+                    accepted.incrementAndGet();
+                    connection.unsafe().closeForcibly();
+                    loop.execute(() -> inTheFirstTurn.complete(accepted.get()));
+                  })
+              .syncUninterruptibly();
+      loop.execute(
+          () -> {
+            busy.complete(null);
+            allWait.join();
+          });
+      busy.join();
+      try {
+        for (int i = 0; i < crowd; i++) {
+          new Socket(address.host(), address.port()).close();
+        }
+      } finally {
+        allWait.complete(null);
+      }
+
+      assertThat(inTheFirstTurn.join()).isEqualTo(crowd);
+    }
   }
 }

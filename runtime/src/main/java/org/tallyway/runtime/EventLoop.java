@@ -72,6 +72,7 @@ public final class EventLoop implements Loop {
         .group(thread)
         .channelFactory((ChannelFactory<ServerChannel>) source::newPort)
         .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptsInTurn())
         .handler(dealer)
         .childHandler(new ChannelInboundHandlerAdapter())
         .bind(host, port);

@@ -1,5 +1,6 @@
 package org.tallyway.cli.local;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -36,6 +37,9 @@ public final class DemoCommand extends Subcommand {
   private static final String ACCOUNT = "DE89370400440532013000";
   private static final int RECEIPT_SHOWN = 28;
 
+  /** The claw-back waits for its audit, which a busy machine may not finish within one call. */
+  private static final Duration AUDIT_PATIENCE = Duration.ofMinutes(2);
+
   @Mixin private TrialOptions options = new TrialOptions();
 
   private final List<String> steps = new ArrayList<>();
@@ -67,7 +71,7 @@ public final class DemoCommand extends Subcommand {
     step(
         "The operator sends three payments and a claw-back. The log signs a receipt for each, and takes it to the bank.",
         "payout " + PAYOUTS + " > " + RECEIPTS);
-    Shell.Output paid = trial.shell().run("payout", PAYOUTS).expect(0);
+    Shell.Output paid = trial.shell().runUntilKnown(AUDIT_PATIENCE, "payout", PAYOUTS).expect(0);
     Files.writeString(trial.scratch().resolve(RECEIPTS), paid.out());
     showEach(
         paid,

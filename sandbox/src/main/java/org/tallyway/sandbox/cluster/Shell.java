@@ -1,5 +1,6 @@
 package org.tallyway.sandbox.cluster;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -43,6 +44,8 @@ public final class Shell implements AutoCloseable {
     }
   }
 
+  private static final int OUTCOME_UNKNOWN = 3;
+
   private final Path launcher;
   private final Path directory;
   private final List<Process> started = new ArrayList<>();
@@ -59,6 +62,17 @@ public final class Shell implements AutoCloseable {
 
   public Output run(List<String> arguments) throws IOException, InterruptedException {
     return start(arguments).await();
+  }
+
+  /** Runs a command that is safe to repeat, until it leaves no outcome open or time is up. */
+  public Output runUntilKnown(Duration patience, String... arguments)
+      throws IOException, InterruptedException {
+    long began = System.nanoTime();
+    Output output = run(arguments);
+    while (output.code() == OUTCOME_UNKNOWN && System.nanoTime() - began < patience.toNanos()) {
+      output = run(arguments);
+    }
+    return output;
   }
 
   public synchronized Running start(List<String> arguments) throws IOException {

@@ -7,13 +7,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.pay.BatchResults;
+import org.tallyway.gateway.pay.WarmUp;
 import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.metrics.Metrics;
 
 /** Takes the log's signed batches, and picks the loop that pays each. Any thread may use it. */
 final class BatchRoute {
@@ -41,6 +45,21 @@ final class BatchRoute {
       answers.put(
           loop, new BatchAnswers(loop, counts, () -> crowdedAt = OptionalLong.of(loop.nanoTime())));
     }
+  }
+
+  /** Frames that stop short of the ledger, and that no real metric counts. */
+  static Practice practice(WarmUp warmUp) {
+    var counts = new ResultCounts(new Metrics(), "practice_total", "Made-up receipts.");
+    return new Practice(
+        FrameAnswer.PATH,
+        warmUp.frames(),
+        call -> {
+          BatchFrame batch = read(call.body());
+          warmUp.pay(
+              batch,
+              new BatchAnswers(call.loop(), counts, () -> {})
+                  .open(call, batch.toPay().cardinality()));
+        });
   }
 
   void serve(Exchange call) {

@@ -32,6 +32,7 @@ import org.tallyway.runtime.Health;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
+import org.tallyway.runtime.Standby;
 import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
@@ -60,11 +61,8 @@ public final class GatewayNode implements RunningNode {
    */
   private static final int HEAP_BYTES_FOR_PAYMENT = 12 << 10;
 
-  /** The optimising compiler wants about 10,000 calls. A small process should not wait for that. */
-  private static final int WARM_UP_REQUESTS = 10_000;
-
-  private static final int PROCESSORS_FOR_WHOLE_WARM_UP = 4;
-  private static final int WARM_UP_REQUESTS_FOR_PROCESSOR = 400;
+  /** A gateway with so many payments in hand is warmed up by them. */
+  private static final int BUSY_IN_HAND = 100;
 
   /** Hundreds of gateways call the same watch. At the usual limit they would use up its sockets. */
   private static final int CONNECTIONS_TO_NODE_BY_ALL = 9600;
@@ -138,11 +136,10 @@ public final class GatewayNode implements RunningNode {
     context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size()));
     addGauges();
     banks.follow(List.copyOf(cores.values()));
-    context.practise(
-        GatewayRoutes.practice(new WarmUp(config.trust().genesis())),
-        machine.availableProcessors() >= PROCESSORS_FOR_WHOLE_WARM_UP
-            ? WARM_UP_REQUESTS
-            : WARM_UP_REQUESTS_FOR_PROCESSOR * machine.availableProcessors());
+    Standby.warmUp(
+        context,
+        () -> paymentsUnderWay.size() < BUSY_IN_HAND,
+        standby -> standby.practise(BatchRoute.practice(new WarmUp(config.trust().genesis()))));
     List<Loop> all = List.copyOf(cores.keySet());
     var paying = new GatewayRoutes(cores, all.subList(fronts, loops), logKeys(), context.metrics());
     context.serveHttp(

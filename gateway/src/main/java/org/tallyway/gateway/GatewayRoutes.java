@@ -35,7 +35,6 @@ import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.gateway.doubt.UnderWay;
 import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.ServedBank;
-import org.tallyway.gateway.pay.WarmUp;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.FactPage;
@@ -52,7 +51,6 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.ListRequest;
-import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.ResultSink;
@@ -119,12 +117,6 @@ public final class GatewayRoutes {
                 metrics,
                 "tallyway_gateway_cancellations_total",
                 "Receipts presented for cancellation."));
-  }
-
-  /** Requests for payment that stop short of the ledger, and that no real metric counts. */
-  static Practice practice(WarmUp warmUp) {
-    var counts = new ResultCounts(new Metrics(), "practice_total", "Made-up receipts.");
-    return new Practice(PAYMENTS_PATH, warmUp.requests(), form(counts).sinkHandler(warmUp::pay));
   }
 
   public void addTo(Routes routes) {

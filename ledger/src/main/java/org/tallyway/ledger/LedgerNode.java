@@ -14,9 +14,9 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.Replications;
-import org.tallyway.replication.practice.WarmStart;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
+import org.tallyway.runtime.Standby;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
@@ -72,21 +72,11 @@ public final class LedgerNode {
                 storeWorker);
     pins.serve(ledger.replica()::voters);
     Pinner.serve(context, pins::counts);
-    var warm =
-        new WarmStart(
-            context,
-            ledger.replica(),
-            giveWay -> {
-              giveWay.run();
-              WarmUp.run(context);
-            });
-    warm.awaitUnlessLeading();
+    Standby.warmUp(
+        context, () -> !ledger.replica().leading(), standby -> WarmUp.run(context, standby));
     context.serveHttp(
         Token.ADMIN, ledger::health, new ShardRoutes(ledger, () -> context.trust().lanes())::addTo);
-    return () -> {
-      warm.awaitEnd();
-      ledger.close();
-    };
+    return ledger::close;
   }
 
   /** No peer has these files, so what is still readable of a damaged one is kept. */

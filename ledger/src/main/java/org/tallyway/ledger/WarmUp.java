@@ -13,7 +13,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.replication.practice.PracticeGroup;
 import org.tallyway.runtime.NodeContext;
-import org.tallyway.runtime.config.Limit;
+import org.tallyway.runtime.Standby;
 import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.store.RocksKeyValue;
 import org.tallyway.spend.Presentation;
@@ -21,7 +21,6 @@ import org.tallyway.spend.Settlement;
 
 /** Claims and settles made-up slots in a throwaway shard, so that the code is compiled in time. */
 final class WarmUp {
-  private static final int CLAIMS = 6000;
   private static final int RECEIPT_BYTES = 200;
   private static final long POLL_NANOS = Duration.ofMillis(5).toNanos();
 
@@ -30,11 +29,7 @@ final class WarmUp {
   private WarmUp() {}
 
   /** Blocks for a few seconds at most. */
-  static void run(NodeContext context) {
-    long claims = context.config().limit(Limit.WARM_UP_REQUESTS, PracticeGroup.PAYS ? CLAIMS : 0);
-    if (claims == 0) {
-      return;
-    }
+  static void run(NodeContext context, Standby standby) {
     long deadline = System.nanoTime() + Practice.TIME_ALLOWED.toNanos();
     var warmUp = new WarmUp();
     try (var group =
@@ -49,7 +44,7 @@ final class WarmUp {
                         files,
                         _ -> true))) {
       long slot = 0;
-      while (slot < claims && System.nanoTime() - deadline < 0) {
+      while (slot < standby.requests() && standby.isWanted() && System.nanoTime() - deadline < 0) {
         if (group.hasLeader()) {
           group.submit(warmUp.entry(slot++)).join();
         } else {

@@ -42,7 +42,6 @@ import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpServer;
 import org.tallyway.runtime.http.OwnPasses;
 import org.tallyway.runtime.http.Passes;
-import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.SharedAnswer;
@@ -273,23 +272,8 @@ public final class NodeContext implements AutoCloseable {
     return HttpClient.open(loop, HttpClient.Settings.forNodes(this::trust));
   }
 
-  /**
-   * Gets the code for the node's requests compiled. It blocks for a few seconds at most.
-   *
-   * @param requests how many, unless the node's settings say otherwise
-   */
-  public void practise(Practice practice, long requests) {
-    practise(practice, requests, () -> true);
-  }
-
-  /** The same, while {@code wanted} says so. That is asked between rounds, and may block. */
-  public void practise(Practice practice, long requests, BooleanSupplier wanted) {
-    practice.run(
-        config.limit(Limit.WARM_UP_REQUESTS, requests),
-        wanted,
-        config.self().url(),
-        config.self().https() ? config.credentials() : null,
-        HttpClient.Settings.forNodes(this::trust));
+  boolean isStopping() {
+    return stopping;
   }
 
   /** For a warm-up: calls that reach only this node, and end with the loop. Call it on no loop. */
@@ -408,7 +392,7 @@ public final class NodeContext implements AutoCloseable {
     return presented -> tokens.get().filter(known -> known.accepts(presented)).isPresent();
   }
 
-  private Reloaded<Credentials> credentials() {
+  Reloaded<Credentials> credentials() {
     if (credentials == null) {
       Reloaded<Credentials> followed =
           follow(config.files().credentials(config.name()), this::readCredentials);

@@ -1,16 +1,12 @@
 package org.tallyway.gateway.pay;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
-import org.tallyway.client.gateway.PaymentReply;
-import org.tallyway.client.gateway.PaymentResult;
-import org.tallyway.client.gateway.Presented;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.PackedReceipts;
@@ -23,15 +19,13 @@ import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.MemoryTree;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Leaf;
-import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.MadeUpDecision;
-import org.tallyway.runtime.http.ListRequest;
-import org.tallyway.runtime.http.Results;
-import org.tallyway.runtime.json.Json;
 import org.tallyway.spend.Presentation;
 
 /**
@@ -39,7 +33,7 @@ import org.tallyway.spend.Presentation;
  * before the first real one comes. Nothing leaves the process.
  */
 public final class WarmUp {
-  private static final int[] BATCH_SIZES = {1, 1, 2, 1, 3, 1, 1, 11};
+  private static final int[] BATCH_SIZES = {1, 2, 5, 30};
 
   private final RandomGenerator random = new SplittableRandom(0);
   private final SigningKey operator = SigningKey.generate(random);
@@ -50,42 +44,32 @@ public final class WarmUp {
     this.genesis = genesis;
   }
 
-  /** Bodies of requests: mostly single receipts, and some short lists. */
-  public List<byte[]> requests() {
-    return Arrays.stream(BATCH_SIZES).mapToObj(this::madeUpRequest).toList();
+  public List<byte[]> frames() {
+    return Arrays.stream(BATCH_SIZES).mapToObj(this::madeUpFrame).toList();
   }
 
-  /** Stands in for {@link Payments#pay}. */
-  public void pay(List<Presented> receipts, Consumer<List<PaymentReply>> done) {
-    List<Payment> payments =
-        receipts.stream()
-            .map(
-                receipt ->
-                    Payment.read(Payment.Goal.PAY, receipt.parse(), genesis, _ -> bank, _ -> {}))
-            .toList();
+  /** Stands in for {@link BatchOrder} and its {@link PlainRun}. */
+  public void pay(BatchFrame batch, BatchResults results) {
     Halt.check(
-        payments.getFirst().part.batch().isSignedBy(operator.publicKey(), genesis),
-        "a sound signature was refused");
-    List<Presentation> claims =
-        payments.stream()
-            .map(
-                payment ->
-                    payment.presentation(new Presentation.Claim(payment.decision().bank(), 1)))
-            .toList();
-    byte[] packed = PackedReceipts.pack(payments.stream().map(payment -> payment.part).toList());
-    LedgerWire.BUNDLES.encode(List.of(new Bundle(claims, packed)));
-    List<PaymentReply> results =
-        payments.stream()
-            .map(payment -> payment.reply(new PaymentResult.Executed(payment.reference)))
-            .toList();
-    Results.read(
-        Json.list(ListRequest.RESULTS, results, PaymentReply::write),
-        results.size(),
-        result -> result.text("status"));
-    done.accept(results);
+        batch.header().isSignedBy(operator.publicKey(), genesis), "a sound signature was refused");
+    List<Presentation> claims = new ArrayList<>();
+    for (int position = 0; position < batch.toPay().length(); position++) {
+      Decision decision = batch.body(position).decrypt();
+      Receipt.checkReadable(
+          batch.leaf(position), batch.body(position), bank.passbook(decision.account()));
+      var slot = new SlotId(0, position);
+      var _ = slot.reference(genesis);
+      claims.add(Bundle.plainClaim(slot, batch.tree().hash(0, position), decision.bank(), 1));
+    }
+    LedgerWire.BUNDLES.encode(
+        List.of(
+            new Bundle(
+                claims, PackedReceipts.pack(batch, batch.toPay()), Optional.of(Priority.INSTANT))));
+    results.taken();
+    batch.toPay().stream().forEach(results::executed);
   }
 
-  private byte[] madeUpRequest(int size) {
+  private byte[] madeUpFrame(int size) {
     var tree = new MemoryTree();
     var leaves = new ArrayList<Leaf>();
     var bodies = new ArrayList<KeyedBody>();
@@ -99,13 +83,10 @@ public final class WarmUp {
     Signed<BatchHeader> batch =
         Signed.sign(
             new BatchHeader(0, 0, Hash.ZERO, 0, size, tree.head().root()), genesis, operator);
-    List<String> receipts =
-        IntStream.range(0, size)
-            .mapToObj(
-                i ->
-                    new Receipt(PublicPart.of(batch, i, leaves.get(i).bytes(), tree), bodies.get(i))
-                        .format())
-            .toList();
-    return Json.list("receipts", receipts, JsonGenerator::writeString);
+    var frame = new BatchFrame.Writer(batch);
+    for (int position = 0; position < size; position++) {
+      frame.pay(leaves.get(position), bodies.get(position));
+    }
+    return frame.toBytes();
   }
 }

@@ -2,6 +2,7 @@ package org.tallyway.log.issue;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -29,9 +30,9 @@ import org.tallyway.runtime.MadeUpDecision;
 import org.tallyway.runtime.json.Json;
 
 /**
- * Takes made-up decisions to receipts, under keys of its own, so that the compiler has done its
- * work before the first real one. A follower needs this most: it meets the front's code only when
- * it takes over, under full load.
+ * Takes made-up decisions to receipts and frames, under keys of its own, so that the compiler has
+ * done its work before the first real one. A follower needs this most: it meets the front's code
+ * only when it takes over, under full load.
  */
 public final class WarmUp {
   private static final int LONG_REQUEST = 40;
@@ -111,6 +112,13 @@ public final class WarmUp {
       leaves.add(new Leaf(leaves.size(), draft.tag(), 1, draft.commitment()));
     }
     var batch = new LeafBatch(window, leaves);
+    var all = new BitSet();
+    all.set(0, batch.size());
+    var _ =
+        batch
+            .signed(operator)
+            .orElseThrow()
+            .frame(all, tickets.stream().map(Ticket::body).toList());
     tickets.forEach(ticket -> ticket.finish(ticket.resultAt(batch, ticket.index(), operator)));
   }
 }

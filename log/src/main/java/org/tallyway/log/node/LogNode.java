@@ -5,8 +5,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -42,11 +40,11 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.Replications;
 import org.tallyway.replication.practice.PracticeGroup;
-import org.tallyway.replication.practice.WarmStart;
 import org.tallyway.runtime.Health;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
+import org.tallyway.runtime.Standby;
 import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
@@ -66,9 +64,6 @@ public final class LogNode {
 
   /** Covers the time from a look-up to its command's turn, at any rate. Two sets take 8 MB. */
   private static final int RECENT_IDS = 1 << 17;
-
-  /** The optimising compiler wants about 10,000 calls. A small machine should not wait for that. */
-  private static final int WARM_UP_REQUESTS = Math.min(12_000, 600 * CORES);
 
   /** For work in hand, which takes over 125 MB under the heaviest load. */
   private static final long HEAP_RESERVE_BYTES = 256L << 20;
@@ -165,12 +160,7 @@ public final class LogNode {
     var stores = ObjectStoreRoutes.start(core.lane(), loop, objects);
     context.addRoutes(routes -> stores.addTo(routes, core.acts()));
     context.requireLeave(() -> core.awaitLeave().join());
-    var warm =
-        new WarmStart(
-            context,
-            core.lane().replica(),
-            giveWay -> warmUp(context, () -> isWanted(giveWay, core)));
-    warm.awaitUnlessLeading();
+    Standby.warmUp(context, () -> !core.hasIssued(), standby -> warmUp(context, standby));
     serve(context, core, operator, parts, fronts, threads.readers());
     return new RunningNode() {
       @Override
@@ -180,7 +170,6 @@ public final class LogNode {
 
       @Override
       public void close() {
-        warm.awaitEnd();
         core.close();
       }
     };
@@ -203,28 +192,11 @@ public final class LogNode {
         : Math.max(MIN_ACCOUNT_LIMIT, spareBytes / CountsMap.MOST_HEAP_BYTES_FOR_ACCOUNT);
   }
 
-  private static void warmUp(NodeContext context, BooleanSupplier wanted) {
-    if (PracticeGroup.PAYS
-        && context.config().limit(Limit.WARM_UP_REQUESTS, WARM_UP_REQUESTS) > 0) {
-      try (var group = new PracticeGroup<Command>(context, (_, _) -> _ -> WarmUp.machine())) {
-        practise(context, wanted, group::submit);
-      }
-    } else {
-      practise(context, wanted, _ -> {});
-    }
-  }
-
-  /** Real decisions warm the same code, and after a loss of power they need every processor. */
-  private static boolean isWanted(Runnable giveWay, LogCore core) {
-    giveWay.run();
-    return !core.hasIssued();
-  }
-
-  private static void practise(
-      NodeContext context, BooleanSupplier wanted, Consumer<byte[]> commands) {
+  private static void warmUp(NodeContext context, Standby standby) {
     Genesis genesis = context.trust().genesis();
-    context.practise(
-        PayoutRoutes.practice(genesis, new WarmUp(genesis, commands)), WARM_UP_REQUESTS, wanted);
+    try (var group = new PracticeGroup<Command>(context, (_, _) -> _ -> WarmUp.machine())) {
+      standby.practise(PayoutRoutes.practice(genesis, new WarmUp(genesis, group::submit)));
+    }
   }
 
   private static void serve(

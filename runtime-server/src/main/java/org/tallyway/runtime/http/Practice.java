@@ -19,9 +19,9 @@ import org.tallyway.runtime.config.Tokens;
 import org.tallyway.runtime.metrics.Metrics;
 
 /**
- * Made-up requests that a node sends to itself before it opens its port, so that Java has compiled
- * its handshakes, HTTP and JSON when a full load first arrives. They go to a server of their own,
- * on a loopback port that the system picks, and touch nothing of the node's.
+ * Made-up requests that a standby sends to itself, so that Java has compiled its handshakes, HTTP
+ * and JSON when a full load first arrives. They go to a server of their own, on a loopback port
+ * that the system picks, and touch nothing of the node's.
  *
  * @param path where the real requests go
  * @param bodies sent in turn
@@ -30,7 +30,7 @@ import org.tallyway.runtime.metrics.Metrics;
 public record Practice(String path, List<byte[]> bodies, Consumer<Exchange> handler) {
   private static final System.Logger LOG = System.getLogger(Practice.class.getName());
 
-  /** A restarted log replica has 10 s to serve, and a slow machine must not spend them here. */
+  /** A slow machine has better uses for its processors. */
   public static final Duration TIME_ALLOWED = Duration.ofSeconds(3);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -40,7 +40,7 @@ public record Practice(String path, List<byte[]> bodies, Consumer<Exchange> hand
   /**
    * Blocks until the requests are answered or time is up, and returns how many were answered.
    *
-   * @param wanted asked after each round of requests. Time that it blocks does not count.
+   * @param wanted asked after each round of requests.
    * @param node the node's own address, which its certificate names. It is never dialled.
    * @param credentials null if the node serves plain HTTP
    */
@@ -83,11 +83,9 @@ public record Practice(String path, List<byte[]> bodies, Consumer<Exchange> hand
           }
         }
         answered += count;
-        long askedAt = System.nanoTime();
         if (!wanted.getAsBoolean()) {
           break;
         }
-        began += System.nanoTime() - askedAt;
       }
     }
     return answered;

@@ -11,6 +11,7 @@ import java.util.Set;
 public enum Limit {
   PUBLIC_REQUESTS_PER_S(1, 1_000_000_000, Role.values()),
   LOOPS(1, 256, Role.LOG, Role.GATEWAY, Role.BANK),
+  /** The sandbox bank no longer warms up, but its node.json may have this. */
   WARM_UP_REQUESTS(0, Integer.MAX_VALUE, Role.LOG, Role.LEDGER, Role.GATEWAY, Role.BANK),
   PAYMENTS_IN_HAND(1, Integer.MAX_VALUE, Role.LOG, Role.GATEWAY),
   PAYOUT_MAX_AGE_S(1, Integer.MAX_VALUE, Role.LOG),

@@ -53,16 +53,7 @@ public final class BankNode {
     context.onTrustChange(trust -> trust.bankNames().forEach(routes::open));
     context.trust().bankNames().forEach(routes::open);
     context.serveHttp(Token.SANDBOX, () -> new Health(true, false), routes::addTo, loops);
-    var warm = new CompletableFuture<Void>();
-    context
-        .newWorker("warm-up")
-        .execute(
-            () -> {
-              WarmUp.run(context);
-              warm.complete(null);
-            });
     return () -> {
-      warm.join();
       CompletableFuture.runAsync(
               () -> {
                 index.close();

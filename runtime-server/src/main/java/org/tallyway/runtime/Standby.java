@@ -1,0 +1,96 @@
+package org.tallyway.runtime;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.tallyway.runtime.config.Limit;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.Practice;
+
+/**
+ * A node that stands by meets much of its code only when it takes over, under full load. So it runs
+ * that code on made-up payments once it has started. No start waits for this, and real work ends it
+ * (journal/short-restarts.md).
+ */
+public final class Standby {
+  private static final System.Logger LOG = System.getLogger(Standby.class.getName());
+
+  /** The optimising compiler wants about this many calls. */
+  private static final int USUAL_REQUESTS = 10_000;
+
+  /** After a restart, the payouts that have waited need every processor for this long. */
+  private static final Duration AFTER_START = Duration.ofSeconds(8);
+
+  private static final Duration BETWEEN_NEIGHBOURS = Duration.ofSeconds(1);
+
+  /** On a fuller host the compilers would take the processors from the payments. */
+  private static final int MOST_NODES_FOR_PROCESSOR = 2;
+
+  private final NodeContext context;
+  private final BooleanSupplier standsBy;
+  private final long requests;
+
+  private Standby(NodeContext context, BooleanSupplier standsBy, long requests) {
+    this.context = context;
+    this.standsBy = standsBy;
+    this.requests = requests;
+  }
+
+  /** Has the work done later, on a thread of its own, if the node then stands by. */
+  public static void warmUp(NodeContext context, BooleanSupplier standsBy, Consumer<Standby> work) {
+    Node self = context.config().self();
+    List<Node> onHost =
+        context.trust().nodes().stream()
+            .filter(node -> node.httpAddress().host().equals(self.httpAddress().host()))
+            .toList();
+    boolean hasRoom =
+        onHost.size() <= MOST_NODES_FOR_PROCESSOR * Runtime.getRuntime().availableProcessors();
+    long requests = context.config().limit(Limit.WARM_UP_REQUESTS, hasRoom ? USUAL_REQUESTS : 0);
+    long before =
+        Stream.of(Role.LOG, Role.GATEWAY, Role.LEDGER)
+            .flatMap(role -> onHost.stream().filter(node -> node.role() == role))
+            .takeWhile(node -> !node.name().equals(self.name()))
+            .count();
+    var standby = new Standby(context, standsBy, requests);
+    Executor thread = context.newWorker("warm-up");
+    context
+        .loop()
+        .schedule(
+            AFTER_START.plus(BETWEEN_NEIGHBOURS.multipliedBy(before)),
+            () -> {
+              if (requests > 0 && standby.isWanted()) {
+                thread.execute(
+                    () -> {
+                      work.accept(standby);
+                      LOG.log(System.Logger.Level.INFO, "The warm-up is over");
+                    });
+              }
+            });
+  }
+
+  public long requests() {
+    return requests;
+  }
+
+  /** The work must end soon after this turns false. */
+  public boolean isWanted() {
+    return !context.isStopping() && standsBy.getAsBoolean();
+  }
+
+  /** Blocks for a few seconds at most. */
+  public void practise(Practice practice) {
+    NodeConfig config = context.config();
+    practice.run(
+        requests,
+        this::isWanted,
+        config.self().url(),
+        config.self().https() ? context.credentials().get() : null,
+        HttpClient.Settings.forNodes(context::trust));
+  }
+}

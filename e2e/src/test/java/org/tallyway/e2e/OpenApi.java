@@ -47,6 +47,10 @@ final class OpenApi {
           .map(each -> each.has("$ref") ? SPEC.at(target(each)) : each);
     }
 
+    String id() {
+      return at("operationId").asText();
+    }
+
     boolean servedBy(Role role) {
       return at("tags").valueStream().anyMatch(tag -> tag.asText().equals(role.label()));
     }

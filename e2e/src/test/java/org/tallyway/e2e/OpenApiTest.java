@@ -126,6 +126,15 @@ class OpenApiTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void everyOperationHasANameForGeneratedClients(Role role) {
+    assertThat(OpenApi.operations(role))
+        .allMatch(operation -> !operation.id().isEmpty())
+        .extracting(OpenApi.Operation::id)
+        .doesNotHaveDuplicates();
+  }
+
   private static byte[] frameOf(Receipt alone) {
     var frame = new BatchFrame.Writer(alone.publicPart().batch());
     frame.pay(alone.publicPart().leaf(), alone.body());

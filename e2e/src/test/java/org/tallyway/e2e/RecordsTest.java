@@ -96,15 +96,18 @@ class RecordsTest {
   }
 
   private static void pay(Cluster cluster, String prefix, int count) throws Exception {
-    String line =
-        """
-        {"id": "%s-%d", "worker": "zoë", "kind": "pay", "amount_minor": %d, "currency": "EUR", \
-        "bank": "bank-3", "account": "A1", "payee_name": "=1+\\"2\\",3"}\
-        """;
     Files.write(
         cluster.file("pay.jsonl"),
-        IntStream.range(0, count).mapToObj(i -> line.formatted(prefix, i, 1000 + i)).toList());
+        IntStream.range(0, count).mapToObj(i -> decision(prefix, i)).toList());
     cluster.run("payout", "pay.jsonl").expect(0);
+  }
+
+  private static String decision(String prefix, int number) {
+    return """
+        {"id": "%s-%d", "worker": "zoë", "kind": "pay", "amount_minor": %d, "currency": "EUR", \
+        "bank": "bank-3", "account": "A1", "payee_name": "=1+\\"2\\",3"}\
+        """
+        .formatted(prefix, number, 1000 + number);
   }
 
   private static void loseIndex(Cluster cluster) throws Exception {

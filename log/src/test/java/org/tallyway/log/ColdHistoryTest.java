@@ -71,6 +71,12 @@ class ColdHistoryTest {
   }
 
   @Test
+  void theIndexGetsEachOldDecisionOnce() {
+    assertThat(RecordsFeedTest.idsForIndex(rig, rig.node(1)))
+        .isEqualTo(old.stream().map(Decision::id).toList());
+  }
+
+  @Test
   void anOutageDelaysOnlyWhatIsOld() {
     store.set(SimulatedStore.Condition.SILENT);
     PublicPart part = Receipt.publicPartOf(((DecisionResult.Issued) receipts.getFirst()).receipt());

@@ -57,6 +57,15 @@ class ColdIdsTest {
   }
 
   @Test
+  void theIndexGetsEachOldDecisionOnce() {
+    store.delay(Duration.ofMillis(60));
+
+    assertThat(RecordsFeedTest.idsForIndex(rig, rig.node(1)))
+        .hasSize(201)
+        .containsAll(payouts.stream().map(Payout::id).toList());
+  }
+
+  @Test
   void oldIdsAreAnsweredAsBefore() {
     store.delay(Duration.ofMillis(60));
 

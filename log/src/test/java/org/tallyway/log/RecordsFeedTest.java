@@ -2,6 +2,8 @@ package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.payout.Particulars;
@@ -9,6 +11,7 @@ import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.records.LanePage;
 import org.tallyway.client.records.LoggedDecision;
 import org.tallyway.log.payout.LookUps;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Decoder;
 
 /** What look-ups, events and the index are told of decisions and their times. */
@@ -77,6 +80,22 @@ class RecordsFeedTest {
     rig.run(5);
 
     assertThat(rig.clock.await(rig.node(1).core.payouts().pages().page(0, 0, false))).isEmpty();
+  }
+
+  /** Reads a replica to its end, as the index does. */
+  static List<String> idsForIndex(Rig rig, RigNode node) {
+    List<String> ids = new ArrayList<>();
+    for (var at = new LanePage.Place(0, 0, Hash.ZERO); ; ) {
+      LanePage page =
+          rig.clock
+              .await(node.core.payouts().pages().page(at.slot(), at.events(), false))
+              .orElseThrow();
+      page.decisions().forEach(logged -> ids.add(logged.decision().id()));
+      at = page.end();
+      if (page.closedBeforeMs().isPresent()) {
+        return ids;
+      }
+    }
   }
 
   private LanePage page(int node, long slot, long events, boolean advance) {

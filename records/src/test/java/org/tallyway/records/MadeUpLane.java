@@ -66,7 +66,7 @@ record MadeUpLane(int lane, int lanes, long payouts, long startMs, long seed)
   }
 
   long paidAtMs(long number) {
-    return loggedAtMs(number | (MIXED - 1)) + 500;
+    return loggedAtMs(number | (MIXED - 1L)) + 500;
   }
 
   @Override

@@ -32,7 +32,7 @@ class ImageTest {
 
   private static final String START_THE_LOG_FROM_MOUNTS =
       """
-      tallyway up --replicas 1 --gateways 1 --seal-deadline 120 --port %d >&2
+      tallyway up --replicas 1 --gateways 1 --seal-deadline 120 --port "$port" >&2
       [ ! -e state ]
       operator=.tallyway/parties/operator
       log=$(<$operator/run/log-0-0.pid)
@@ -59,7 +59,7 @@ class ImageTest {
           umoci unpack --rootless --image image:tallyway bundle
           """);
       try {
-        String before = run(shell, START_THE_LOG_FROM_MOUNTS.formatted(port));
+        String before = run(shell, "port=" + port + "\n" + START_THE_LOG_FROM_MOUNTS);
         String paid =
             run(
                 shell,

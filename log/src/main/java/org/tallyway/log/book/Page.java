@@ -343,7 +343,7 @@ final class Page implements Wire {
 
   private void follow(int at, Note.Next next, long utcMs) {
     switch (next) {
-      case NO_CHANGE, DOUBT -> {}
+      case NO_CHANGE, DOUBT, TURN -> {}
       case CARRY -> flag(at, HANDED_BACK, AWAITS_REF);
       case HURRY -> flag(at, HANDED_BACK | URGENT, AWAITS_REF);
       case STOP -> flag(at, STOPPED, 0);

@@ -63,13 +63,13 @@ class AccessTest {
               Map.of(
                   Role.LOG,
                   RAFT
-                      + "group.caller log.leads log.decide log.payout log.decide.bulk log.payout.bulk log.notes log.payouts.find log.payouts.findSoon log.payouts.lookUp log.time.advance log.payouts.list log.payouts.events log.order log.report log.records log.leaving log.bid log.calendar log.payouts.resume log.payouts.resume_bank log.payouts.bar log.terms.offer log.ids.held log.ids.page"),
+                      + "group.caller log.leads log.decide log.payout log.decide.bulk log.payout.bulk log.notes log.payouts.find log.payouts.findSoon log.payouts.lookUp log.time.advance log.payouts.list log.payouts.events log.order log.report log.records log.leaving log.bid log.calendar log.payouts.resume log.payouts.resume_bank log.payouts.bar log.terms.offer log.settings.offer log.settings.refresh log.acts.record log.acts.list log.batches.tell log.limits.share log.reservations log.reservations.earlier log.payouts.findRepeats log.payout.plain log.ids.held log.ids.page"),
           Role.LEDGER,
               Map.of(
                   Role.LEDGER,
                   RAFT + "ledger.pinsAndVoters ledger.warmLives ledger.seekers ledger.reachesBoard",
                   Role.GATEWAY,
-                  "group.caller ledger.leads ledger.present ledger.unattended ledger.disown ledger.park ledger.unpark ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.enrol ledger.depart ledger.executeLate ledger.retell ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.facts ledger.returnsRead ledger.pinsAndVoters ledger.reports",
+                  "group.caller ledger.leads ledger.present ledger.unattended ledger.disown ledger.park ledger.unpark ledger.freezes ledger.recordAct ledger.acts ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.enrol ledger.depart ledger.executeLate ledger.retell ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.facts ledger.returnsRead ledger.pinsAndVoters ledger.reports",
                   Role.WATCH,
                   "ledger.leads ledger.beginCheck ledger.receipts ledger.finishCheck ledger.strays ledger.straysChecked ledger.outcomes ledger.reports ledger.witness ledger.pinning"));
 
@@ -93,7 +93,7 @@ class AccessTest {
 
     for (OpenApi.Operation operation : OpenApi.operations(role)) {
       String own = operation.tokenOn(node);
-      byte[] body = operation.method().equals("POST") ? UNREADABLE : new byte[0];
+      byte[] body = operation.method().equals("GET") ? new byte[0] : UNREADABLE;
       for (String token : tokens) {
         int status =
             Web.call(

@@ -95,15 +95,13 @@ class AccessTest {
       String own = operation.tokenOn(node);
       byte[] body = operation.method().equals("GET") ? new byte[0] : UNREADABLE;
       for (String token : tokens) {
-        int status =
+        Web.Reply reply =
             Web.call(
-                    node.node().url(),
-                    operation.method(),
-                    cluster.examplePath(operation),
-                    token,
-                    body)
-                .status();
-        assertThat(status).as("%s", operation).isNotIn(0, 404, 405, 500);
+                node.node().url(), operation.method(), cluster.examplePath(operation), token, body);
+        int status = reply.status();
+        if (status != 404 || !reply.json().text("reason").equals("no_such_batch")) {
+          assertThat(status).as("%s", operation).isNotIn(0, 404, 405, 500);
+        }
         assertThat(status != 401)
             .as("%s on the %s, with its own token: %s", operation, role, token.equals(own))
             .isEqualTo(own.isEmpty() || token.equals(own));

@@ -94,6 +94,12 @@ class LiveFuzzTest {
             .as("%s with %s", path, new String(body, UTF_8))
             .isIn(200, 400, 404, 429, 503);
         operation.checkReply(reply);
+        if (reply.status() == 200 && operation.toString().equals("PUT /v1/limits")) {
+          byte[] none = "{\"limits\": []}".getBytes(UTF_8);
+          assertThat(
+                  Web.call(node.node().url(), "PUT", path, operation.tokenOn(node), none).status())
+              .isEqualTo(200);
+        }
         if (reply.status() == 200 && operation.toString().matches("POST /v1/(freezes|tokens)")) {
           // Other tests share this cluster, and a freeze would stop their payments.
           String made = reply.json().text(reply.json().has("id") ? "id" : "name");

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.brakes.BatchReport;
@@ -24,7 +23,9 @@ import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.brakes.Batches;
+import org.tallyway.log.brakes.LaneBatches;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.Problem;
@@ -32,7 +33,6 @@ import org.tallyway.runtime.http.Problem;
 class BatchesTest {
   private static final String NAME = "week-1";
   private static final Origin IN_BATCH = new Origin("engine", NAME);
-  private static final Supplier<CompletableFuture<?>> RECORDED = () -> completedFuture(true);
 
   private final Rig rig = new Rig(1, 2);
   private final RigEngine engine = new RigEngine(rig, rig.node(2));
@@ -79,7 +79,7 @@ class BatchesTest {
 
     assertThat(rig.gateway.presented).isZero();
     assertThat(show().sums()).isEqualTo(sums(40));
-    assertThat(statusOf(batches().approve("other", "ana", BatchSums.NONE, RECORDED)))
+    assertThat(statusOf(batches().approve("other", "ana", BatchSums.NONE, BatchesTest::recorded)))
         .isEqualTo(409);
   }
 
@@ -94,10 +94,38 @@ class BatchesTest {
   }
 
   @Test
+  void aClawBackInABatchStillFollowsItsPayment() {
+    var clawBack =
+        new Decision("taking", "w", Kind.CLAWBACK, 100, "EUR", Rig.BANK, "A1", null, null, "wage");
+    engine.send(new Origin("engine", "later"), List.of(Rig.decision("wage")));
+    engine.send(IN_BATCH, List.of(clawBack));
+
+    engine.approve(NAME, 1);
+    assertThat(rig.gateway.presented).isZero();
+    engine.approve("later", 1);
+    rig.run(5);
+
+    assertThat(show().count(PaymentOutcome.PAID)).isOne();
+  }
+
+  @Test
+  void anEngineThatNamesANewBatchEachTimeIsStoppedUntilOneEnds() {
+    for (int i = 0; i < LaneBatches.MAX_OPEN; i++) {
+      rig.clock.await(batches().lanes().open("stray-" + i));
+    }
+    assertThat(engine.send(IN_BATCH, file))
+        .allMatch(result -> isRefused(result, DecisionResult.Refusal.INVALID));
+
+    rig.clock.await(batches().cancel("stray-0", BatchesTest::recorded));
+
+    assertThat(engine.send(IN_BATCH, file)).allMatch(RigEngine::isWithheld);
+  }
+
+  @Test
   void anUnknownBatchIsNotFound() {
     assertThat(statusOf(batches().show(NAME))).isEqualTo(404);
     assertThat(statusOf(approve("ana", sums(1)))).isEqualTo(404);
-    assertThat(statusOf(batches().cancel(NAME, RECORDED))).isEqualTo(404);
+    assertThat(statusOf(batches().cancel(NAME, BatchesTest::recorded))).isEqualTo(404);
   }
 
   @Test
@@ -126,7 +154,7 @@ class BatchesTest {
       var origin = new Origin("engine", "race-" + lead);
       engine.send(origin, List.of(Rig.decision("first-" + lead)));
       int paid = rig.gateway.paidSlots.size();
-      var _ = batches().approve(origin.batch(), "ana", sums(1), RECORDED);
+      var _ = batches().approve(origin.batch(), "ana", sums(1), BatchesTest::recorded);
       rig.clock.runFor(Duration.ofNanos(lead * 200_000L));
       engine.send(origin, List.of(Rig.decision("late-" + lead)));
       engine.send(origin, List.of(Rig.decision("late-" + lead)));
@@ -169,7 +197,7 @@ class BatchesTest {
                 sums(40),
                 () -> {
                   rig.node(3).leaveLaneWithoutLeader();
-                  return RECORDED.get();
+                  return recorded();
                 }));
     rig.run(3);
     assertThat(rig.gateway.paidSlots).hasSizeBetween(1, 39);
@@ -201,7 +229,7 @@ class BatchesTest {
   void cancellingAnOpenBatchSpendsEveryReceiptAndItCanNeverBeApproved() {
     engine.send(IN_BATCH, file);
 
-    BatchReport report = rig.clock.await(batches().cancel(NAME, RECORDED));
+    BatchReport report = rig.clock.await(batches().cancel(NAME, BatchesTest::recorded));
 
     assertThat(report.count(PaymentOutcome.CANCELLED)).isEqualTo(40);
     assertThat(statusOf(approve("ana", sums(40)))).isEqualTo(409);
@@ -222,7 +250,7 @@ class BatchesTest {
     rig.run(3);
     rig.gateway.takesNoCancellations = true;
 
-    BatchReport first = rig.clock.await(batches().cancel(NAME, RECORDED));
+    BatchReport first = rig.clock.await(batches().cancel(NAME, BatchesTest::recorded));
     rig.gateway.script = _ -> Optional.empty();
     rig.gateway.bankDown = false;
     engine.send(file);
@@ -268,12 +296,16 @@ class BatchesTest {
         && refused.reason() == reason;
   }
 
+  private static CompletableFuture<?> recorded() {
+    return completedFuture(true);
+  }
+
   private static BatchSums sums(long count) {
     return new BatchSums(count, Map.of("EUR", 100 * count));
   }
 
   private CompletableFuture<BatchReport> approve(String caller, BatchSums sums) {
-    return batches().approve(NAME, caller, sums, RECORDED);
+    return batches().approve(NAME, caller, sums, BatchesTest::recorded);
   }
 
   private BatchReport show() {

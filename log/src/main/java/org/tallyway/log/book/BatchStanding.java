@@ -38,7 +38,7 @@ public record BatchStanding(Phase phase, long turn, long approvedUtcMs) implemen
   }
 
   public boolean isAfter(BatchStanding other) {
-    return hasEnded() || other.hasEnded() || turn == other.turn
+    return (hasEnded() || other.hasEnded() || turn == other.turn)
         ? phase.compareTo(other.phase) > 0
         : turn > other.turn;
   }

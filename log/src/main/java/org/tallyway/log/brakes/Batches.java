@@ -131,7 +131,9 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
         .thenCompose(
             first -> {
               requireKnown(List.of(first));
-              return recording.get();
+              return first.standing().equals(BatchStanding.CANCELLED)
+                  ? completedFuture(true)
+                  : recording.get().thenApply(_ -> true);
             })
         .thenCompose(
             _ ->

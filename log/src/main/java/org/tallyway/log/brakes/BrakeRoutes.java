@@ -84,7 +84,8 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
   }
 
   private static String nameIn(Exchange call) {
-    return BatchReport.checkName(String.valueOf(call.parameter("name")));
+    // Of a name's characters, clients escape only the colon.
+    return BatchReport.checkName(String.valueOf(call.parameter("name")).replaceAll("%3[aA]", ":"));
   }
 
   private static void answer(Exchange call, CompletableFuture<BatchReport> report) {

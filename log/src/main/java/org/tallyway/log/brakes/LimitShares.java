@@ -24,7 +24,10 @@ import org.tallyway.runtime.rpc.RpcResult;
  */
 public record LimitShares(CurrentClearing clearing, WorkingLanes working, Leaders leaders) {
   private static final RpcMethod SHARE = RpcMethod.of("log.limits.share", Role.LOG);
-  private static final Duration PERIOD = Duration.ofMillis(100);
+  private static final Duration PERIOD = Duration.ofMillis(250);
+
+  /** Lanes that are added together get their shares in turn. */
+  private static final Duration PERIOD_WITHOUT_SHARE = Duration.ofMillis(50);
 
   /** Keeps a command under 1 MiB. */
   private static final int MINUTES_IN_COMMAND = 10_000;
@@ -47,7 +50,9 @@ public record LimitShares(CurrentClearing clearing, WorkingLanes working, Leader
     }
     var _ =
         done.whenCompleteAsync(
-            (_, _) -> leaders.loop().schedule(PERIOD, this::review), leaders.loop());
+            (_, _) ->
+                leaders.loop().schedule(sharing == 0 ? PERIOD_WITHOUT_SHARE : PERIOD, this::review),
+            leaders.loop());
   }
 
   private CompletableFuture<?> inherit(int from, int lanes) {

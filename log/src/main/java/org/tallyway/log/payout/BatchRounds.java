@@ -21,7 +21,7 @@ import org.tallyway.runtime.Loop;
  * this node leads. With none, it reads nothing until a batch turns. Used on the world's loop.
  */
 final class BatchRounds {
-  private static final Duration BEAT = Duration.ofMillis(50);
+  private static final Duration BEAT = Duration.ofMillis(250);
 
   /** Between two rounds of a batch. What the first has done takes this long to reach the book. */
   private static final Duration REST = Duration.ofSeconds(1);

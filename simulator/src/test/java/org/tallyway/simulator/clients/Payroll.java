@@ -164,7 +164,9 @@ public final class Payroll {
               Runnable ended = journal.owe(Promise.PROGRESS, "the end of " + row.batch);
               loop.schedule(
                   dice.millis(200, 2500),
-                  dice.oneIn(4) ? () -> cancel(row.batch, ended) : () -> approve(row.batch, ended));
+                  turnOf(row.batch) == 2
+                      ? () -> cancel(row.batch, ended)
+                      : () -> approve(row.batch, ended));
             }
             hear(row, result);
           } else if (result.filter(its -> its.text("status").equals("refused")).isPresent()) {
@@ -256,7 +258,7 @@ public final class Payroll {
                 if (answer.isEmpty()) {
                   moveOn(name);
                   later(() -> approve(name, ended));
-                } else if (dice.oneIn(4)) {
+                } else if (turnOf(name) == 0) {
                   loop.schedule(dice.millis(0, 300), () -> cancel(name, ended));
                 } else {
                   end(name, ended);
@@ -307,6 +309,11 @@ public final class Payroll {
                   BRAKES_HOLD,
                   () -> batch.paid + " were paid after " + said));
     }
+  }
+
+  /** Batches are in turn approved and cancelled, only approved, and only cancelled. */
+  private static int turnOf(String name) {
+    return Integer.parseInt(name.substring(1)) % 3;
   }
 
   private Batch batch(String name) {

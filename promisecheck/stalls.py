@@ -28,7 +28,7 @@ TRIAL_S, CRASH_TRIAL_S = 10, 17
 """Long enough for the fault, and for a group to forget that its election timeout ran out."""
 GENERATOR_START_S = 8
 LONGEST_BANK_S = 3
-"""A payout that was due this long before a fault may still be at its bank."""
+"""A payout that its bank has for longer may meet two faults, so it counts only in the last line."""
 UNUSUAL_MS = 150
 """A second is usual if its longest wait is within this of a calm second's."""
 
@@ -44,7 +44,8 @@ class Stall:
 
 def stall_of(fault: Fault, until: float, report: Json) -> Stall:
     """Of the payouts that were due from just before one fault until just before the next."""
-    waits, began = report["max_ms_by_second"], report["started_utc_ms"] / 1000
+    waits = report.get("quick_max_ms_by_second", report["max_ms_by_second"])
+    began = report["started_utc_ms"] / 1000
     first, end = (max(0, math.floor(at - began) - LONGEST_BANK_S) for at in (fault.start, until))
     usual_ms = statistics.quantiles(waits, n=4)[0] + UNUSUAL_MS
     unusual = [second for second, ms in enumerate(waits[first:end], first) if ms > usual_ms]
@@ -104,7 +105,11 @@ def _print(faults: list[Fault], report: Json, trace: bool) -> None:
         print(f"{kind}:", " | ".join(" ".join(column) for column in zip(*columns, strict=True)))
         for each in stalls * trace:
             print("  ", *(round(ms) for ms in each.by_second), each.steps)
-    print(", ".join(f"{name} {report[name]}" for name in ("sent", "wrong", "unfinished", "refusals")))
+    print(
+        ", ".join(
+            f"{name} {report[name]}" for name in ("added_max_ms", "sent", "wrong", "unfinished", "refusals")
+        )
+    )
 
 
 def main() -> None:

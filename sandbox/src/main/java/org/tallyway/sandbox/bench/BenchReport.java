@@ -25,7 +25,8 @@ import org.tallyway.protocol.decision.Kind;
  * @param receipt the wait for the receipt alone, for every kind; only with two calls
  * @param startedUtcMs when the timed part began
  * @param maxMsBySecond the longest added wait among the payments due in each second from then
- * @param refusedBySecond how many of those were refused, up to the last second that had any
+ * @param quickMaxMsBySecond the same, of those that their banks had for 3 s at most
+ * @param refusedBySecond how many payments were refused, up to the last second that had any
  */
 public record BenchReport(
     @JsonProperty("payments_per_s") double paymentsPerS,
@@ -51,6 +52,7 @@ public record BenchReport(
     Map<String, Long> faults,
     long startedUtcMs,
     List<Double> maxMsBySecond,
+    List<Double> quickMaxMsBySecond,
     List<Long> refusedBySecond) {
 
   private static final long PROMPT_MICROS = 250_000;
@@ -98,6 +100,7 @@ public record BenchReport(
         findings.faults(),
         started.toEpochMilli(),
         timings.worstPayBySecond().mapToObj(micros -> micros / 1e3).toList(),
+        timings.worstQuickPayBySecond().mapToObj(micros -> micros / 1e3).toList(),
         timings.refusedBySecond().boxed().toList());
   }
 

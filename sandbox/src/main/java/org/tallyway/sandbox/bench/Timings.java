@@ -1,6 +1,5 @@
 package org.tallyway.sandbox.bench;
 
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -12,12 +11,14 @@ import org.tallyway.protocol.decision.Kind;
 /** The waits that one driver saw in the timed part of a run, in microseconds. */
 final class Timings {
   private static final int SIGNIFICANT_DIGITS = 3;
+  private static final long QUICK_BANK_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Map<Kind, Histogram> toBank = new EnumMap<>(Kind.class);
   private final Histogram toReceipt = new Histogram(SIGNIFICANT_DIGITS);
   private final Histogram added = new Histogram(SIGNIFICANT_DIGITS);
-  private long[] worstPayBySecond = new long[0];
-  private long[] refusedBySecond = new long[0];
+  private final BySecond worstPayBySecond = new BySecond(Math::max);
+  private final BySecond worstQuickPayBySecond = new BySecond(Math::max);
+  private final BySecond refusedBySecond = new BySecond(Long::sum);
   private long accepted;
   private long shed;
   private long lastPayNanos;
@@ -38,7 +39,10 @@ final class Timings {
     if (kind == Kind.PAY) {
       long addedMicros = micros(Math.max(0, waitNanos - bankNanos));
       added.recordValue(addedMicros);
-      noteWorst((int) TimeUnit.NANOSECONDS.toSeconds(dueSinceStartNanos), addedMicros);
+      worstPayBySecond.note(dueSinceStartNanos, addedMicros);
+      if (bankNanos <= QUICK_BANK_NANOS) {
+        worstQuickPayBySecond.note(dueSinceStartNanos, addedMicros);
+      }
     }
   }
 
@@ -50,7 +54,7 @@ final class Timings {
   }
 
   void refused(long dueSinceStartNanos) {
-    noteRefused((int) TimeUnit.NANOSECONDS.toSeconds(dueSinceStartNanos), 1);
+    refusedBySecond.note(dueSinceStartNanos, 1);
   }
 
   void shed(int payments) {
@@ -65,12 +69,9 @@ final class Timings {
     toBank.forEach((kind, waits) -> waits.add(other.toBank(kind)));
     toReceipt.add(other.toReceipt);
     added.add(other.added);
-    for (int second = other.worstPayBySecond.length - 1; second >= 0; second--) {
-      noteWorst(second, other.worstPayBySecond[second]);
-    }
-    for (int second = other.refusedBySecond.length - 1; second >= 0; second--) {
-      noteRefused(second, other.refusedBySecond[second]);
-    }
+    worstPayBySecond.add(other.worstPayBySecond);
+    worstQuickPayBySecond.add(other.worstQuickPayBySecond);
+    refusedBySecond.add(other.refusedBySecond);
     shed += other.shed;
     accepted += other.accepted;
     lastPayNanos = Math.max(lastPayNanos, other.lastPayNanos);
@@ -91,11 +92,16 @@ final class Timings {
 
   /** The longest added wait of a {@code pay} that was due in each second of the timed part. */
   LongStream worstPayBySecond() {
-    return Arrays.stream(worstPayBySecond);
+    return worstPayBySecond.stream();
+  }
+
+  /** The same, of those that their banks had for 3 s at most. */
+  LongStream worstQuickPayBySecond() {
+    return worstQuickPayBySecond.stream();
   }
 
   LongStream refusedBySecond() {
-    return Arrays.stream(refusedBySecond);
+    return refusedBySecond.stream();
   }
 
   long accepted() {
@@ -105,20 +111,6 @@ final class Timings {
   /** When the last {@code pay} was accepted, from the start of the timed part. */
   long lastPayNanos() {
     return lastPayNanos;
-  }
-
-  private void noteWorst(int second, long waitMicros) {
-    if (second >= worstPayBySecond.length) {
-      worstPayBySecond = Arrays.copyOf(worstPayBySecond, second + 1);
-    }
-    worstPayBySecond[second] = Math.max(worstPayBySecond[second], waitMicros);
-  }
-
-  private void noteRefused(int second, long count) {
-    if (second >= refusedBySecond.length) {
-      refusedBySecond = Arrays.copyOf(refusedBySecond, second + 1);
-    }
-    refusedBySecond[second] += count;
   }
 
   private static long micros(long nanos) {

@@ -65,12 +65,12 @@ class PushBackTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"instant, true", "unknown, false"})
+  @CsvSource({"instant, 2100, true", "unknown, 2100, false"})
   void onlyAnInstantRequestOvertakesThoseThatHaveLongBeenPushedBack(
-      String priority, boolean overtakes) throws InterruptedException {
+      String priority, int millis, boolean overtakes) throws InterruptedException {
     Request old = post(1024, LONG).withHeader(Request.PRIORITY_HEADER, priority);
     IntStream.range(0, FLOOD).forEach(_ -> http2.send(old, _ -> {}));
-    assertThat(http2.send(post(1, Duration.ofSeconds(1))).join())
+    assertThat(http2.send(post(1, Duration.ofMillis(millis))).join())
         .isInstanceOf(HttpResult.NotSent.class);
 
     http2.send(old.withHeader("fresh", "1"), _ -> {});

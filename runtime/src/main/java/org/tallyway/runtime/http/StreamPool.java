@@ -35,7 +35,8 @@ final class StreamPool implements Pool {
   /** A server that lacks HTTP/2 is asked again this often, since a proxy or a bank may change. */
   private static final long ASK_AGAIN_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private static final long LONGEST_WAIT_IN_ORDER_NANOS = Duration.ofMillis(100).toNanos();
+  /** The queue that a change of leader leaves is gone by then, and is best sent in order. */
+  private static final long LONGEST_WAIT_IN_ORDER_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final BooleanSupplier pushedBack = this::isPushedBack;
   private final EventLoop loop;
@@ -142,7 +143,8 @@ final class StreamPool implements Pool {
    * answered. With the newest first, those that it can take are prompt, and the rest are not sent.
    */
   private boolean isOvertaken(Call oldest) {
-    return oldest.ageNanos() > LONGEST_WAIT_IN_ORDER_NANOS
+    return (oldest.ageNanos() > LONGEST_WAIT_IN_ORDER_NANOS
+            || waiting.size() >= MAX_WAITING_CALLS - MAX_WAITING_CALLS / 4)
         && oldest.request().isInstant()
         && isPushedBack();
   }

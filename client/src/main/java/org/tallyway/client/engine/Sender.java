@@ -2,6 +2,7 @@ package org.tallyway.client.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.BitSet;
@@ -115,9 +116,10 @@ public final class Sender {
     outbox.stopGathering();
   }
 
-  /** For the log, to which "already spent" is as good an answer as "executed". */
-  public void leaveSilentGatewaysSooner() {
-    gateways.forEach(gateway -> gateway.setProbeTimeout(LOG_PROBE_TIMEOUT));
+  /** Also leaves a silent gateway sooner, since "already spent" is as good an answer to the log. */
+  public void actForLog(Function<URI, Shunning> shunningOf) {
+    gateways.forEach(
+        gateway -> gateway.judgeBy(LOG_PROBE_TIMEOUT, shunningOf.apply(gateway.url())));
   }
 
   /** See {@link HttpClient#pushedBackNanos}. A caller may shed load by it. */

@@ -49,15 +49,17 @@ final class Server {
   /** A silent leader's requests wait this long for a successor, before any node will do. */
   private static final Duration LEADERS_PROBE_TIMEOUT = Duration.ofMillis(600);
 
-  /** Each trial of a gateway that lags delays some payouts, so the time between them doubles. */
-  private static final long FIRST_SHUNNING_NANOS = Duration.ofSeconds(10).toNanos();
+  /** What a leader that pushes back was sent within this long may not have been logged yet. */
+  private static final long LATELY_NANOS = Duration.ofMillis(500).toNanos();
 
   /** A request that is out. */
   private static final class Flight {
     private final BooleanSupplier canGoElsewhere;
     private final Consumer<HttpResult> done;
-    private boolean mayHaveLeft;
-    private boolean recalled;
+    private boolean queued = true;
+
+    /** When it was queued, and then when it left the queue. */
+    private long movedAt;
 
     Flight(BooleanSupplier canGoElsewhere, Consumer<HttpResult> done) {
       this.canGoElsewhere = canGoElsewhere;
@@ -77,8 +79,7 @@ final class Server {
   private boolean leads;
   private boolean doubted;
   private long heardAt;
-  private long shunnedUntil;
-  private long shunningNanos;
+  private Shunning shunning;
   private boolean measuring;
   private int untaken;
   private int doublings;
@@ -101,10 +102,11 @@ final class Server {
     this.requests = requests;
     this.probes = probes;
     behindUntil = loop.nanoTime();
-    shunnedUntil = behindUntil;
+    shunning = new Shunning(behindUntil);
   }
 
-  void setProbeTimeout(Duration timeout) {
+  void judgeBy(Duration timeout, Shunning shared) {
+    shunning = shared;
     probeTimeout = timeout;
   }
 
@@ -117,13 +119,19 @@ final class Server {
     leads = true;
   }
 
-  /** A slow leader pushes back, and what has queued for it should not pass through it now. */
+  /**
+   * A slow leader pushes back. What has queued for it, or has only just left, would now pass
+   * through it twice.
+   */
   void takeForFollower() {
     leads = false;
-    for (Flight flight : List.copyOf(flights)) {
-      flight.recalled = true;
-      if (!flight.mayHaveLeft) {
-        giveUp(flight);
+    long now = loop.nanoTime();
+    if (flights.stream()
+        .anyMatch(flight -> flight.queued && now - flight.movedAt >= QUIET.toNanos())) {
+      for (Flight flight : List.copyOf(flights)) {
+        if (flight.queued || now - flight.movedAt < LATELY_NANOS) {
+          giveUp(flight);
+        }
       }
     }
   }
@@ -201,18 +209,11 @@ final class Server {
 
   /** Makes a gateway that lags behind the others the last choice for a while. */
   void shun() {
-    long now = loop.nanoTime();
-    if (!isShunned()) {
-      shunningNanos =
-          now - shunnedUntil < shunningNanos
-              ? Math.min(2 * shunningNanos, FIRST_SHUNNING_NANOS << MOST_DOUBLINGS)
-              : FIRST_SHUNNING_NANOS;
-      shunnedUntil = now + shunningNanos;
-    }
+    shunning.begin(loop.nanoTime());
   }
 
   boolean isShunned() {
-    return loop.nanoTime() - shunnedUntil < 0;
+    return shunning.lasts(loop.nanoTime());
   }
 
   void fellBehind() {
@@ -279,14 +280,16 @@ final class Server {
       return () -> {};
     }
     var flight = new Flight(canGoElsewhere, done);
+    flight.movedAt = loop.nanoTime();
     flights.add(flight);
     watch();
     requests.send(
         request,
         // Or a node that thaws would be sent everything that has since gone elsewhere.
         () -> {
-          flight.mayHaveLeft = true;
-          return !flight.recalled && flights.contains(flight);
+          flight.queued = false;
+          flight.movedAt = loop.nanoTime();
+          return flights.contains(flight);
         },
         part -> {
           if (flights.contains(flight)) {
@@ -295,9 +298,6 @@ final class Server {
           }
         },
         result -> {
-          if (flight.recalled && result instanceof HttpResult.NotSent) {
-            giveUp(flight);
-          }
           if (flights.remove(flight)) {
             if (result instanceof HttpResult.Answered(Response response)) {
               hear(response);

@@ -97,8 +97,10 @@ class LeavingTest {
   @Test
   void whatHasQueuedForALeaderGoesToItsSuccessor() {
     route.follow(a);
+    send(a, "/at-bank");
+    runFor(600);
     send(a, "/queued");
-    runFor(50);
+    runFor(150);
     route.follow(a);
     assertThat(givenUp).isEmpty();
 

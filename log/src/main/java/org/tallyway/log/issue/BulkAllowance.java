@@ -53,6 +53,10 @@ public final class BulkAllowance {
     lastInstantAt = spanBegan - INSTANT_MEMORY_NANOS;
   }
 
+  public Duration quorumDistance() {
+    return quorumDistance.get();
+  }
+
   void noteInstant() {
     lastInstantAt = nanoTime.getAsLong();
   }

@@ -21,12 +21,19 @@ final class Frames {
   /** A payment side that takes this long may be down, and that must not stop the logging. */
   private static final Duration LONGEST_HOLD = Duration.ofMillis(500);
 
+  /** To a gateway, the ledger's leader, its quorum and a witness, and one to spare. */
+  private static final int ROUND_TRIPS_OF_A_CLAIM = 5;
+
+  /** Nearer than this, all of those fit in the stay that the door aims at. */
+  private static final long FAR_NANOS = Duration.ofMillis(10).toNanos();
+
   private final PayoutWorld world;
   private final Courier courier;
   private final BulkAllowance allowance;
   private final AuditWait auditWait;
   private final SlowSteps slow;
   private volatile long progressAt;
+  private volatile long lastTakingNanos;
 
   /** While nothing at all moves, frames hold no room. */
   private volatile boolean stalled;
@@ -76,12 +83,19 @@ final class Frames {
     }
   }
 
+  /** A new leader's door would take a distant ledger for a queue, and nearly close for seconds. */
+  private boolean takesOnlyItsDistance() {
+    long distance = allowance.quorumDistance().toNanos();
+    return distance >= FAR_NANOS && lastTakingNanos <= ROUND_TRIPS_OF_A_CLAIM * distance;
+  }
+
   private final class Trip implements Courier.FrameListener {
     private final Loop loop;
     private final List<FramePart> parts;
     private final long sentAt;
     private final int payouts;
     private final Loop.Timer hold;
+    private final boolean letGo;
     private boolean holding = true;
 
     /** The payouts that have not gone on by themselves. With none, the frame may have failed. */
@@ -100,6 +114,10 @@ final class Frames {
                 stalled = progressAt - sentAt <= 0;
                 leaveDoor(false);
               });
+      letGo = parts.getFirst().isInstant() && takesOnlyItsDistance();
+      if (letGo) {
+        parts.forEach(part -> part.leaveDoor(true));
+      }
     }
 
     @Override
@@ -121,8 +139,13 @@ final class Frames {
     @Override
     public void taken() {
       slow.ended(SlowSteps.Stage.REACHING_GATEWAY, payouts, loop, sentAt);
+      if (parts.getFirst().isInstant()) {
+        lastTakingNanos = loop.nanoTime() - sentAt;
+      }
       if (!holding) {
-        parts.forEach(FramePart::sayTaken);
+        if (!letGo) {
+          parts.forEach(FramePart::sayTaken);
+        }
         return;
       }
       hold.cancel();
@@ -142,7 +165,9 @@ final class Frames {
 
     private void leaveDoor(boolean taken) {
       holding = false;
-      parts.forEach(part -> part.leaveDoor(taken));
+      if (!letGo) {
+        parts.forEach(part -> part.leaveDoor(taken));
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.tallyway.log.payout;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.engine.Sender;
+import org.tallyway.client.engine.Shunning;
 import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
@@ -40,6 +42,7 @@ public final class Gateways {
 
   private final Supplier<Endpoints.Service> service;
   private final BiFunction<Loop, Endpoints.Service, Sender> senders;
+  private final Map<URI, Shunning> shunnings = new ConcurrentHashMap<>();
   private final Map<Loop, Opened> byLoop = new ConcurrentHashMap<>();
 
   /**
@@ -120,7 +123,9 @@ public final class Gateways {
     Opened opened = byLoop.get(loop);
     if (opened == null || !opened.service().equals(now)) {
       opened = new Opened(now, senders.apply(loop, now));
-      opened.sender().leaveSilentGatewaysSooner();
+      opened
+          .sender()
+          .actForLog(url -> shunnings.computeIfAbsent(url, _ -> new Shunning(loop.nanoTime())));
       byLoop.put(loop, opened);
     }
     return opened.sender();

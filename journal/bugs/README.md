@@ -203,6 +203,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [new-lane-reference-called-mistyped](new-lane-reference-called-mistyped.md) | A reference from a newly added lane was called mistyped |
 | [new-log-leader-erases-lost-return](new-log-leader-erases-lost-return.md) | After a rollback of the ledger, a new log leader turned a returned payment into `paid` |
 | [new-rail-overrules-old-rails-guard](new-rail-overrules-old-rails-guard.md) | A gateway on a bank's new rail ruled a transfer `rejected` that could still leave by the old one |
+| [new-replica-fetches-dropped-objects](new-replica-fetches-dropped-objects.md) | A new replica fetched objects that its lane had left to stores |
 | [new-seat-cannot-learn-of-itself](new-seat-cannot-learn-of-itself.md) | After a power cut, a seat's new node could not learn of its amendment |
 | [new-stripe-account-pays-again](new-stripe-account-pays-again.md) | Another Stripe account's key paid a transfer in doubt again |
 | [node-takes-files-that-retire-it](node-takes-files-that-retire-it.md) | A running node took up files that retired its own certificate, and the bond was lost |

@@ -59,6 +59,7 @@ public final class StoredObjects {
   private final Histogram coldReads;
   private final Counter coldBytes;
   private final Counter failedReads;
+  private volatile Supplier<CompletableFuture<?>> planReview = () -> completedFuture(true);
   private volatile Places places;
   private volatile Optional<Upkeep> upkeep = Optional.empty();
 
@@ -260,12 +261,27 @@ public final class StoredObjects {
       return;
     }
     upkeep.ifPresent(Upkeep::stop);
-    places = new Places(world, plan);
-    var work = new Upkeep(places, this::replace);
+    var next = new Places(world, plan);
+    places = next;
+    var work = new Upkeep(next, id -> replaceUnder(next, id));
     catalogs.forEach(work::keep);
     upkeep = Optional.of(work);
     work.report().forEach(place -> measure(place.place()));
     work.start();
+  }
+
+  /**
+   * For an owner whose state brings both lists and a plan, the lists first. No copy is fetched
+   * unasked until {@code review} has had it {@link #follow} its newest plan.
+   */
+  public void reviewPlanWith(Supplier<CompletableFuture<?>> review) {
+    planReview = review;
+  }
+
+  private CompletableFuture<Boolean> replaceUnder(Places plan, ObjectId id) {
+    return planReview
+        .get()
+        .thenCompose(_ -> plan.equals(places) ? replace(id) : completedFuture(false));
   }
 
   /** The local folder and then each store; or nothing, before there is a plan. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,23 @@ class UpkeepTest {
     clock.runFor(Duration.ofSeconds(1));
     assertThat(objects.concerns()).isEmpty();
     assertThat(objects.mayDependOnPeers()).isFalse();
+  }
+
+  @Test
+  void aReplicaFetchesNothingUnderThePlanThatItHadBeforeItTookAPeersState() {
+    run(StorePlan.NONE);
+    var opened = new CompletableFuture<Boolean>();
+    objects.reviewPlanWith(() -> opened);
+    listAtPeer(5);
+    clock.runFor(Duration.ofSeconds(5));
+    a.set(Condition.DOWN);
+    b.set(Condition.DOWN);
+
+    objects.follow(DROP);
+    opened.complete(true);
+    run(DROP);
+
+    assertThat(ids).noneMatch(this::isLocal);
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.tallyway.log.callers.Acts;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
@@ -43,6 +44,7 @@ public final class ObjectStoreRoutes {
 
   public static ObjectStoreRoutes start(Lane lane, Loop replicaLoop, StoredObjects objects) {
     var routes = new ObjectStoreRoutes(lane, replicaLoop, objects);
+    objects.reviewPlanWith(() -> CompletableFuture.runAsync(routes::follow, replicaLoop));
     replicaLoop.execute(routes::follow);
     replicaLoop.every(FOLLOW_PERIOD, routes::follow);
     return routes;

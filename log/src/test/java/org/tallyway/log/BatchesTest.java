@@ -10,11 +10,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.brakes.BatchReport.State;
 import org.tallyway.client.brakes.BatchSums;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutFilter;
@@ -24,9 +27,11 @@ import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.brakes.Batches;
 import org.tallyway.log.brakes.LaneBatches;
+import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.Problem;
 
@@ -277,6 +282,65 @@ class BatchesTest {
     assertThat(engine.needingPerson())
         .hasSize(40)
         .allMatch(payout -> payout.remarks().equals(Remarks.waiting(WaitReason.TOO_OLD)));
+  }
+
+  @Test
+  void aDoubtThatProvesUnsentAfterItsBatchWasCancelledIsCancelledToo() {
+    engine.send(IN_BATCH, file.subList(0, 1));
+    rig.gateway.script =
+        receipt -> {
+          var part = receipt.publicPart();
+          rig.gateway.reports.put(
+              (long) part.lane() << 53 | part.slot(), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+          return Optional.of(new PaymentReply(new PaymentResult.InDoubt("r")));
+        };
+    engine.approve(NAME, 1);
+    rig.run(30);
+    assertThat(show().count(PaymentOutcome.IN_DOUBT)).isOne();
+    rig.clock.await(batches().cancel(NAME, BatchesTest::recorded));
+    rig.run(3);
+
+    rig.gateway.script = _ -> Optional.empty();
+    rig.gateway.bankDown = true;
+    rig.gateway.reports.clear();
+    rig.run(10);
+
+    assertThat(show().outcomes()).containsEntry(PaymentOutcome.CANCELLED, 1L);
+  }
+
+  @Test
+  void aBatchDoesNotAgeWhileItMoves() {
+    var one = new Rig(1, 1);
+    var its = new RigEngine(one, one.node(0));
+    RigEngine.decisions(Rig.BANK, 5000).stream()
+        .gather(Gatherers.windowFixed(1000))
+        .forEach(list -> its.send(IN_BATCH, list));
+    one.pause();
+    its.approve(NAME, 5000);
+    one.run(40);
+    one.commands =
+        command -> {
+          if (Decoder.parse(command, Command::decode) instanceof Command.Clear) {
+            one.node(0)
+                .loop
+                .execute(
+                    () ->
+                        one.node(0)
+                            .core
+                            .lane()
+                            .replica()
+                            .submit(new Command.SetPaused(true).toBytes()));
+          }
+          return command;
+        };
+    one.order(one.node(0), Control.Order.RESUME);
+    one.run(40);
+    assertThat(one.gateway.paidSlots).hasSize(4096);
+
+    one.order(one.node(0), Control.Order.RESUME);
+    one.run(10);
+
+    assertThat(one.gateway.paidSlots).hasSize(5000);
   }
 
   @Test

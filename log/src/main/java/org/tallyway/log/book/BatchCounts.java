@@ -21,6 +21,7 @@ public final class BatchCounts implements Wire {
   private final long[] outcomes = new long[OUTCOMES.length];
   private long awaiting;
   private long overLimit;
+  private long releasedUtcMs;
 
   public long of(PaymentOutcome outcome) {
     return outcomes[outcome.ordinal()];
@@ -34,6 +35,15 @@ public final class BatchCounts implements Wire {
     return overLimit;
   }
 
+  /** From when the age of those that were released last counts, or 0. */
+  public long releasedUtcMs() {
+    return releasedUtcMs;
+  }
+
+  void noteReleased(long utcMs) {
+    releasedUtcMs = Math.max(releasedUtcMs, utcMs);
+  }
+
   void count(PaymentOutcome outcome, boolean isAwaiting, boolean isOverLimit) {
     outcomes[outcome.ordinal()]++;
     awaiting += isAwaiting ? 1 : 0;
@@ -45,12 +55,14 @@ public final class BatchCounts implements Wire {
     Arrays.setAll(outcomes, i -> outcomes[i] + times * more.outcomes[i]);
     awaiting += times * more.awaiting;
     overLimit += times * more.overLimit;
+    noteReleased(more.releasedUtcMs);
   }
 
   public static BatchCounts decode(Decoder in) {
     var counts = new BatchCounts();
     counts.awaiting = in.number();
     counts.overLimit = in.number();
+    counts.releasedUtcMs = in.number();
     for (int i = 0, known = in.number(OUTCOMES.length); i < known; i++) {
       counts.outcomes[i] = in.number();
     }
@@ -59,7 +71,7 @@ public final class BatchCounts implements Wire {
 
   @Override
   public void encode(Encoder out) {
-    out.number(awaiting).number(overLimit).number(outcomes.length);
+    out.number(awaiting).number(overLimit).number(releasedUtcMs).number(outcomes.length);
     Arrays.stream(outcomes).forEach(out::number);
   }
 }

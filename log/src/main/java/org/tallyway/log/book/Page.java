@@ -307,6 +307,7 @@ final class Page implements Wire {
             boolean awaiting = isAwaiting(at);
             counts.count(outcome(at), awaiting, !awaiting && isHeld(at));
           }
+          counts.noteReleased(slots.intersects(released) ? releasedUtcMs : 0);
           all.put(name, counts);
         });
     return all;

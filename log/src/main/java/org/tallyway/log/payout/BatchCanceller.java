@@ -9,7 +9,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.book.BatchCounts.Unsent;
-import org.tallyway.log.book.BatchRecord;
 import org.tallyway.log.book.BatchStanding;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.brakes.CurrentClearing;
@@ -31,7 +30,8 @@ record BatchCanceller(PayoutWorld world, CurrentClearing clearing, Courier couri
     }
   }
 
-  private CompletableFuture<OptionalLong> cancelSome(BatchRecord batch, Unsent part, long from) {
+  private CompletableFuture<OptionalLong> cancelSome(
+      BatchRounds.Due batch, Unsent part, long from) {
     return clearing
         .lane()
         .readBook(

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.log.book.BatchCounts.Unsent;
-import org.tallyway.log.book.BatchRecord;
 import org.tallyway.log.book.BatchStanding;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.brakes.CurrentClearing;
@@ -18,7 +17,8 @@ import org.tallyway.runtime.Loop;
 
 /**
  * Goes round one part of the batches that have ended in one way, a step for each in turn, while
- * this node leads. With none, it reads nothing until a batch turns. Used on the world's loop.
+ * this node leads. With none, it looks again when a batch turns, and after a rest, since a doubt
+ * may prove unsent. Used on the world's loop.
  */
 final class BatchRounds {
   private static final Duration BEAT = Duration.ofMillis(250);
@@ -31,8 +31,11 @@ final class BatchRounds {
      * Works from a slot on, and gives the slot to go on from unless the round is over. It never
      * fails.
      */
-    CompletableFuture<OptionalLong> take(BatchRecord batch, Unsent part, long fromSlot);
+    CompletableFuture<OptionalLong> take(Due batch, Unsent part, long fromSlot);
   }
+
+  /** {@code movedUtcMs} is when it was approved, or last had payouts released. */
+  record Due(String name, long movedUtcMs) {}
 
   private record Place(long slot, long restsUntil) {}
 
@@ -43,6 +46,7 @@ final class BatchRounds {
   private final Step step;
   private final Map<String, Place> places = new HashMap<>();
   private long idleAtTurn;
+  private long idleSince;
 
   BatchRounds(
       PayoutWorld world,
@@ -62,8 +66,12 @@ final class BatchRounds {
   }
 
   private void survey() {
-    long turns = clearing.ifLeading().map(Clearing::turns).orElse(idleAtTurn);
-    if (turns == idleAtTurn || !world.rules().clock().isSettled() || !world.gateways().areKnown()) {
+    long turns = clearing.ifLeading().map(Clearing::turns).orElse(0L);
+    boolean resting = turns == idleAtTurn && world.loop().nanoTime() - idleSince < REST.toNanos();
+    if (turns == 0
+        || resting
+        || !world.rules().clock().isSettled()
+        || !world.gateways().areKnown()) {
       start();
       return;
     }
@@ -75,6 +83,7 @@ final class BatchRounds {
                 due -> {
                   if (due.filter(List::isEmpty).isPresent()) {
                     idleAtTurn = turns;
+                    idleSince = world.loop().nanoTime();
                     places.clear();
                   }
                   return stepEach(due.orElse(List.of()));
@@ -85,20 +94,27 @@ final class BatchRounds {
                 world.loop());
   }
 
-  private List<BatchRecord> due(StoredBook book) {
+  private List<Due> due(StoredBook book) {
     return book.batches().unfinished().stream()
         .filter(
             batch ->
                 batch.standing().phase() == ending
                     && book.batches().counts(batch.name()).of(part) > 0)
+        .map(
+            batch ->
+                new Due(
+                    batch.name(),
+                    Math.max(
+                        batch.standing().approvedUtcMs(),
+                        book.batches().counts(batch.name()).releasedUtcMs())))
         .toList();
   }
 
   /** Says whether any has further to go. */
-  private CompletableFuture<Boolean> stepEach(List<BatchRecord> due) {
+  private CompletableFuture<Boolean> stepEach(List<Due> due) {
     Loop loop = world.loop();
     CompletableFuture<Boolean> more = completedFuture(false);
-    for (BatchRecord batch : due) {
+    for (Due batch : due) {
       Place place = places.getOrDefault(batch.name(), new Place(0, loop.nanoTime()));
       if (loop.nanoTime() - place.restsUntil >= 0) {
         more =

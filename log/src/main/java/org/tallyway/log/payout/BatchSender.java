@@ -17,7 +17,6 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.book.BatchCounts.Unsent;
-import org.tallyway.log.book.BatchRecord;
 import org.tallyway.log.book.BatchStanding;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.book.StoredBook;
@@ -73,8 +72,11 @@ final class BatchSender {
         .start();
   }
 
-  private CompletableFuture<OptionalLong> step(BatchRecord batch, Unsent part, long from) {
+  private CompletableFuture<OptionalLong> step(BatchRounds.Due batch, Unsent part, long from) {
     CompletableFuture<OptionalLong> over = completedFuture(OptionalLong.empty());
+    if (world.operator().banks().stream().allMatch(world.rules().clock()::isFrozen)) {
+      return over;
+    }
     Function<StoredBook, StoredBook.Found> awaiting =
         book ->
             book.batches().is(batch.name(), BatchStanding.Phase.APPROVED)
@@ -126,16 +128,19 @@ final class BatchSender {
   }
 
   /** Completes once there is room for the next step. */
-  private CompletableFuture<?> release(BatchRecord batch, List<Row> rows, Before before) {
+  private CompletableFuture<?> release(BatchRounds.Due batch, List<Row> rows, Before before) {
     if (rows.isEmpty()) {
       return completedFuture(true);
     }
     PayoutRules rules = world.rules();
     long now = rules.clock().millis();
-    long approved = batch.standing().approvedUtcMs();
+    long stoodMs =
+        now
+            - batch.movedUtcMs()
+            - rules.clock().frozenMs(rows.getFirst().release.bank(), batch.movedUtcMs());
     // After a long outage, someone may have paid by hand. Otherwise they are as new as a file's
     // rows.
-    long since = now - approved > rules.maxAge().toMillis() / 2 ? approved : now;
+    long since = stoodMs >= rules.maxAge().toMillis() ? batch.movedUtcMs() : now;
     List<Long> slots = rows.stream().map(row -> row.release.slot()).toList();
     return clearing
         .submit(new Release(before.steps, since, rows.stream().map(Row::release).toList()))

@@ -129,6 +129,9 @@ public final class Mutator {
       JsonNode root = JSON.readTree(sound);
       List<JsonPointer> places = new ArrayList<>();
       collect(root, JsonPointer.empty(), places);
+      if (places.isEmpty()) {
+        return bytes(sound);
+      }
       JsonPointer place = pick(places);
       JsonNode changed =
           root.at(place).isTextual() && random.nextBoolean()

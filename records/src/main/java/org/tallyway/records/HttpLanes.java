@@ -21,6 +21,7 @@ import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.metrics.FreeDisk;
 
 /** Reads the lanes over HTTP, each from a follower while it has one. */
 final class HttpLanes {
@@ -34,9 +35,11 @@ final class HttpLanes {
 
   private final HttpClient http;
   private final Supplier<String> token;
+  private final FreeDisk disk;
   private volatile Trust trust;
 
-  HttpLanes(Trust first, Loop loop, Supplier<String> token) {
+  HttpLanes(Trust first, Loop loop, Supplier<String> token, FreeDisk disk) {
+    this.disk = disk;
     this.token = token;
     trust = first;
     http = HttpClient.open(loop, HttpClient.Settings.forNodes(() -> trust));
@@ -59,6 +62,11 @@ final class HttpLanes {
 
     @Override
     public LanePage page(LanePage.Place from, boolean advance) {
+      // A log node on the same disk needs its reserve to seal.
+      if (disk.bytes() < FreeDisk.USUAL_RESERVE_BYTES) {
+        throw Problem.unavailable(
+            "The index's disk is nearly full. Make room, or lower keep_months.");
+      }
       Query query =
           new Query(LanePage.PATH)
               .with("lane", lane)

@@ -27,6 +27,7 @@ import org.tallyway.runtime.http.HttpServer;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.metrics.FreeDisk;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.metrics.ProcessMetrics;
 import org.tallyway.runtime.store.DamagedException;
@@ -74,7 +75,8 @@ public final class IndexNode implements RunningNode {
             .name("index-", 0)
             .uncaughtExceptionHandler((_, failure) -> halt(failure))
             .factory();
-    var log = new HttpLanes(trust, loops.newLoop("index-lanes"), () -> tokens.get().newest());
+    var disk = new FreeDisk(data);
+    var log = new HttpLanes(trust, loops.newLoop("index-lanes"), () -> tokens.get().newest(), disk);
     lanes =
         new Lanes(
             store, log::source, () -> settings.keptFrom(Instant.now()).toEpochMilli(), threads);
@@ -111,6 +113,7 @@ public final class IndexNode implements RunningNode {
             answering.execute(
                 () -> {
                   Halt.check(Files.exists(data), "the index's data directory is gone");
+                  disk.measure();
                   tokens.refresh();
                   tls.ifPresent(Reloaded::refresh);
                 }));

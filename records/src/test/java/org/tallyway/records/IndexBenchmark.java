@@ -50,6 +50,7 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.metrics.FreeDisk;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.store.RocksKeyValue;
 
@@ -121,7 +122,7 @@ final class IndexBenchmark {
 
   private void serve(EventLoops loops) {
     Tokens tokens = Tokens.read(files.token(Token.INDEX));
-    var log = new HttpLanes(trust, loops.newLoop("lanes"), tokens::newest);
+    var log = new HttpLanes(trust, loops.newLoop("lanes"), tokens::newest, new FreeDisk(scratch));
     long began = System.nanoTime();
     var lanes =
         new Lanes(

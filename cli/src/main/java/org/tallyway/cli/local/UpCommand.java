@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ceremony.Rehearsal;
@@ -74,11 +75,9 @@ public final class UpCommand extends Subcommand {
       names = "--index",
       order = 12,
       negatable = true,
-      defaultValue = "${env:TALLYWAY_INDEX:-true}",
-      fallbackValue = "true",
       description =
-          "Start the index for search, totals and export. Default: yes, unless TALLYWAY_INDEX is false")
-  private boolean indexed;
+          "Start the index for search, totals and export. Default: yes, though TALLYWAY_INDEX=false sets no new one up")
+  private @Nullable Boolean indexed;
 
   private record Report(
       String fingerprint, int nodes, int started, boolean suspended, String dir) {}
@@ -151,7 +150,10 @@ public final class UpCommand extends Subcommand {
   private int start(boolean cheating) throws IOException, InterruptedException {
     LocalCluster cluster = where.open(cheating);
     try (var network = new Network(cluster::trust)) {
-      Optional<Process> index = indexed ? cluster.index().start(cluster) : Optional.empty();
+      Optional<Process> index =
+          Objects.requireNonNullElse(indexed, cluster.index().isUsual())
+              ? cluster.index().start(cluster)
+              : Optional.empty();
       int started = new Startup(cluster, network.loop(), network.http(), patience()).run();
       if (index.isPresent() && cluster.whole()) {
         cluster.index().await(index.get(), cluster, network.http());

@@ -27,7 +27,6 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.IndexSettings;
 import org.tallyway.runtime.config.JsonFiles;
-import org.tallyway.runtime.config.Party;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Tokens;
@@ -38,7 +37,7 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
-import org.tallyway.runtime.tls.Tls;
+import org.tallyway.runtime.tls.NodeTrustManager;
 
 /** A log node's side of the operator's index: it feeds the index, and passes questions on to it. */
 final class IndexLink {
@@ -124,7 +123,9 @@ final class IndexLink {
                 known -> tokens.get().map(its -> new Target(known.address().url(), its.newest())))
             .orElseThrow(
                 () ->
-                    Problem.unavailable(
+                    new Problem(
+                        400,
+                        "no_index",
                         "This log node knows of no index. Start one with `tallyway up --index`, or set one up with `tallyway init index`."));
     var query = new Query(path);
     for (String name : call.queryNames()) {
@@ -156,15 +157,14 @@ final class IndexLink {
         : Problem.from(answer).response();
   }
 
-  /** Only the operator's own authority can vouch for its index. */
   private synchronized HttpClient client(Loop loop) {
     if (http == null) {
-      Party operator = context.trust().party(context.config().self().party()).orElseThrow();
+
       http =
           HttpClient.open(
               loop,
               HttpClient.Settings.DEFAULT.trusting(
-                  Tls.trusting(List.of(operator.authorityCertificate()))));
+                  new NodeTrustManager(context::trust).only(IndexSettings.NAME)));
     }
     return http;
   }

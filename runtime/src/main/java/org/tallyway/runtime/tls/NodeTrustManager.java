@@ -11,7 +11,9 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.Identity;
+import org.tallyway.runtime.config.IndexSettings;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Party;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 
@@ -41,6 +43,10 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
   public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
       throws CertificateException {
     Trust now = trust.get();
+    if (meant.equals(Optional.of(IndexSettings.NAME))) {
+      checkIndex(now, chain, authType, engine);
+      return;
+    }
     Tls.trusting(now.authorities()).checkServerTrusted(chain, authType, engine);
     Identity server =
         now.identify(chain[0])
@@ -102,6 +108,20 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
         .filter(node -> node.role() == first.orElse(node.role()))
         .map(Node::name)
         .toList();
+  }
+
+  /**
+   * No trust file lists the operator's index, so only the operator's own authority vouches for it.
+   */
+  private static void checkIndex(
+      Trust trust, X509Certificate[] chain, String authType, SSLEngine engine)
+      throws CertificateException {
+    Party operator = trust.party(trust.genesis().operator().account()).orElseThrow();
+    Tls.trusting(List.of(operator.authorityCertificate()))
+        .checkServerTrusted(chain, authType, engine);
+    if (trust.isTooOld(operator.name(), chain[0])) {
+      throw new CertificateException("the operator has retired it");
+    }
   }
 
   private static CertificateException unsupported() {

@@ -31,6 +31,13 @@ public record LocalIndex(Path deployment, Path launcher) {
 
   private static final Duration TO_STOP = Duration.ofSeconds(10);
 
+  /**
+   * Whether it starts unasked. Tests and measurements turn new ones off through their environment.
+   */
+  public boolean isUsual() {
+    return Files.exists(files().index()) || !"false".equals(System.getenv("TALLYWAY_INDEX"));
+  }
+
   /** Sets the index up if need be, and starts it unless it runs or belongs on another machine. */
   public Optional<Process> start(LocalCluster cluster) throws IOException {
     Address address =

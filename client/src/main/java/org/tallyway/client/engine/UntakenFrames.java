@@ -16,6 +16,9 @@ final class UntakenFrames {
   private static final Duration BEHIND_UNTIL_SHUNNED = Duration.ofMillis(100);
   private static final Duration BEHIND_UNTIL_GIVEN_UP = Duration.ofMillis(400);
 
+  /** In times that the overtaking frame took. When all gateways are slow, none gains by a move. */
+  private static final int SLACK = 2;
+
   private static final class Frame {
     final Server gateway;
     final Runnable giveUp;
@@ -59,14 +62,15 @@ final class UntakenFrames {
   }
 
   private void overtakeThoseBefore(Frame passed) {
+    Duration slack = Duration.ofNanos(SLACK * (passed.gateway.nanoTime() - passed.sentAt));
     for (Frame earlier : inOrder) {
       if (earlier.equals(passed)) {
         return;
       }
       if (!earlier.overtaken && !earlier.gateway.equals(passed.gateway)) {
         earlier.overtaken = true;
-        ifStillUntaken(earlier, BEHIND_UNTIL_SHUNNED, earlier.gateway::shun);
-        ifStillUntaken(earlier, BEHIND_UNTIL_GIVEN_UP, earlier.giveUp);
+        ifStillUntaken(earlier, BEHIND_UNTIL_SHUNNED.plus(slack), earlier.gateway::shun);
+        ifStillUntaken(earlier, BEHIND_UNTIL_GIVEN_UP.plus(slack), earlier.giveUp);
       }
     }
   }

@@ -36,7 +36,7 @@ class FloodedRoutesTest {
 
   @Test
   void noFloodCostsTheBondOrOutlivesItsCallers() throws Exception {
-    try (Cluster cluster = Cluster.up();
+    try (Cluster cluster = Cluster.up("--index");
         var loops = new EventLoops()) {
       cluster.setBank("down");
       cluster.payroll().decide(Payroll.ids("unpaid", UNPAID)).expect(0);

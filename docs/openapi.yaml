@@ -1952,7 +1952,7 @@ components:
       required: [status]
       properties:
         status: {enum: [executed, already_spent, in_doubt, cancelled, barred, refused, retry], description: "Only a log answers barred: no decision had the id, and now none can."}
-        outcome: {enum: [at_bank, recorded], description: "With in_doubt: the bank has accepted it and not settled it. With executed: no money moved."}
+        outcome: {enum: [at_bank, recorded], description: "With in_doubt: the bank has accepted it and not settled it. With executed or already_spent: no money moved."}
         attempt: {type: string, description: "With in_doubt: the attempt that was made for this caller."}
         reference: {type: string, description: "As on the bank statement."}
         spendable: {type: boolean, description: "Issue a payment anew only when this is false."}

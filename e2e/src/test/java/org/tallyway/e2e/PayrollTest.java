@@ -159,13 +159,15 @@ class PayrollTest {
     save("week.jsonl", cluster.run("decide", "week.csv").expect(0).out());
     List<JsonValue> sent = pay();
     assertThat(statuses(sent))
-        .containsExactly(
-            "in_doubt", "in_doubt", "in_doubt", "wrong_bank", "wrong_bank", "wrong_bank");
-    assertThat(sent.getLast().bool("spendable")).isTrue();
+        .containsExactly("in_doubt", "in_doubt", "in_doubt", "wrong_bank", "executed", "executed");
+    assertThat(sent.get(3).bool("spendable")).isTrue();
+    assertThat(sent.subList(4, 6)).allMatch(line -> line.text("outcome").equals("recorded"));
     List<String> references = sent.stream().limit(3).map(line -> line.text("reference")).toList();
 
     crashGateways();
-    assertThat(statuses(pay())).isEqualTo(statuses(sent));
+    assertThat(statuses(pay()))
+        .containsExactly(
+            "in_doubt", "in_doubt", "in_doubt", "wrong_bank", "already_spent", "already_spent");
     List<String> files = outbox("bank-9");
     assertThat(files)
         .flatMap(file -> Iso20022.texts(file, "EndToEndId"))

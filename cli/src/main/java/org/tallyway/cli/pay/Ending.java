@@ -8,6 +8,7 @@ enum Ending {
   PAID("executed", Exit.DONE),
   PAID_EARLIER("already spent", Exit.DONE),
   PAID_NOW_OR_EARLIER("paid by this run or an earlier one", Exit.DONE),
+  RECORDED("recorded with no money moved", Exit.DONE),
   IN_BATCH("logged and not sent", Exit.DONE),
   PROVEN("proven", Exit.DONE),
   CANCELLED("cancelled", Exit.DONE),

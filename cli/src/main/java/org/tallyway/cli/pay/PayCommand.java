@@ -48,7 +48,9 @@ public final class PayCommand extends ReceiptsCommand {
 
     @Override
     public ResultLine line(Row.Send<String> row, PaymentResult result) {
-      if (!(result instanceof PaymentResult.AlreadySpent && perhapsOwn.remove(row.item()))) {
+      if (!(result instanceof PaymentResult.AlreadySpent spent
+          && perhapsOwn.remove(row.item())
+          && !spent.recorded())) {
         return ResultLine.of(row.line(), row.id(), result);
       }
       return ResultLine.of(

@@ -285,7 +285,9 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
   }
 
   static Ending endingOf(PayoutResult.Logged logged) {
-    if (logged.isExecuted()) {
+    if (logged.outcome() == PaymentOutcome.RECORDED) {
+      return Ending.RECORDED;
+    } else if (logged.isExecuted()) {
       return logged.remarks().returnedMinor() > 0 ? Ending.PARTLY_RETURNED : Ending.PAID;
     } else if (logged.isPending()) {
       return logged.needsPerson() ? Ending.NEEDS_PERSON : Ending.PENDING;

@@ -51,8 +51,9 @@ record ResultLine(String json, Ending ending) {
   static ResultLine of(long line, @Nullable String id, PaymentResult result) {
     Ending ending =
         switch (result) {
-          case PaymentResult.Executed _ -> Ending.PAID;
-          case PaymentResult.AlreadySpent _ -> Ending.PAID_EARLIER;
+          case PaymentResult.Executed done -> done.recorded() ? Ending.RECORDED : Ending.PAID;
+          case PaymentResult.AlreadySpent spent ->
+              spent.recorded() ? Ending.RECORDED : Ending.PAID_EARLIER;
           case PaymentResult.Cancelled _ -> Ending.CANCELLED;
           case PaymentResult.Barred _ -> Ending.BARRED;
           case PaymentResult.Refused _ -> Ending.REFUSED;

@@ -35,13 +35,10 @@ public final class PaymentJson {
   /** Adds the result's fields to an object that the caller has opened. */
   public static void writeFields(JsonGenerator out, PaymentResult result) throws IOException {
     switch (result) {
-      case Executed(String reference, boolean recorded) -> {
-        writeState(out, EXECUTED, reference);
-        if (recorded) {
-          out.writeStringField("outcome", PaymentOutcome.RECORDED.code());
-        }
-      }
-      case AlreadySpent(String reference) -> writeState(out, ALREADY_SPENT, reference);
+      case Executed(String reference, boolean recorded) ->
+          writeSpent(out, EXECUTED, reference, recorded);
+      case AlreadySpent(String reference, boolean recorded) ->
+          writeSpent(out, ALREADY_SPENT, reference, recorded);
       case InDoubt(String reference) -> writeState(out, IN_DOUBT, reference);
       case Cancelled(String reference) -> {
         writeState(out, CANCELLED, reference);
@@ -62,14 +59,23 @@ public final class PaymentJson {
     }
   }
 
+  private static void writeSpent(
+      JsonGenerator out, String status, String reference, boolean recorded) throws IOException {
+    writeState(out, status, reference);
+    if (recorded) {
+      out.writeStringField("outcome", PaymentOutcome.RECORDED.code());
+    }
+  }
+
+  private static boolean saysRecorded(JsonValue json) {
+    return PaymentOutcome.RECORDED.code().equals(json.textOrNull("outcome"));
+  }
+
   /** Reads a result, or throws a {@link JsonException}. */
   public static PaymentResult read(JsonValue json) {
     return switch (json.text("status")) {
-      case EXECUTED ->
-          new Executed(
-              json.text("reference"),
-              PaymentOutcome.RECORDED.code().equals(json.textOrNull("outcome")));
-      case ALREADY_SPENT -> new AlreadySpent(json.text("reference"));
+      case EXECUTED -> new Executed(json.text("reference"), saysRecorded(json));
+      case ALREADY_SPENT -> new AlreadySpent(json.text("reference"), saysRecorded(json));
       case IN_DOUBT -> new InDoubt(json.text("reference"));
       case CANCELLED -> new Cancelled(json.text("reference"));
       case BARRED -> new PaymentResult.Barred();

@@ -13,8 +13,12 @@ public sealed interface PaymentResult {
     }
   }
 
-  /** The bank accepted the payment because of an earlier request. */
-  record AlreadySpent(String reference) implements PaymentResult {}
+  /** The same, because of an earlier request. */
+  record AlreadySpent(String reference, boolean recorded) implements PaymentResult {
+    public AlreadySpent(String reference) {
+      this(reference, false);
+    }
+  }
 
   /** The receipt is claimed, and the bank's answer is not known yet. Ask again. */
   record InDoubt(String reference) implements PaymentResult {}

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.pay;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -8,9 +9,14 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.Carriage;
 import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.gateway.bank.Resends;
 import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.ledgerapi.LedgerApi;
+import org.tallyway.ledgerapi.OutcomeQuery;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -321,6 +327,9 @@ final class Payer {
                       grounds.ifPresentOrElse(
                           payment::finishRejected,
                           () -> payment.finish(Answers.LEDGER_UNREACHABLE)));
+      case SlotState.Settled(Fate fate)
+          when fate == Fate.EXECUTED && mayHaveBeenRecorded(payment.decision()) ->
+          askWhetherRecorded(payment);
       case SlotState.Settled(Fate fate) -> payment.finish(resultOf(payment, fate));
       case SlotState.NotYet _ -> awaitWitness(payment);
       case SlotState.Frozen _ -> payment.finish(Answers.FROZEN);
@@ -334,6 +343,26 @@ final class Payer {
       case SlotState.Granted _, SlotState.Open _ ->
           throw Halt.because("the ledger gave an answer that does not fit");
     }
+  }
+
+  private boolean mayHaveBeenRecorded(Decision decision) {
+    ServedBank bank = world.banks().get(decision.bank());
+    return !decision.kind().paysWorker()
+        && (bank == null || bank.desk().carriageOf(decision) != Carriage.SENT);
+  }
+
+  private void askWhetherRecorded(Payment payment) {
+    LedgerApi ledger = world.ledger();
+    ledger.outcomes(
+        ledger.shardOf(payment.slot),
+        List.of(new OutcomeQuery(payment.slot, Optional.empty())),
+        reply ->
+            payment.finish(
+                reply.isEmpty()
+                    ? Answers.LEDGER_UNREACHABLE
+                    : new PaymentResult.AlreadySpent(
+                        payment.reference,
+                        reply.get().getFirst().outcome() == PaymentOutcome.RECORDED)));
   }
 
   /** The ledger forgets which attempt was executed, and the caller's may have lost to a rival's. */

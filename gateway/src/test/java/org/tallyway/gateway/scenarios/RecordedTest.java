@@ -53,7 +53,8 @@ class RecordedTest {
             .toList();
 
     assertThat(replies.stream().map(reply -> side.clock.await(reply).getFirst()))
-        .filteredOn(result -> !(result instanceof PaymentResult.AlreadySpent))
+        .filteredOn(
+            result -> !(result instanceof PaymentResult.AlreadySpent spent && spent.recorded()))
         .singleElement()
         .matches(result -> result instanceof PaymentResult.Executed done && done.recorded());
     assertThat(side.cancel(1, receipt)).isEqualTo("already_spent");

@@ -36,6 +36,8 @@ record Delivered(
     return switch (reply.result()) {
       case PaymentResult.Executed done when done.recorded() ->
           new Delivered(PaymentOutcome.RECORDED);
+      case PaymentResult.AlreadySpent spent when spent.recorded() ->
+          new Delivered(PaymentOutcome.RECORDED);
       case PaymentResult.Executed _, PaymentResult.AlreadySpent _ ->
           new Delivered(PaymentOutcome.PAID);
       case PaymentResult.InDoubt _ ->

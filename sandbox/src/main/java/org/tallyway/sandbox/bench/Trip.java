@@ -111,7 +111,7 @@ final class Trip implements Progress<DecisionResult> {
     private static void note(Payment payment, PaymentResult result) {
       switch (result) {
         case PaymentResult.Executed(String reference, _) -> payment.reference = reference;
-        case PaymentResult.AlreadySpent(String reference) -> {
+        case PaymentResult.AlreadySpent(String reference, _) -> {
           payment.reference = reference;
           if (!payment.doubted) {
             payment.fault = "a receipt that was never sent before was already spent";

@@ -185,7 +185,7 @@ final class Tickets {
         checkReference(ticket, reference);
         ticket.paid = true;
       }
-      case PaymentResult.AlreadySpent(String reference) -> {
+      case PaymentResult.AlreadySpent(String reference, _) -> {
         checkReference(ticket, reference);
         ticket.paid = true;
       }

@@ -25,6 +25,7 @@ public final class ClientTraining {
       """
       {"id":"1","worker":"1","kind":"pay","amount_minor":1,"currency":"EUR","bank":"bank-0","account":"1"}
       """;
+  private static final String PAYOUT = DECISION.replace("\"1\"", "\"2\"");
   private static final String TABLE =
       """
       id,worker,kind,amount,currency,bank,account
@@ -48,6 +49,8 @@ public final class ClientTraining {
     Path receipts = run(directory, "decide", decisions.toString(), PATIENCE);
     run(directory, "pay", receipts.toString(), PATIENCE);
     run(directory, "verify", run(directory, "prove", receipts.toString(), PATIENCE).toString());
+    Path payouts = Files.writeString(directory.resolve("payouts.jsonl"), PAYOUT);
+    run(directory, "payout", payouts.toString(), PATIENCE);
     String passbook = Files.readString(run(directory, "passbook", "--bank=bank-0", "--account=1"));
     String opener = "--passbook=" + passbook.lines().findFirst().orElse("");
     run(directory, "statement", opener);

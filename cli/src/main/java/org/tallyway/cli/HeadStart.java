@@ -38,7 +38,7 @@ final class HeadStart {
   private static List<Runnable> librariesOf(String command) {
     return switch (command) {
       case "passbook", "verify" -> List.of(HeadStart::configuration, HeadStart::checks);
-      case "decide", "pay", "prove", "cancel", "statement", "demand", "slash", "status" ->
+      case "payout", "decide", "pay", "prove", "cancel", "statement", "demand", "slash", "status" ->
           List.of(HeadStart::configuration, HeadStart::checks, HeadStart::sockets);
       case "node" -> List.of(HeadStart::configuration, HeadStart::signatures, HeadStart::tls);
       default -> List.of();

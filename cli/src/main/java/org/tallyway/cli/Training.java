@@ -2,8 +2,6 @@ package org.tallyway.cli;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.Path;
@@ -12,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import org.tallyway.ceremony.BankContract;
 import org.tallyway.ceremony.Terms;
 import org.tallyway.cli.deploy.Roles;
 import org.tallyway.protocol.genesis.Timing;
@@ -19,28 +18,24 @@ import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.sandbox.cluster.Hosts;
 import org.tallyway.sandbox.cluster.LocalCluster;
 import org.tallyway.sandbox.cluster.Shape;
 import org.tallyway.sandbox.cluster.Throwaway;
 
-/** The run from which Java builds the nodes' class cache: it loads what real runs will load. */
+/** The run from which Java builds the nodes' class caches: it loads what real runs will load. */
 public final class Training {
-  private static final PrintWriter NOWHERE = new PrintWriter(Writer.nullWriter());
   private static final String CLASS = ".class";
 
   private Training() {}
 
   /**
-   * Takes an empty directory, and then a command to run against the deployment made there. The
+   * Takes an empty directory, and then any command to run against the deployment made there. The
    * caller deletes the directory afterwards, when no thread can write to it.
    */
   public static void main(String[] args) throws Exception {
     loadOwnClasses();
-    Main.run(NOWHERE, NOWHERE, "--help");
-    for (Commands.Entry entry : Commands.all()) {
-      Main.run(NOWHERE, NOWHERE, entry.name(), "--help");
-    }
     System.exit(runSmallDeployment(Path.of(args[0]), List.of(args).subList(1, args.length)));
   }
 
@@ -58,11 +53,13 @@ public final class Training {
 
   /** Starts every role in this process, on loopback, and uses them as a user would. */
   private static int runSmallDeployment(Path directory, List<String> client) throws Exception {
-    var shape = new Shape(Throwaway.freePorts(), 1, 1, 1, 1);
+    var shape = new Shape(Throwaway.freePorts(), 1, 2, 1, 1);
+    Trust trust =
+        LocalCluster.create(directory, shape, Hosts.LOOPBACK, Terms.standard(Timing.DEFAULT));
+    BankContract.KEYS.setIn(directory, trust);
+    new HeadStart(List.of("node")).finish();
     Deque<AutoCloseable> opened = new ArrayDeque<>();
-    for (Node node :
-        LocalCluster.create(directory, shape, Hosts.LOOPBACK, Terms.standard(Timing.DEFAULT))
-            .nodes()) {
+    for (Node node : trust.nodes()) {
       var context =
           new NodeContext(
               NodeConfig.load(PartyDirectory.within(directory, node.party()), node.name()));
@@ -70,7 +67,7 @@ public final class Training {
       opened.push(Roles.start(context));
     }
     ClientTraining.payAndCheck(directory);
-    int code = new ProcessBuilder(client).inheritIO().start().waitFor();
+    int code = client.isEmpty() ? 0 : new ProcessBuilder(client).inheritIO().start().waitFor();
     for (AutoCloseable each : opened) {
       each.close();
     }

@@ -18,6 +18,9 @@ final class Riders<T> {
   /** Longer than the log's beat, so that its next claim usually comes first. */
   static final Duration GAP = Duration.ofMillis(8);
 
+  /** With several lanes, each leaves up to 20 ms between its claims. */
+  private static final long STREAM_GAP_NANOS = Duration.ofMillis(25).toNanos();
+
   /** Rounds that a quiet shard has in hand, so that a lone payment never waits. */
   private static final int SAVED_ROUNDS = 3;
 
@@ -29,6 +32,8 @@ final class Riders<T> {
   private List<T> waiting = new ArrayList<>();
   private int waitingBytes;
   private long dueAt;
+  private long urgentAt;
+  private long streamSince;
   private Loop.@Nullable Timer timer;
   private boolean roundIsForming;
 
@@ -38,6 +43,7 @@ final class Riders<T> {
   Riders(Loop loop, Consumer<T> submit) {
     this.loop = loop;
     this.submit = submit;
+    urgentAt = loop.nanoTime() - STREAM_GAP_NANOS;
     dueAt = loop.nanoTime() - SAVED_ROUNDS * GAP.toNanos();
   }
 
@@ -47,8 +53,21 @@ final class Riders<T> {
     long early = dueAt - loop.nanoTime();
     if (urgent || roundIsForming || early <= 0 || waitingBytes >= FULL_BYTES) {
       release();
+      if (urgent) {
+        noteUrgentRound();
+      }
     } else if (timer == null) {
       timer = loop.schedule(Duration.ofNanos(early), this::release);
+    }
+  }
+
+  /** Once urgent calls have kept coming for a while, the next is counted on. */
+  private void noteUrgentRound() {
+    long now = loop.nanoTime();
+    streamSince = now - urgentAt < STREAM_GAP_NANOS ? streamSince : now;
+    urgentAt = now;
+    if (now - streamSince >= 2 * STREAM_GAP_NANOS) {
+      dueAt = now + STREAM_GAP_NANOS;
     }
   }
 

@@ -43,7 +43,17 @@ class RidersTest {
     at(101, "last", 1, false);
     clock.runFor(Duration.ofSeconds(1));
     assertThat(submittedAtMs)
-        .containsAllEntriesOf(Map.of("hold", 85L, "file", 91L, "claim 95", 95L, "last", 108L));
+        .containsAllEntriesOf(Map.of("hold", 85L, "file", 91L, "claim 95", 95L, "last", 125L));
+  }
+
+  @Test
+  void aSettlementWaitsForTheNextClaimOfALaneWithALongerGap() {
+    for (int millis = 0; millis <= 100; millis += 20) {
+      at(millis, "claim " + millis, 1, true);
+    }
+    at(81, "settlement", 1, false);
+    clock.runFor(Duration.ofSeconds(1));
+    assertThat(submittedAtMs).containsEntry("settlement", 100L);
   }
 
   @Test

@@ -42,6 +42,8 @@ import org.tallyway.runtime.flow.Pace;
  * applying a command returned, so no receipt leaves before a quorum has synced its decision.
  */
 public final class Issuer {
+  private static final System.Logger LOG = System.getLogger(Issuer.class.getName());
+
   /**
    * New decisions in the queue for a command, none of whose ids has a slot below {@code
    * absentBelow}.
@@ -72,6 +74,7 @@ public final class Issuer {
   /** Plain payouts wait 10 s for writers that are behind, which pushes their callers back. */
   private static final int PAUSES_FOR_WRITERS = 500;
 
+  private static final int PAUSES_BEFORE_WARNING = 25;
   private static final Duration PAUSE_FOR_WRITERS = Duration.ofMillis(20);
 
   private final Lane lane;
@@ -153,6 +156,11 @@ public final class Issuer {
 
   private void afterWriters(LaneStore store, int pausesLeft, Executor front, Runnable onFront) {
     if (store.lagging() && pausesLeft > 0 && lane.replica().leading()) {
+      if (pausesLeft == PAUSES_FOR_WRITERS - PAUSES_BEFORE_WARNING) {
+        LOG.log(
+            System.Logger.Level.WARNING,
+            "New payouts wait, since this node is far behind in writing its files. Check its disk and processors.");
+      }
       loop.schedule(
           PAUSE_FOR_WRITERS,
           () -> front.execute(() -> afterWriters(store, pausesLeft - 1, front, onFront)));

@@ -302,7 +302,8 @@ final class PlainPayouts {
       for (int row = 0; row < fates.size(); row++) {
         place = places.nextSetBit(place + 1);
         if (fates.get(row) instanceof Fate.Placed(LeafBatch batch, int position)
-            && batch.signed(frames.operator()).orElse(null) instanceof SignedBatch signed) {
+            && batch.signed(frames.operator()).isPresent()) {
+          SignedBatch signed = batch.signed(frames.operator()).orElseThrow();
           place(
               place,
               bodies.get(row),

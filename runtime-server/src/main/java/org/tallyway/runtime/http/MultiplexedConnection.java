@@ -76,7 +76,7 @@ final class MultiplexedConnection extends Connection {
 
   MultiplexedConnection(Channel channel, ServerLoop server) {
     super(channel, server);
-    beat = new ReadBeat(server.loop, streams::numActiveStreams);
+    beat = new ReadBeat(server.loop, streams::numActiveStreams, ReadBeat.LEAST_CASH_OUTS);
     var sending =
         new DefaultHttp2RemoteFlowController(streams, new UniformStreamByteDistributor(streams));
     streams.remote().flowController(sending);

@@ -21,21 +21,26 @@ final class ReadBeat extends ChannelInboundHandlerAdapter {
   /** A caller with fewer open requests may be waiting for one before it sends the next. */
   static final int LEAST_OPEN_REQUESTS = 8;
 
-  /** Fewer messages than this in a beat would save too few wake-ups to be worth their wait. */
-  static final int LEAST_MESSAGES = 8;
+  /** Fewer answers than this in a beat would save too few wake-ups to be worth their wait. */
+  static final int LEAST_ANSWERS = 8;
+
+  /** Fewer, since all but the first in a beat would wait for their lane's next round anyway. */
+  static final int LEAST_CASH_OUTS = 2;
 
   /** Such a read has paid for its wake-up, and has probably left more behind. */
   private static final int LARGE_READ_BYTES = 32 << 10;
 
   private final Loop loop;
   private final IntSupplier openRequests;
+  private final int leastMessages;
   private long beat;
   private int messagesInBeat;
   private int bytesInRead;
   private boolean filledBuffer;
 
   /** It goes first in its pipeline. */
-  ReadBeat(Loop loop, IntSupplier openRequests) {
+  ReadBeat(Loop loop, IntSupplier openRequests, int leastMessages) {
+    this.leastMessages = leastMessages;
     this.loop = loop;
     this.openRequests = openRequests;
   }
@@ -64,7 +69,7 @@ final class ReadBeat extends ChannelInboundHandlerAdapter {
     context.fireChannelReadComplete();
     ChannelConfig config = context.channel().config();
     long restNanos = (beat + 1) * BEAT_NANOS - loop.nanoTime();
-    if (messagesInBeat >= LEAST_MESSAGES
+    if (messagesInBeat >= leastMessages
         && !filledBuffer
         && bytesInRead < LARGE_READ_BYTES
         && restNanos > 0

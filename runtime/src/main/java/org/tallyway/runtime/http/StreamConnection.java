@@ -107,7 +107,7 @@ final class StreamConnection {
                     .initialWindowSize(STREAM_WINDOW_BYTES))
             .frameListener(new Frames())
             .build();
-    beat = new ReadBeat(loop, calls::size);
+    beat = new ReadBeat(loop, calls::size, ReadBeat.LEAST_ANSWERS);
     if (settings.readsOnBeat()) {
       channel.pipeline().addFirst(beat);
     }

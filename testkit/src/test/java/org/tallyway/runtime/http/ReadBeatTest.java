@@ -17,6 +17,7 @@ class ReadBeatTest {
   @ParameterizedTest
   @CsvSource({
     "100, 10, 100, true",
+    "100, 2, 100, true",
     "1, 10, 100, false",
     "100, 1, 100, false",
     "100, 10, 1024, false"
@@ -24,7 +25,7 @@ class ReadBeatTest {
   void onlyAConnectionWithManyShortRequestsAtOnceWaitsAndOnlyUntilTheNextBeat(
       int open, int messages, int bytesOf1024, boolean waits) {
     var clock = new SimulatedClock();
-    var beat = new ReadBeat(clock.newLoop(), () -> open);
+    var beat = new ReadBeat(clock.newLoop(), () -> open, ReadBeat.LEAST_CASH_OUTS);
     var channel =
         new EmbeddedChannel(
             beat,

@@ -111,6 +111,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | --- | --- |
 | [whole-batches](whole-batches.md) | The design of the payment path, its budget, and how near it came. |
 | [paced-rounds](paced-rounds.md) | A round leaves once a beat, when the loops have brought what they read. |
+| [cost-of-waking](cost-of-waking.md) | Rounds, idling and lanes cost by their wake-ups, and the p99 is the collector's. |
 | [plain-payouts](plain-payouts.md) | A short way through the log that can only say yes. |
 | [batches-at-the-gateway](batches-at-the-gateway.md) | One claim for a run, answering before recording, and what rides on the ledger's rounds. |
 | [one-owner-of-outcomes](one-owner-of-outcomes.md) | The ledger appends numbered facts, and the book follows them by one cursor. |

@@ -46,7 +46,7 @@ What is left is still paid by the round: about 0.6 ms on each replica's loop. On
 
 ## Not built
 
-- **Feeding only a majority at once.** The prototype saved 0.3 of 2.1 cores that way. But a commit would wait for the slowest of three syncs, in place of the third of five, and the p99 is already over its goal.
+- **Feeding only a majority at once.** The prototype saved 0.3 of 2.1 cores that way. But a commit would wait for the slowest of three syncs, in place of the third of five, and the p99 is already over its goal. It was [measured later](cost-of-waking.md#a-raft-round).
 - **Syncing on the leader's loop.** A slow disk would stop its heartbeats.
 
 ## What can stall a replica's loop

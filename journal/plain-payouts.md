@@ -48,9 +48,34 @@ A plain payout holds the door until it has left for its bank. Taken literally, t
 
 That longer hold was first given the old limit, of 20,000 with no queue. With 40,000 in flight, 59,800 were refused. Plain payouts now wait, since the door already bounds them.
 
-## Left on the careful path
+## Holds, followers and single receipts
 
-Payouts that are sent to a follower, lists that span lanes or have a `ref`, repeats, the backlog, and `/v1/decisions`. They still use `ReceiptFrame`. A hold, or a payment at a bank that takes files, goes out in a frame and is finished there too.
+One warm cluster on four cores took 6,000 a second in lists of 100, at banks with keys, while each change was switched on and off three times in turn. Figures are µs a payment, on the threads that handle payouts.
+
+| | Gateways | Ledger | Log's fronts and workers |
+| --- | --- | --- | --- |
+| Sent to the leader, with holds in the frame | 53, 52, 57 | 47, 49, 50 | 40, 40, 41 |
+| **Holds wait in the log** | 41, 42, 43 | 40, 40, 43 | 33, 34, 34 |
+| **and single receipts go as text** | 42, 44, 44 | 38, 42, 44 | 32, 34, 34 |
+| Sent to a follower, on the careful path | 56, 62, 58 | 51, 57, 54 | 52, 58, 54 |
+| **Sent to a follower, on the plain path** | 45, 44, 43 | 44, 44, 42 | 49, 46, 46 |
+
+**Holds** are a tenth of the benchmark. Flat out on 32 cores, a load without them cost the gateways 17 µs in place of 27. Each was turned away once, and came back in a group so small that it nearly paid for a proof and a claim alone.
+
+| Option | Verdict |
+| --- | --- |
+| The gateway keeps them until the vouch. | Every hold would be in doubt for 1.5 s if it died, and each frame would stay in memory that long. |
+| The log sends a second frame at the vouch, with one proof for the run. | The log hears no vouches. One slot's proof says nothing of its neighbours, so it needs a new rule for ranges. And a frame would carry three holds. |
+| **The log keeps them for the 1.5 s that a gateway would ask for, and sends 125 ms of them together.** | It adds no rule. A hold that its bank cannot carry is refused 1.5 s later than before. |
+
+Flat out on 32 cores that gain did not show: the gateways took 28 µs afterwards. Groups were larger there already, and freezes and limits joined the path between the two runs.
+
+**A payout that reaches a follower** is offered to the leader's `PlainIssuer`, and the answer is the frame, which the follower carries. Relaying the whole call would give one frame for each batch. But its results come over seconds, so it needs a stream between the nodes, and a way to take over when that breaks.
+If no leader answers, the caller hears so at once, since the careful path would wait as long again. The price is one more trip to the leader for a repeat.
+
+**`ReceiptFrame`,** a compact form for lists of single receipts, was deleted. It saved two thirds of their bytes, and no time.
+
+Payouts with a `ref`, repeats, the backlog and `/v1/decisions` stay on the careful path. So does a batch for approval that is sent to a follower.
 
 ## Files
 

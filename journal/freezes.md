@@ -27,7 +27,8 @@ Shards do not call each other, so each gateway compares them every second. That 
 dealt slots and before it resumes, and grants nothing until a gateway has mended that. The first idea was to infer this from the shard's number. That would have changed what
 an older release's log means when it is replayed, and turned grants into refusals.
 
-If every shard was restored, only the log has the freeze. A gateway waits 5 s for the log and then lets the shard go on, because a log that has no gateway token never calls.
+If every shard was restored, only the log has the freeze. A log with no freeze, or no gateway token, never calls, so silence must end the wait. At first any 5 s did, and a restore beside a stopped log lifted the freeze.
+Now only 5 s count in which a lane's leader says that it is ready. One that answers a gateway and can reach none still passes for having no freeze.
 
 ## Frozen payouts
 

@@ -19,9 +19,7 @@ import org.tallyway.runtime.flow.Countdown;
  * this is also how a new or resumed one inherits (journal/freezes.md). Used on one loop.
  */
 public final class FreezeRelay {
-  /**
-   * The log repeats its freezes every second. One that is silent for longer has none, or is down.
-   */
+  /** A working log repeats its freezes every second, so one that is silent for longer has none. */
   private static final long WAIT_FOR_LOG_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** To hear the shards, to give each what the others had, and to meet a change made meanwhile. */
@@ -30,21 +28,31 @@ public final class FreezeRelay {
   private final Loop loop;
   private final LedgerApi ledger;
   private Freezes known = Freezes.NONE;
-  private OptionalLong lackSeenAt = OptionalLong.empty();
+  private boolean aShardLacks;
+  private OptionalLong logWorksSince = OptionalLong.empty();
 
   FreezeRelay(Loop loop, LedgerApi ledger) {
     this.loop = loop;
     this.ledger = ledger;
   }
 
-  void start(Duration period) {
-    boolean waited = lackSeenAt.stream().anyMatch(at -> loop.nanoTime() - at > WAIT_FOR_LOG_NANOS);
-    round(
-        waited ? Lack.RESUMED : Lack.NONE,
-        "",
-        ledger.shards(),
-        ROUNDS,
-        _ -> loop.schedule(period, () -> start(period)));
+  void start(Duration period, LogProbe log) {
+    Consumer<Boolean> next =
+        works -> {
+          long now = loop.nanoTime();
+          logWorksSince = works ? OptionalLong.of(logWorksSince.orElse(now)) : OptionalLong.empty();
+          round(
+              now - logWorksSince.orElse(now) > WAIT_FOR_LOG_NANOS ? Lack.RESUMED : Lack.NONE,
+              "",
+              ledger.shards(),
+              ROUNDS,
+              _ -> loop.schedule(period, () -> start(period, log)));
+        };
+    if (aShardLacks) {
+      log.works(next);
+    } else {
+      next.accept(false);
+    }
   }
 
   /** Takes all of the log's freezes to the shards. */
@@ -67,10 +75,7 @@ public final class FreezeRelay {
             () -> {
               answers.forEach(answer -> known = known.with(answer.freezes()));
               boolean anyLacks = answers.stream().anyMatch(answer -> answer.lack() != Lack.NONE);
-              lackSeenAt =
-                  anyLacks
-                      ? OptionalLong.of(lackSeenAt.orElse(loop.nanoTime()))
-                      : OptionalLong.empty();
+              aShardLacks = anyLacks;
               if (answers.stream().anyMatch(answer -> answer.lack() == Lack.ADDED)) {
                 known = new Freezes(known.settings().withGroups(shards));
               }

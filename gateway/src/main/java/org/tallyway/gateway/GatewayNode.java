@@ -133,7 +133,8 @@ public final class GatewayNode implements RunningNode {
       cores.put(loop, Gateway.of(world(loop, banks), paymentsUnderWay, rejections, sends));
     }
     Gateway first = cores.values().iterator().next();
-    context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size()));
+    LogProbe log = LogProbe.overHttp(nodesClient(context.loop()), context::trust);
+    context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size(), log));
     addGauges();
     banks.follow(List.copyOf(cores.values()));
     Standby.warmUp(

@@ -63,6 +63,7 @@ class FactsTest extends WitnessedShard {
     Map<Integer, PaymentReport> derived = new HashMap<>();
     var dice = new SplittableRandom(7);
     var read = new ArrayList<Fact>();
+    present(59, new Presentation.RecordOnly("bank-0", false));
     for (int step = 1; step <= 300; step++) {
       act(dice.nextInt(60), dice);
       if (step % 70 == 0) {

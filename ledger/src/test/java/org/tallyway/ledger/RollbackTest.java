@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.OutcomeQuery;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -365,6 +367,10 @@ class RollbackTest extends WitnessedShard {
     assertThat(claim(1)).isEqualTo(GRANTED);
     order.accept(", \"even_if_serving\": true");
     assertForgotten(2);
+    assertThat(claim(LATER_SLOT)).as("it may have lost a freeze").isEmpty();
+    gateway.freezes(
+        0, new ShardFreezes.Offer(Freezes.NONE, ShardFreezes.Lack.RESUMED, ""), _ -> {});
+    pause();
     assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
   }
 

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
       "Stop the money, at one bank or at all.",
       "It succeeds once the ledger grants nothing more there. Payouts are still logged, and wait without ageing until `unfreeze`."
     },
-    footer = {"  tallyway freeze --reason 'the engine pays too much'", "  tallyway freeze --list"})
+    footer = {"  tallyway freeze --reason INC-2041", "  tallyway freeze --list"})
 public final class FreezeCommand extends ControlCommand {
   @Option(names = "--bank", paramLabel = "BANK", description = "Only this bank. Default: all")
   @Nullable String bank;

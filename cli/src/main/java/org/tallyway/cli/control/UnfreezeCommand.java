@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
       "Lift a freeze, so that the payouts that waited go out.",
       "Cancel first what must not be paid."
     },
-    footer = "  tallyway unfreeze 3f9c01d47be35a68 --reason 'the engine is mended'")
+    footer = "  tallyway unfreeze 3f9c01d47be35a68 --reason INC-2041")
 public final class UnfreezeCommand extends ControlCommand {
   @Parameters(paramLabel = "ID", description = "As `tallyway freeze --list` shows it.")
   String id = "";

@@ -253,7 +253,7 @@ class BinaryFuzzTest {
             .number(1)
             .toArray(),
         new Encoder().put(new PostalAddress("Quay", "1", "20457", "Hamburg", null, "DE")).toArray(),
-        new Encoder().text("https://store.example:9000/history/lane?region=eu-1").toArray());
+        new Encoder().text("https://store.example:9000/history?region=eu-1").toArray());
   }
 
   /** Zeros around one count of the parties, for values that must have an item for each. */

@@ -192,7 +192,7 @@ final class PaymentSide {
             new PaymentsUnderWay(inHandLimit),
             rejections,
             new OwnSends("gateway-" + number, machine));
-    loop.execute(() -> gateway.sweepDoubts(1));
+    loop.execute(() -> gateway.sweepDoubts(1, done -> done.accept(true)));
     gateways.put(number, gateway);
   }
 

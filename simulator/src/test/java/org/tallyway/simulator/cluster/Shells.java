@@ -314,7 +314,7 @@ final class Shells {
             new PaymentsUnderWay(PAYMENTS_IN_HAND),
             new RecentRejections(),
             new OwnSends(life.host.name(), "its only machine"));
-    core.sweepDoubts(1);
+    core.sweepDoubts(1, done -> done.accept(true));
     var logKeys =
         new LogKeys(
             http,

@@ -178,4 +178,5 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [payday](payday.md) | What still made cash-outs wait for a file, stage by stage. |
 | [sharing-a-bank](sharing-a-bank.md) | Who gets a bank's next turn under its rate limit, and where a backed-up bank's payouts wait. |
 | [recovering-with-slow-banks](recovering-with-slow-banks.md) | What each fault costs once thousands of payments are at the banks. |
+| [payouts-in-flight](payouts-in-flight.md) | Where a stall spends its time, and how repeats are followed by slot. |
 | [collector-and-real-banks](collector-and-real-banks.md) | Slow banks made the collector the tail. The first runs with them, and what they missed. |

@@ -109,6 +109,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [export-disagrees-with-the-screen](export-disagrees-with-the-screen.md) | The page's export had other dates and sums than its screen |
 | [failed-fetch-shown-as-gap](failed-fetch-shown-as-gap.md) | A lost connection was shown as missing decisions |
 | [false-count-takes-every-bond](false-count-takes-every-bond.md) | One false count, voided receipt or missing entry forfeited each later bond |
+| [far-leader-on-one-machine](far-leader-on-one-machine.md) | Leaders changed needlessly on a starved machine |
 | [fast-clock-withdraws-every-file](fast-clock-withdraws-every-file.md) | A gateway with a fast clock withdrew every other's file |
 | [fee-line-is-called-a-repeat](fee-line-is-called-a-repeat.md) | A fee that quoted a payment's reference was called a repeat |
 | [feed-cursor-refused-after-restart](feed-cursor-refused-after-restart.md) | A true feed cursor got 400 after a restart |

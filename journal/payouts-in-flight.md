@@ -1,0 +1,68 @@
+# What a fault does to the payouts in flight
+
+**Problem.** At 6,000 a second, with banks that take a second, about 7,000 payouts are at the banks at any moment. A new leader served 0.3 s after a freeze, yet payouts waited several times as long,
+and thousands were answered `pending`. [The last attempt](recovering-with-slow-banks.md) could account for the time only by reading.
+
+The figures here are from `scripts/stall-figures` on a quiet machine of 32 cores, unless they say otherwise. [The manual](../docs/faults.md#measured-waits) has the final ones.
+
+## Tracing first
+
+| Option | Verdict |
+| --- | --- |
+| A trace for each payout, passed from node to node | A fault makes 7,000 alike, and the plain path has no object to hang one on. Not built. |
+| A histogram for each stage | It loses the second, which is what ties a stall to its cause. Not built. |
+| **Each node counts its slow steps, by second, stage and bank** | A prompt step costs one reading of the clock. The record names no payout, so it needs no token. |
+
+It cannot show the time that a request waits in its sender's queue. That turned out to be the largest part twice, and showed only as the gap between a stall and its stages.
+
+## Repeats of what is at the banks
+
+The engine repeats all 7,000 at the new leader. Each was looked up, signed again, presented to a gateway and asked about at its bank. A bank with keys said "pending", so the engine was told that, and came again.
+
+| Option | Verdict |
+| --- | --- |
+| The new leader presents all that it inherits | Tried before. It made hand-overs worse. |
+| [Present each repeat, and let the gateway wait](../experiments/waiting-at-the-gateway) | Built. It ended the `pending` answers, but kept two receipts and two claims for each repeat. It was dropped on that count: its only run at full rate was spoilt, as below. |
+| **Ask about a call's repeats by slot, every 300 ms** | Chosen. It needs no receipt and no round of the ledger. It can only say "paid", and all else goes the careful way. |
+
+If their gateway is lost too, the gateway that is asked looks them up at their banks. It then attends them, or the sweeps would ask as well and mark them as settling late.
+
+A few claims were granted and never sent. With a fence those were taken over after 0.6 s, and with keys only after 2 s. No safety rests on that wait, since the key makes a second copy harmless at any time,
+so the log's instant payouts now have 0.6 s too. Look-ups at a bank with no limit of its own were capped at 500 a second, and now at 2,000.
+
+## Leaving a node
+
+| Sender | Was | Is |
+| --- | --- | --- |
+| The client, of a silent leader | It gave all to the followers after a timeout, and they passed it on. | It asks who leads, and goes straight there. |
+| The client, of a leader that is cut off | It stayed, since the banks' answers kept coming. | Those answers say that there is no leader. |
+| The client, after a slow leader has handed over | Its queue went on through the slow link. | It takes the queue back. |
+| The log, of a silent gateway | 0.6 to 0.7 s | 0.35 s |
+| The log, of a slow or cut-off gateway | It kept 128 payouts there at all times. | A gateway is shunned once a later frame has passed through another. A timeout could not tell it from a slow ledger. |
+
+## A slow leader
+
+A leader had to seem slow for 1.2 s, because one pause stays in its readings for 1 s. It now also hands over after four reviews in a row that were each held up by 50 ms, if its successor is calm.
+A pause that is too short for an election cannot cause that. The readings now include how late a node's own timers are.
+
+The first version sent the lead out of its site in `PlacementTest`. So early, a plain delay still looks like strain, and earned the long rest. The rest is now shortened once the delay shows.
+
+## Wrong guesses
+
+**That three clusters could share 32 cores,** to get more trials. They used 25 cores, never warmed up, and waits reached two minutes. No answer was wrong in 3 million payouts, but nothing was measured.
+
+**That cheap repeats would be enough.** They ended the refusals, and left the stall as it was.
+
+| Fault, and longest stall in s | Before | With all of the above | Refused, before and after |
+| --- | --- | --- | --- |
+| The log's leader freezes | 1.52, 0.95 | 1.48, 1.01, 1.30 | 2,077 and 3,369; none |
+| A gateway freezes | 3.52 | 0.71, 0.71 | 1,380; none |
+| The leaders' site is lost | | 7.05, 4.54 | |
+| It is cut off from the other sites only | | 2.60, 2.39 | |
+| The log's leader has a slow link | | 2.30 | |
+
+In the first row no stage took over 0.3 s, and the oldest payouts were done in 0.83 s while younger ones took 1.48. The client [sent its newest request first](pushing-back.md) once its queue was 100 ms long,
+so the middle of the queue waited until all of it was gone. It now keeps the order for 2 s. So new payouts do wait behind the repeats, but the longest wait is shorter.
+
+Across sites that queue hardly moved. A payout held the log's door until its claim was granted, about 110 ms, and a new leader's door aims at 80 ms until it has learnt better. By reading, it first shrinks to its least, which passes 1,000 a second.
+Where the quorum is far, and claims take no longer than their distance explains, a payout now leaves the door once it is logged.

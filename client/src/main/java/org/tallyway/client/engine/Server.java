@@ -115,7 +115,11 @@ final class Server {
     whenDoubted = listener;
   }
 
+  /** How its last term ended says nothing of this one. */
   void takeForLeader() {
+    if (!leads) {
+      fruitlessSinceNanos = OptionalLong.empty();
+    }
     leads = true;
   }
 

@@ -59,6 +59,17 @@ class LeavingTest {
   }
 
   @Test
+  void aFormerLeaderThatLeadsAgainGetsEverythingThoughItsLastRequestsFailed() {
+    route.follow(a);
+    a.settled(false);
+    route.follow(b);
+    runFor(5000);
+    route.follow(a);
+
+    assertThat(List.of(route.pick(), route.pick())).containsOnly(a);
+  }
+
+  @Test
   void aLeaderThatOnlyThisClientCannotHearIsLeftForAnyNode() {
     route.follow(a);
     frozen.add("a");

@@ -8,6 +8,7 @@ import random
 import secrets
 from collections.abc import Coroutine
 from contextlib import suppress
+from itertools import count
 from multiprocessing.synchronize import Event
 
 from promisecheck.deployment import Deployment
@@ -35,6 +36,7 @@ class Payroll:
         self._person, self._engine = Http(deployment), Http(deployment, log=self._secret)
         self._tasks = asyncio.TaskGroup()
         self._batches: list[str] = []
+        self._wages = count()
         self._begun: set[str] = set()
 
     async def run(self, stop: Event) -> None:
@@ -45,10 +47,9 @@ class Payroll:
         self._batches.append(f"{self._run.name}-0")
         with suppress(TimeoutError):
             async with asyncio.timeout(None) as drain, self._tasks:
-                wage = 0
                 while not stop.is_set():
                     self._deployment.refresh()
-                    self._start(self._pay(wage := wage + 1))
+                    self._start(self._pay(next(self._wages), self._batches[-1]))
                     await asyncio.sleep(self._rng.expovariate(WAGES_A_SECOND))
                 drain.reschedule(asyncio.get_running_loop().time() + DRAIN_S)
         self._tape.close()
@@ -56,15 +57,15 @@ class Payroll:
     def _start(self, work: Coroutine[None, None, None]) -> None:
         self._tasks.create_task(work)
 
-    async def _pay(self, wage: int) -> None:
-        in_batch = {"batch": self._batches[-1]}
+    async def _pay(self, wage: int, batch: str, is_late: bool = False) -> None:
+        in_batch = {"batch": batch}
         path, options, currency = self._rng.choice(
             [
                 (PAYOUTS, in_batch, "EUR"),
                 (PAYOUTS, in_batch, LIMITED),
                 (PAYOUTS, {}, LIMITED),
                 (DECISIONS, {}, LIMITED),
-            ]
+            ][: 1 if is_late else None]
         )
         name = self._run.decision_id(self._run.employer, f"r{wage}")
         decision = {
@@ -113,6 +114,7 @@ class Payroll:
             await asyncio.sleep(self._rng.uniform(0, 0.1))
         if cancels:
             await self._insist(f"{BATCHES}{batch}/cancel", {})
+        self._start(self._pay(next(self._wages), batch, is_late=True))
         self._batches.append(f"{self._run.name}-{len(self._batches)}")
 
     async def _send(self, decision: Json, path: str, options: Json) -> Json:

@@ -132,7 +132,7 @@ public final class TokenCommand extends Group {
   @Command(
       name = "revoke",
       description = "End a token on every node. What it has logged is still paid.",
-      footer = "  tallyway token revoke engine --reason 'in a public repository'")
+      footer = "  tallyway token revoke engine --reason leaked")
   static final class Revoke extends ControlCommand {
     @Parameters(paramLabel = "NAME", description = "The token's name.")
     String name = "";

@@ -1823,6 +1823,7 @@ components:
       properties:
         payouts: {type: array, items: {$ref: "#/components/schemas/PayoutEvent"}}
         next: {type: [string, "null"]}
+        until: {$ref: "#/components/schemas/Time"}
         kept_from: {$ref: "#/components/schemas/Time"}
     Totals:
       type: object

@@ -28,7 +28,7 @@ record Answers(Lanes lanes, Genesis genesis) {
 
   SearchPage search(Term term, OptionalLong fromMs, RowKey below, int limit) {
     return lanes.readCurrent(
-        all -> {
+        (all, until) -> {
           long from = requireKept(all, fromMs.orElse(keptFrom(all)));
           List<RowKey> found =
               all.stream()
@@ -36,16 +36,27 @@ record Answers(Lanes lanes, Genesis genesis) {
                   .sorted(Comparator.reverseOrder())
                   .toList();
           return found.size() > limit
-              ? page(all, found.subList(0, limit), Optional.of(found.get(limit - 1).cursor()))
-              : page(all, found, Optional.empty());
+              ? page(
+                  all, until, found.subList(0, limit), Optional.of(found.get(limit - 1).cursor()))
+              : page(all, until, found, Optional.empty());
         });
   }
 
   SearchPage searchReference(String text, OptionalLong fromMs, RowKey below) {
+    Optional<Reference> reference = Reference.findIn(text, genesis);
+    if (reference
+        .flatMap(
+            first ->
+                Reference.findIn(
+                        text.replaceAll("(?i)" + first.format(genesis) + "(?![0-9])", ""), genesis)
+                    .filter(other -> !other.equals(first)))
+        .isPresent()) {
+      throw Problem.badRequest("That text holds several references. Give one.");
+    }
     return lanes.readCurrent(
-        all -> {
+        (all, until) -> {
           Optional<RowKey> found =
-              Reference.findIn(text, genesis)
+              reference
                   .filter(named -> named.lane() < all.size())
                   .flatMap(
                       named -> {
@@ -57,6 +68,7 @@ record Answers(Lanes lanes, Genesis genesis) {
                       });
           return page(
               all,
+              until,
               found
                   .filter(key -> key.atMs() >= fromMs.orElse(0) && key.compareTo(below) < 0)
                   .stream()
@@ -110,7 +122,8 @@ record Answers(Lanes lanes, Genesis genesis) {
         row.after());
   }
 
-  private SearchPage page(List<LaneIndex> all, List<RowKey> found, Optional<String> next) {
+  private SearchPage page(
+      List<LaneIndex> all, Instant until, List<RowKey> found, Optional<String> next) {
     List<OutcomeTable> outcomes = all.stream().map(LaneIndex::outcomes).toList();
     return new SearchPage(
         found.stream()
@@ -122,6 +135,7 @@ record Answers(Lanes lanes, Genesis genesis) {
                         outcomes.get(key.lane()).get(key.number())))
             .toList(),
         next,
+        until,
         Optional.of(keptFrom(all)).filter(time -> time > 0).map(Instant::ofEpochMilli));
   }
 

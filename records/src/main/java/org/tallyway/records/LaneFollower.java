@@ -16,6 +16,9 @@ import org.tallyway.runtime.http.Problem;
 
 /** Keeps one lane's index up with the lane, on a thread of its own. Any thread may wait for it. */
 final class LaneFollower {
+  /** However many are waiting, since each read costs the leader a barrier. */
+  private static final Duration LEAST_PAUSE = Duration.ofMillis(10);
+
   private static final Duration BUSY_PAUSE = Duration.ofMillis(100);
   private static final Duration IDLE_PAUSE = Duration.ofSeconds(2);
   private static final System.Logger LOG = System.getLogger(LaneFollower.class.getName());
@@ -64,6 +67,7 @@ final class LaneFollower {
                 ? BUSY_PAUSE
                 : Collections.min(List.of(pause.multipliedBy(2), IDLE_PAUSE));
         if (page.isEmpty() || page.get().closedBeforeMs().isPresent()) {
+          Thread.sleep(LEAST_PAUSE);
           rest(pause);
         }
       }
@@ -77,7 +81,12 @@ final class LaneFollower {
     return isSince(currentAtNanos, nanos);
   }
 
-  /** The same, after waiting for it until the deadline. */
+  /** Of one that has been current. */
+  synchronized long nanosBehind(long nanos) {
+    return Math.max(0, nanos - currentAtNanos.orElseThrow());
+  }
+
+  /** As {@link #isCurrentAsOf}, after waiting for it until the deadline. */
   synchronized boolean awaitCurrent(long asOfNanos, long deadlineNanos) {
     return await(() -> isSince(currentAtNanos, asOfNanos), false, deadlineNanos);
   }

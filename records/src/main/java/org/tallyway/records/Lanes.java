@@ -11,7 +11,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -24,12 +23,8 @@ import org.tallyway.runtime.store.KeyValue;
 final class Lanes implements AutoCloseable {
   private static final long MOST_LAG_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /**
-   * An idle lane is seldom read, so a search gives it a moment to show what has just been logged.
-   */
-  private static final long FRESH_NANOS = Duration.ofMillis(250).toNanos();
-
-  private static final long MOMENT_NANOS = Duration.ofMillis(30).toNanos();
+  /** For a lane to show what was logged just before a search. */
+  private static final long MOMENT_NANOS = Duration.ofMillis(50).toNanos();
 
   /** Long enough to leave a replica that is frozen for another. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
@@ -84,18 +79,19 @@ final class Lanes implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Reads an index that is at most 5 s behind, or throws the 503. */
-  <T> T readCurrent(Function<List<LaneIndex>, T> read) {
+  /**
+   * Reads an index that is at most 5 s behind, or throws the 503. It has all from before the
+   * instant.
+   */
+  <T> T readCurrent(BiFunction<List<LaneIndex>, Instant, T> read) {
+    long nowMs = System.currentTimeMillis();
     long now = System.nanoTime();
-    followers.stream()
-        .filter(each -> !each.isCurrentAsOf(now - FRESH_NANOS))
-        .forEach(each -> each.hurry(false));
+    followers.forEach(each -> each.hurry(false));
     for (int lane = 0; lane < followers.size(); lane++) {
       var _ =
           followers
               .get(lane)
-              .awaitCurrent(
-                  now - FRESH_NANOS, now + (obstacle().isEmpty() ? MOMENT_NANOS : PATIENCE_NANOS));
+              .awaitCurrent(now, now + (obstacle().isEmpty() ? MOMENT_NANOS : PATIENCE_NANOS));
     }
     return reading(
         () -> {
@@ -104,7 +100,10 @@ final class Lanes implements AutoCloseable {
                   why -> {
                     throw Problem.unavailable(why);
                   });
-          return read.apply(indexes());
+          long lagNanos =
+              followers.stream().mapToLong(each -> each.nanosBehind(now)).max().orElse(0);
+          return read.apply(
+              indexes(), Instant.ofEpochMilli(nowMs - Math.ceilDiv(lagNanos, 1_000_000)));
         });
   }
 

@@ -153,6 +153,13 @@ class AnswersTest {
 
     assertThat(search(index, Term.account("bank-0", "de 89"), 0, NEVER)).containsExactly("a");
     assertThat(search(index, Term.account("bank-1", "DE89"), 0, NEVER)).isEmpty();
+    assertThatThrownBy(
+            () ->
+                index.searchReference(
+                    line + new Reference(0, 77).format(GENESIS),
+                    OptionalLong.empty(),
+                    RowKey.firstAt(NEVER)))
+        .hasMessageContaining("several references");
     assertThat(search(index, Term.batch("week 1"), 0, NEVER)).containsExactly("a");
     assertThat(index.searchReference(line, OptionalLong.empty(), RowKey.firstAt(NEVER)).payouts())
         .extracting(found -> found.remarks().returnedMinor(), PayoutEvent::particulars)

@@ -84,6 +84,9 @@ public final class ExportCommand extends RecordsCommand {
       throw new Failure(
           Exit.USAGE, file + " cannot be written", "Give --out a file in a folder that exists.");
     }
+    if (!format.mayReplace(file)) {
+      throw new Failure(Exit.USAGE, file + " exists, and is no export", "Give --out another name.");
+    }
     // Such a file is closed to other users, as personal data should be.
     Path unfinished = Files.createTempFile(folder, "." + file.getFileName(), ".part");
     unfinished.toFile().deleteOnExit();

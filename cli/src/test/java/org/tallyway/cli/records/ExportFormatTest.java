@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.ExportRow;
 import org.tallyway.client.records.LoggedDecision;
@@ -55,6 +57,20 @@ class ExportFormatTest {
 
     assertThat(out.toString(UTF_8))
         .contains(",\"'=A1&\"\"x\"\",\n2\",", ",\"'007\",", ",\"'dec-17\",");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onlyAnEarlierExportIsReplaced(ExportFormat format, @TempDir Path folder) throws IOException {
+    try (OutputStream out = Files.newOutputStream(folder.resolve("export"))) {
+      RowWriter writer = format.open(out);
+      writer.write(List.of(row("a")));
+      writer.finish();
+    }
+
+    assertThat(format.mayReplace(folder.resolve("export"))).isTrue();
+    assertThat(format.mayReplace(Files.writeString(folder.resolve("payroll"), "id,worker\n")))
+        .isFalse();
   }
 
   private static ExportRow row(String reason) {

@@ -14,14 +14,16 @@ import org.tallyway.runtime.json.JsonValue;
  *
  * @param payouts how each stands, in the form of an event. A look-up by id gives its receipt.
  * @param next where the search goes on, unless this is its end
+ * @param until the search covers all that the log recorded before this time
  * @param keptFrom present once the index has dropped the payouts that were logged before it
  */
 public record SearchPage(
-    List<PayoutEvent> payouts, Optional<String> next, Optional<Instant> keptFrom) {
+    List<PayoutEvent> payouts, Optional<String> next, Instant until, Optional<Instant> keptFrom) {
   public static SearchPage read(JsonValue json) {
     return new SearchPage(
         json.list("payouts", PayoutEvent::read),
         Optional.ofNullable(json.textOrNull("next")),
+        Times.parse("until", json.text("until")),
         Optional.ofNullable(json.textOrNull("kept_from"))
             .map(text -> Times.parse("kept_from", text)));
   }
@@ -29,6 +31,7 @@ public record SearchPage(
   public void writeFields(JsonGenerator out) throws IOException {
     Json.writeList(out, "payouts", payouts, PayoutEvent::write);
     out.writeStringField("next", next.orElse(null));
+    out.writeStringField("until", until.toString());
     if (keptFrom.isPresent()) {
       out.writeStringField("kept_from", keptFrom.get().toString());
     }

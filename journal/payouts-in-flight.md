@@ -28,7 +28,7 @@ The engine repeats all 7,000 at the new leader. Each was looked up, signed again
 If their gateway is lost too, the gateway that is asked looks them up at their banks. It then attends them, or the sweeps would ask as well and mark them as settling late.
 
 A few claims were granted and never sent. With a fence those were taken over after 0.6 s, and with keys only after 2 s. No safety rests on that wait, since the key makes a second copy harmless at any time,
-so the log's instant payouts now have 0.6 s too. Look-ups at a bank with no limit of its own were capped at 500 a second, and now at 2,000.
+so the log's instant payouts now have 0.3 s. At first they had 0.6 s, but a claim that a new ledger leader commits is dated from that election, and so waited 1.5 s. Look-ups at a bank with no limit of its own were capped at 500 a second, and now at 2,000.
 
 ## Leaving a node
 
@@ -37,6 +37,7 @@ so the log's instant payouts now have 0.6 s too. Look-ups at a bank with no limi
 | The client, of a silent leader | It gave all to the followers after a timeout, and they passed it on. | It asks who leads, and goes straight there. |
 | The client, of a leader that is cut off | It stayed, since the banks' answers kept coming. | Those answers say that there is no leader. |
 | The client, after a slow leader has handed over | Its queue went on through the slow link. | It takes the queue back. |
+| The client, of a leader that returns | It still counted as stalled, and shared its work with nodes that were cut off. | A new term clears that. |
 | The log, of a silent gateway | 0.6 to 0.7 s | 0.35 s |
 | The log, of a slow or cut-off gateway | It kept 128 payouts there at all times. | A gateway is shunned once a later frame has passed through another. A timeout could not tell it from a slow ledger. |
 

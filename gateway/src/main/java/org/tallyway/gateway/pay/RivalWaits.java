@@ -50,7 +50,10 @@ final class RivalWaits {
    * Waits without asking the bank if the rival is slow and its gateway alive, and says if it does.
    */
   boolean beforeAsking(Payment payment, OpenClaim rival, BankDesk bank) {
-    boolean waits = payment.waits >= BRIEF_WAITS && !rival.isUnattended() && mayWait(payment, bank);
+    boolean waits =
+        payment.waits >= BRIEF_WAITS
+            && !forResending(payment, rival, bank).isUnattended()
+            && mayWait(payment, bank);
     if (waits) {
       awaitRival(payment);
     }
@@ -110,11 +113,15 @@ final class RivalWaits {
   }
 
   /**
-   * The rival as the rule for sending it again should see it. A cash-out waits for that no longer
-   * than it would for a fence, since the key makes it safe at any time.
+   * The rival as the rule for sending it again should see it. The key makes that safe at any time,
+   * so a cash-out waits only until the rival has missed two heartbeats.
    */
   static OpenClaim forResending(Payment payment, OpenClaim rival, BankDesk bank) {
-    return isAwaitedPayout(payment, bank) && rival.isUnattended() ? rival.overdue() : rival;
+    return isAwaitedPayout(payment, bank)
+            && bank.hasKeys()
+            && rival.attention() != OpenClaim.Attention.ATTENDED
+        ? rival.overdue()
+        : rival;
   }
 
   private void awaitRival(Payment payment) {

@@ -66,7 +66,7 @@ class InFlightTest {
   }
 
   @Test
-  void whatALostGatewayNeverSentLeavesWithinASecondAndIsPaidOnceThoughItWakes() {
+  void whatALostGatewayNeverSentLeavesWithinHalfASecondAndIsPaidOnceThoughItWakes() {
     List<Runnable> unsent = new ArrayList<>();
     keyed.connecting = unsent;
     var first = new SentBatch(side, 0, batch);
@@ -75,7 +75,7 @@ class InFlightTest {
     keyed.connecting = null;
     assertThat(unsent).hasSize(PAYOUTS);
 
-    assertThat(millisUntilAll("already_spent", new SentBatch(side, 1, batch))).isLessThan(900);
+    assertThat(millisUntilAll("already_spent", new SentBatch(side, 1, batch))).isLessThan(400);
 
     side.loopOf(0).resume();
     unsent.forEach(Runnable::run);

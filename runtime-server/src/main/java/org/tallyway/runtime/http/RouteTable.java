@@ -82,7 +82,9 @@ public final class RouteTable implements Routes {
 
   private static Problem unauthorized() {
     return new Problem(
-        401, "unauthorized", "Send this API's token as 'Authorization: Bearer TOKEN'.");
+        401,
+        "unauthorized",
+        "The token is missing, wrong, revoked or expired. Send this API's token as 'Authorization: Bearer TOKEN'.");
   }
 
   List<String> names() {

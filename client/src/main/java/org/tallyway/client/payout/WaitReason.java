@@ -68,7 +68,7 @@ public enum WaitReason {
       case UNKNOWN -> "the ledger's word on whether it was sent";
       case REF_RETURNED -> "a refund to the worker: then resume it";
       case OVER_REF, PAID_AND_REPLACED ->
-          "a settlement with the worker of what was paid or taken twice: then resume it";
+          "a check of how it and the decisions linked to it stand now, since it was once paid or taken twice over: then resume it";
       case RETURN_DISPUTED -> "the bank's word on whether it came back";
       case OVER_LIMIT -> "an approver's word that it is meant: resume it, or cancel it";
     };

@@ -71,6 +71,12 @@ class RecordsTest {
 
       loseIndex(cluster);
       cluster.run("totals", "--from", ALWAYS, "--to", closing).expect(3);
+      Web.until(
+          "the log says so",
+          () ->
+              Web.get(cluster.url(Role.LOG), "/health", "")
+                  .body()
+                  .contains("The index does not answer"));
       cluster.run("up", "--index").expect(0);
       Web.until(
           "it is rebuilt", () -> amounts(cluster, ALWAYS, closing).equals(Map.of("paid", atBank)));

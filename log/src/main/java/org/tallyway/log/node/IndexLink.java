@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.client.records.ExportPage;
 import org.tallyway.client.records.LanePage;
 import org.tallyway.client.records.Query;
@@ -23,7 +22,6 @@ import org.tallyway.log.payout.LanePages;
 import org.tallyway.log.payout.PayoutRoutes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.IndexSettings;
 import org.tallyway.runtime.config.JsonFiles;
@@ -49,7 +47,7 @@ final class IndexLink {
   private final LanePages pages;
   private final Supplier<Optional<IndexSettings>> settings;
   private final Supplier<Optional<Tokens>> tokens;
-  private @Nullable HttpClient http;
+  private final HttpClient http;
 
   private IndexLink(NodeContext context, LanePages pages) {
     this.context = context;
@@ -60,6 +58,13 @@ final class IndexLink {
     tokens =
         context.reloaded(
             tokenFile, () -> Optional.of(tokenFile).filter(Files::exists).map(Tokens::read));
+    http =
+        HttpClient.open(
+            context.newLoop("log-index"),
+            HttpClient.Settings.DEFAULT.trusting(
+                new NodeTrustManager(context::trust).only(IndexSettings.NAME)));
+    context.reportConcerns(
+        new IndexHealth(http, () -> settings.get().map(known -> known.address().url()))::concerns);
   }
 
   /** Adds the routes of its own, and gives the handler of searches. */
@@ -132,12 +137,11 @@ final class IndexLink {
       query = query.with(name, call.parameter(name));
     }
     Request request = Request.get(index.url(), query.text(), TIMEOUT).withToken(index.token());
-    client(call.loop())
-        .send(
-            ExportPage.BYTES.equals(call.header("accept"))
-                ? request.withHeader("accept", ExportPage.BYTES)
-                : request,
-            result -> call.respond(answerFor(result)));
+    http.send(
+        ExportPage.BYTES.equals(call.header("accept"))
+            ? request.withHeader("accept", ExportPage.BYTES)
+            : request,
+        result -> call.respond(answerFor(result)));
   }
 
   private static Response answerFor(HttpResult result) {
@@ -155,17 +159,5 @@ final class IndexLink {
                 answer.body())
             .withHeader("cache-control", "no-store")
         : Problem.from(answer).response();
-  }
-
-  private synchronized HttpClient client(Loop loop) {
-    if (http == null) {
-
-      http =
-          HttpClient.open(
-              loop,
-              HttpClient.Settings.DEFAULT.trusting(
-                  new NodeTrustManager(context::trust).only(IndexSettings.NAME)));
-    }
-    return http;
   }
 }

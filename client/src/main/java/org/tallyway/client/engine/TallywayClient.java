@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.TrustFeed;
 import org.tallyway.client.brakes.BatchReport;
+import org.tallyway.client.brakes.Brakes;
+import org.tallyway.client.control.LogControls;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
@@ -156,11 +158,25 @@ public final class TallywayClient implements AutoCloseable {
   }
 
   /** Search, totals and export. They block, so call them from no callback of this client. */
-  public synchronized RecordQueries records() {
+  public RecordQueries records() {
+    return new RecordQueries(blockingHttp(), endpoints.log().urls(), endpoints.log().token());
+  }
+
+  /** Limits and batches. They block, as {@link #records} does. */
+  public Brakes brakes() {
+    return new Brakes(blockingHttp(), endpoints.log().urls(), endpoints.log().token());
+  }
+
+  /** Tokens, freezes and the audit feed. They block, as {@link #records} does. */
+  public LogControls controls() {
+    return new LogControls(blockingHttp(), endpoints.log().urls(), endpoints.log().token());
+  }
+
+  private synchronized HttpClient blockingHttp() {
     if (queries == null) {
       queries = HttpClient.open(loops.newLoop("tallyway-queries"), endpoints.httpSettings());
     }
-    return new RecordQueries(queries, endpoints.log().urls(), endpoints.log().token());
+    return queries;
   }
 
   private void requireTrust() {

@@ -72,7 +72,7 @@ final class Attention {
           case REF_RETURNED ->
               "give each worker back what was taken, and run `tallyway payout --resume FILE` for those";
           case OVER_REF, PAID_AND_REPLACED ->
-              "settle with each worker what was paid or taken twice, and run `tallyway payout --resume FILE` for those";
+              "settle with each worker what is still paid or taken twice, and run `tallyway payout --resume FILE` for those";
           case RETURN_DISPUTED ->
               "ask the bank, and run `tallyway returned` for each that came back and `tallyway payout --resume FILE` for the others";
           case AWAITING_REF ->

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.control.Freeze;
+import org.tallyway.client.engine.Endpoints;
+import org.tallyway.client.engine.TallywayClient;
 import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.protocol.crypto.Hash;
@@ -61,6 +63,11 @@ class CallersTest {
       assertThat(liftAtGateway(cluster, id).status()).isEqualTo(403);
       assertThat(Web.post(cluster.url(Role.GATEWAY), "/v1/doubts/0/0", engine, "{}").status())
           .isEqualTo(401);
+      try (var client =
+          new TallywayClient(Endpoints.of(cluster.trust(), cluster.token(Token.LOG)))) {
+        assertThat(client.controls().freezes()).extracting(Freeze::id).containsExactly(id);
+        assertThat(client.brakes().limits().each()).isEmpty();
+      }
       assertThat(cluster.run("freeze", "--list").expect(0).out()).contains(id, "ann", "too much");
       assertThat(cluster.paidIds()).isEmpty();
 

@@ -100,6 +100,15 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/batches:
+    get:
+      tags: [log]
+      summary: The names of the batches that are neither approved nor cancelled
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [open], properties: {open: {type: array, items: {type: string}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/batches/{batch}:
     get:
       operationId: getBatch

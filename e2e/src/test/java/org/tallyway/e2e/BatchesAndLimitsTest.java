@@ -32,6 +32,7 @@ class BatchesAndLimitsTest {
       cluster.run("batch", "approve", "week-01", "--count", "300", "--total", "EUR=3750").expect(1);
       asAna(cluster, "batch approve week-01 --count 300 --total EUR=3750.01").expect(1);
       assertThat(cluster.paidIds()).isEmpty();
+      assertThat(asAna(cluster, "batch list").expect(0).out().strip()).isEqualTo("week-01");
 
       asAna(cluster, "batch approve week-01 --count 300 --total EUR=3750.00").expect(0);
       var show = new OpenApi.Operation("GET", "/v1/batches/{batch}");
@@ -45,7 +46,7 @@ class BatchesAndLimitsTest {
                   == 300);
       assertThat(cluster.paidIds()).containsExactlyInAnyOrderElementsOf(payday);
 
-      asAna(cluster, "limits --no-limits").expect(1);
+      asAna(cluster, "limits --no-limits").expect(2);
       cluster.run("limits", "--per-payout", "EUR=12.49").expect(0);
       assertThat(asAna(cluster, "limits").expect(0).out())
           .contains("12.49 EUR", "waits for a person");

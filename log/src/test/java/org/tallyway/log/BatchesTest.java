@@ -127,6 +127,35 @@ class BatchesTest {
   }
 
   @Test
+  void aBatchThatStaysOpenIsListedAndAfterAnHourIsAConcern() {
+    engine.send(IN_BATCH, file);
+    assertThat(rig.clock.await(batches().open())).containsExactly(NAME);
+    rig.run(3500);
+    rig.node(1).lead();
+    assertThat(rig.node(1).core.concerns()).isEmpty();
+    rig.run(110);
+    assertThat(rig.node(1).core.concerns()).singleElement().asString().contains(NAME);
+
+    engine.approve(NAME, 40);
+
+    assertThat(rig.node(1).core.concerns()).isEmpty();
+    assertThat(rig.clock.await(batches().open())).isEmpty();
+  }
+
+  @Test
+  void anApproverWhoDisagreesLaterIsToldThatTheBatchWasApproved() {
+    engine.send(IN_BATCH, file);
+    engine.approve(NAME, 40);
+
+    CompletableFuture<BatchReport> second = approve("ben", sums(1));
+
+    assertThat(statusOf(second)).isEqualTo(409);
+    assertThat(second.exceptionNow().getMessage())
+        .contains("was approved", "40.00 EUR")
+        .doesNotContain("open");
+  }
+
+  @Test
   void anUnknownBatchIsNotFound() {
     assertThat(statusOf(batches().show(NAME))).isEqualTo(404);
     assertThat(statusOf(approve("ana", sums(1)))).isEqualTo(404);

@@ -1,8 +1,8 @@
 package org.tallyway.cli.brakes;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -14,7 +14,7 @@ import org.tallyway.client.brakes.Brakes;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.json.Codes;
-import org.tallyway.runtime.text.Money;
+import org.tallyway.runtime.json.Json;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,8 +22,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "batch",
-    description = "Show, approve or cancel a batch that `payout FILE --batch NAME` has logged.",
-    subcommands = {BatchCommand.Show.class, BatchCommand.Approve.class, BatchCommand.Cancel.class},
+    description =
+        "List, show, approve or cancel a batch that `payout FILE --batch NAME` has logged.",
+    subcommands = {
+      BatchCommand.ListOpen.class,
+      BatchCommand.Show.class,
+      BatchCommand.Approve.class,
+      BatchCommand.Cancel.class
+    },
     footer = "  tallyway batch show week-01")
 public final class BatchCommand extends Group {
   /** Gives back a name that a batch may have. */
@@ -50,6 +56,21 @@ public final class BatchCommand extends Group {
       BatchReport report = call(log, checkName(name));
       print(report::writeFields, text(report));
       return exitFor(report);
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "Name the batches that are neither approved nor cancelled.",
+      footer = "  tallyway batch list")
+  static final class ListOpen extends BrakesCommand {
+    @Override
+    Exit run(Brakes log) {
+      List<String> names = log.openBatches();
+      print(
+          out -> Json.writeList(out, "open", names, JsonGenerator::writeString),
+          names.isEmpty() ? "No batch is open." : String.join("\n", names));
+      return Exit.DONE;
     }
   }
 
@@ -117,14 +138,7 @@ public final class BatchCommand extends Group {
   private static String text(BatchReport report) {
     List<String> lines = new ArrayList<>();
     lines.add(
-        "%s is %s, with %s payouts: %s"
-            .formatted(
-                report.name(),
-                Codes.of(report.state()),
-                report.sums().count(),
-                report.sums().totals().entrySet().stream()
-                    .map(total -> Money.words(total.getValue(), total.getKey()))
-                    .collect(Collectors.joining(", "))));
+        report.name() + " is " + Codes.of(report.state()) + ", with " + report.sums().words());
     Stream.of(PaymentOutcome.values())
         .filter(outcome -> report.count(outcome) > 0)
         .forEach(outcome -> lines.add("  " + report.count(outcome) + " " + outcome.code()));

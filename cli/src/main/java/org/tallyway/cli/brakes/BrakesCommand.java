@@ -25,7 +25,7 @@ abstract class BrakesCommand extends Subcommand {
     try (var network = new Network(target::trust)) {
       return run(new Brakes(network.http(), target.urls(Role.LOG), target.token(Token.LOG)));
     } catch (Problem problem) {
-      throw Set.of(403, 404, 409).contains(problem.status())
+      throw Set.of("own_batch", "no_such_batch", "mismatch", "cancelled").contains(problem.reason())
           ? new Failure(
               Exit.REFUSED, problem.detail().replaceFirst("\\.$", ""), "Nothing was changed.")
           : Failure.of(problem);

@@ -177,7 +177,9 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
     Exit exit = sendFile();
     err()
         .println(
-            "See `tallyway batch show " + name + "`. It is paid once another caller approves it.");
+            "`tallyway batch show "
+                + name
+                + "` says what it holds, and whether it awaits approval.");
     return exit;
   }
 

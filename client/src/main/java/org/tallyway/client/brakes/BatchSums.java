@@ -10,6 +10,7 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.text.Money;
 
 /**
  * What an approver confirms of a batch.
@@ -35,6 +36,15 @@ public record BatchSums(long count, Map<String, Long> totals) implements Wire {
     var all = new TreeMap<>(totals);
     more.totals.forEach((currency, total) -> all.merge(currency, total, BatchSums::add));
     return new BatchSums(count + more.count, all);
+  }
+
+  /** As people read it, in major units. */
+  public String words() {
+    return count
+        + " payouts"
+        + totals.entrySet().stream()
+            .map(total -> ", " + Money.words(total.getValue(), total.getKey()))
+            .collect(Collectors.joining());
   }
 
   public static BatchSums read(JsonValue json) {

@@ -18,7 +18,8 @@ import org.tallyway.runtime.json.JsonValue;
  */
 public final class Brakes {
   public static final String LIMITS_PATH = "/v1/limits";
-  public static final String BATCHES_PATH = "/v1/batches/";
+  public static final String OPEN_PATH = "/v1/batches";
+  public static final String BATCHES_PATH = OPEN_PATH + "/";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -35,6 +36,11 @@ public final class Brakes {
   /** Replaces all limits, and returns once every lane has them. A reason may be empty. */
   public Limits setLimits(Limits limits, String reason) {
     return Limits.read(send("PUT", LIMITS_PATH, limits::writeFields, reason));
+  }
+
+  /** The names of the batches that are neither approved nor cancelled. */
+  public List<String> openBatches() {
+    return ask(log -> Request.get(log, OPEN_PATH, TIMEOUT)).list("open", JsonValue::text);
   }
 
   public BatchReport batch(String name) {

@@ -45,6 +45,11 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
     return new Batches(new LaneBatches(barring, leaders, readers), working, clock, leaders.loop());
   }
 
+  /** The names of those that are neither approved nor cancelled. */
+  public CompletableFuture<List<String>> open() {
+    return lanes.openNames();
+  }
+
   public CompletableFuture<BatchReport> show(String name) {
     return read(name).thenApply(parts -> report(name, parts));
   }
@@ -224,7 +229,8 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
 
   private static void requireApprovable(
       String name, List<Part> parts, String caller, BatchSums expected) {
-    BatchSums logged = report(name, parts).sums();
+    BatchReport report = report(name, parts);
+    BatchSums logged = report.sums();
     if (parts.stream().anyMatch(part -> part.batch().senders().contains(caller))) {
       throw new Problem(
           403, "own_batch", "This caller sent some of the batch, so another must approve it.");
@@ -241,8 +247,11 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
       throw new Problem(
           409,
           "mismatch",
-          "The batch holds %s payouts, with %s in minor units. It stays open."
-              .formatted(logged.count(), logged.totals()));
+          "The batch holds "
+              + logged.words()
+              + (report.state() == BatchReport.State.OPEN
+                  ? ". It stays open."
+                  : ". It was approved as that, and is paid unless it is cancelled in time."));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.log.brakes;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,6 +26,17 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
   public void addTo(Routes routes) {
     routes.get(Brakes.LIMITS_PATH, Access.READ, this::showLimits);
     routes.put(Brakes.LIMITS_PATH, Access.MANAGE, this::setLimits);
+    routes.get(
+        Brakes.OPEN_PATH,
+        Access.READ,
+        call ->
+            call.after(
+                batches.open(),
+                names ->
+                    call.respond(
+                        Response.json(
+                            out ->
+                                Json.writeList(out, "open", names, JsonGenerator::writeString)))));
     routes.get(BATCH, Access.READ, call -> answer(call, batches.show(nameIn(call))));
     routes.post(BATCH + "/approve", Access.APPROVE, this::approve);
     routes.post(BATCH + "/cancel", Access.CANCEL, this::cancel);

@@ -45,6 +45,8 @@ public final class LaneBatches {
   static final int FIRST_LANE = 0;
 
   private static final RpcMethod TELL = RpcMethod.of("log.batches.tell", Role.LOG);
+  private static final RpcMethod LIST = RpcMethod.of("log.batches.list", Role.LOG);
+  private static final String NOT_CURRENT = "the lane cannot vouch for its batches now";
   private static final Duration PERIOD = Duration.ofMillis(500);
 
   /** An approval that has not ended after so long has died, and its batch is opened again. */
@@ -102,6 +104,7 @@ public final class LaneBatches {
     this.leaders = leaders;
     this.readers = readers;
     leaders.serve(TELL, this::hear);
+    leaders.serve(LIST, this::list);
     leaders.loop().execute(this::review);
   }
 
@@ -141,15 +144,42 @@ public final class LaneBatches {
     return call(in, new News(name, BatchStanding.NONE, true));
   }
 
+  CompletableFuture<List<String>> openNames() {
+    return call(
+        FIRST_LANE,
+        LIST,
+        _ -> {},
+        in -> in.list(in.remaining(), from -> from.text(Origin.MAX_BATCH_BYTES)));
+  }
+
+  private void list(RpcRequest request) {
+    var _ =
+        clearing
+            .read(state -> List.copyOf(state.standings().keySet()))
+            .thenAcceptAsync(
+                found ->
+                    found
+                        .<Wire>map(names -> out -> out.list(names, Encoder::text))
+                        .ifPresentOrElse(
+                            names -> request.reply(names.toBytes()),
+                            () -> request.decline(NOT_CURRENT)),
+                leaders.loop());
+  }
+
   private CompletableFuture<Part> call(int to, News news) {
-    var answer = new CompletableFuture<Part>();
+    return call(to, TELL, news, Part::decode);
+  }
+
+  private <T> CompletableFuture<T> call(
+      int to, RpcMethod method, Wire question, Function<Decoder, T> reader) {
+    var answer = new CompletableFuture<T>();
     leaders.call(
         to,
-        TELL,
-        news.toBytes(),
+        method,
+        question.toBytes(),
         (result, _) -> {
           if (result instanceof RpcResult.Reply(byte[] body)) {
-            answer.complete(Decoder.parse(body, Part::decode));
+            answer.complete(Decoder.parse(body, reader));
           } else {
             answer.completeExceptionally(
                 Problem.unavailable("Lane " + to + " does not answer. See `tallyway status`."));
@@ -177,7 +207,7 @@ public final class LaneBatches {
                 seen ->
                     seen.ifPresentOrElse(
                         now -> request.reply(now.part.toBytes()),
-                        () -> request.decline("the lane cannot vouch for its batches now")),
+                        () -> request.decline(NOT_CURRENT)),
                 leaders.loop());
   }
 

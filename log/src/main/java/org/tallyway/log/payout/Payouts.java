@@ -65,6 +65,7 @@ public final class Payouts {
   private final Resuming resuming;
   private final LanePages pages;
   private final Attention attention;
+  private final ForgottenBatches forgotten;
   private final SlowSteps slow;
 
   /**
@@ -113,6 +114,7 @@ public final class Payouts {
             notes,
             () -> CompletableFuture.supplyAsync(barring.keeper()::holdsWholeHistory, replicaLoop));
     var reconciler = new Reconciler(world, lane, courier, notes, following.refs(), awaited, facts);
+    forgotten = new ForgottenBatches(lane, world.loop());
     var clearing = CurrentClearing.of(barring);
     new BatchSender(
             world,
@@ -401,7 +403,9 @@ public final class Payouts {
 
   /** What a person must see to. */
   public List<String> concerns() {
-    return Stream.concat(obstacles().stream(), attention.concerns().stream()).toList();
+    return Stream.of(obstacles().stream(), attention.concerns().stream(), forgotten.concerns())
+        .flatMap(each -> each)
+        .toList();
   }
 
   private List<String> obstacles() {

@@ -24,7 +24,7 @@ from promisecheck.faults.stalling import spread_over_sites
 from promisecheck.faults.trial import Trial
 from promisecheck.record import Json, Record
 
-TRIAL_S, CRASH_TRIAL_S = 10, 17
+TRIAL_S, CRASH_TRIAL_S, POWER_LOSS_TRIAL_S = 10, 14, 25
 """Long enough for the fault, and for a group to forget that its election timeout ran out."""
 GENERATOR_START_S = 8
 LONGEST_BANK_S = 3
@@ -60,6 +60,8 @@ def stall_of(fault: Fault, until: float, report: Json) -> Stall:
 
 
 def _length_s(fault: str) -> int:
+    if fault == "crash:all":
+        return POWER_LOSS_TRIAL_S
     return CRASH_TRIAL_S if action_of(fault) == "crash" else TRIAL_S
 
 

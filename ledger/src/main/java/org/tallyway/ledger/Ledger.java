@@ -772,16 +772,25 @@ public final class Ledger implements AutoCloseable {
                           .map(state.openClaims()::under)
                           .orElse(ShardFreezes.Granted.NONE));
                 });
+    ShardFreezes.Offer offer;
     try {
-      if (requireNonNull(machine).store().freezes().isNews(format.decode(request.body()))) {
-        submit(Command.Type.FREEZES, request, _ -> answer.run());
-        return;
-      }
+      offer = format.decode(request.body());
     } catch (InvalidException malformed) {
-      // The read declines it.
+      request.decline(malformed.getMessage());
+      return;
     }
-    // A deposed leader's word would let a new shard go on without a freeze.
-    whenCurrent(request, answer);
+    // A person is told that a freeze is in force, so no rollback may forget it unnoticed.
+    Runnable lost = () -> request.reply(NOTHING);
+    Runnable confirm =
+        offer.countFor().isEmpty()
+            ? answer
+            : () -> guard.whenWitnessed(witnessed -> (witnessed ? answer : lost).run());
+    if (requireNonNull(machine).store().freezes().isNews(offer)) {
+      submit(Command.Type.FREEZES, request, _ -> confirm.run());
+    } else {
+      // A deposed leader's word would let a new shard go on without a freeze.
+      whenCurrent(request, confirm);
+    }
   }
 
   private void unattended(RpcRequest request) {

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.control.Freeze;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.OutcomeQuery;
@@ -58,6 +59,34 @@ class RollbackTest extends WitnessedShard {
     startColdOn(newer);
     assertThat(claim(1).orElseThrow()).isInstanceOf(SlotState.Held.class);
     assertThat(claim(2)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void oldDisksConfirmNoFreezeSinceTheNewerOnesWouldLackIt() {
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    startColdOn(old);
+    assertRolledBack();
+
+    assertThat(freeze()).isEmpty();
+    assertThat(freeze()).as("a repeat").isEmpty();
+  }
+
+  @Test
+  void aCopyThatLacksAConfirmedFreezeGrantsNothing() {
+    MemoryGroup old = group.copy(outside);
+    assertThat(freeze()).isPresent();
+    start(old);
+
+    assertRolledBack();
+  }
+
+  private Optional<ShardFreezes> freeze() {
+    var answer = new CompletableFuture<Optional<ShardFreezes>>();
+    var freezes = Freezes.of(new Freeze("f", "", "why", "ann", 1, 0));
+    gateway.freezes(
+        0, new ShardFreezes.Offer(freezes, ShardFreezes.Lack.NONE, "f"), answer::complete);
+    return clock.await(answer);
   }
 
   @Test

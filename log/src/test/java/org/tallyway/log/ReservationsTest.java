@@ -163,6 +163,35 @@ class ReservationsTest {
   }
 
   @Test
+  void aFailedSuccessorIsNotReplacedOnceAnEarlierPayoutOfItsLineHasSettled() {
+    long slot = reject(WAGE);
+    Decision second = successor("second", WAGE);
+    Decision third = successor("third", second);
+    reject(second);
+    reject(third);
+    rig.gateway.recordExecution(slot);
+
+    assertThat(pay(successor("fourth", third))).isEqualTo("not_replaceable");
+  }
+
+  @Test
+  void aSuccessorsSuccessorThatHasNotLeftStopsWhenTheOriginalSettles() {
+    long slot = reject(WAGE);
+    Decision second = successor("second", WAGE);
+    reject(second);
+    rig.gateway.bankDown = true;
+    engine().pay(successor("third", second));
+    rig.run(3);
+    rig.gateway.recordExecution(slot);
+    rig.run(0.5);
+    rig.gateway.bankDown = false;
+    rig.run(60);
+
+    assertThat(rig.gateway.paidSlots).isEmpty();
+    assertThat(listed()).containsExactly("wage paid_and_replaced", "third awaiting_ref");
+  }
+
+  @Test
   void aFailedReleaseIsNotPaidBothAsASuccessorAndAsANewRelease() {
     pay(HOLD);
     Decision failed = release("failed", 60);

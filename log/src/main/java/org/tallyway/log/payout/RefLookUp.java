@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -112,7 +113,37 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
     return questions
         .search()
         .inAnyForm(Stream.concat(refs, beside.stream()).toList())
+        .thenCompose(found -> withPredecessors(followers, found, Set.of()))
         .handle((found, _) -> verdicts(followers, Optional.ofNullable(found)));
+  }
+
+  /** Also finds what each replaced payout had replaced in its turn, and so on. */
+  private CompletableFuture<FoundIds> withPredecessors(
+      List<Decision> followers, FoundIds found, Set<String> justAsked) {
+    List<String> next =
+        followers.stream()
+            .flatMap(each -> predecessors(each, found).stream().skip(1))
+            .filter(found::lacks)
+            .toList();
+    return justAsked.containsAll(next)
+        ? CompletableFuture.completedFuture(found)
+        : questions
+            .search()
+            .inAnyForm(next)
+            .thenCompose(more -> withPredecessors(followers, found.and(more), Set.copyOf(next)));
+  }
+
+  /** The ids that a decision stands in for, newest first, up to the first that was not found. */
+  private static Set<String> predecessors(Decision successor, FoundIds found) {
+    Set<String> ids = new LinkedHashSet<>();
+    Optional<String> next = Optional.ofNullable(successor.details().replaces());
+    while (next.filter(ids::add).isPresent()) {
+      next =
+          next.map(found.payouts()::get)
+              .flatMap(Payout::decision)
+              .map(earlier -> earlier.details().replaces());
+    }
+    return ids;
   }
 
   private CompletableFuture<Verdicts> lookAfterNews(List<Decision> followers, List<String> beside) {
@@ -153,11 +184,13 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
   private RefVerdict verdict(Decision follower, Optional<FoundIds> found) {
     Function<String, Named> named =
         id -> found.map(ids -> named(follower, id, ids)).orElseGet(Named.Unheard::new);
-    String replaces = follower.details().replaces();
+    // A bank can pay any of them after all, and not only the last.
     RefVerdict asSuccessor =
-        replaces == null
-            ? new RefVerdict.Go()
-            : RefRule.judgeSuccessor(follower, named.apply(replaces));
+        predecessors(follower, found.orElse(FoundIds.NONE)).stream()
+            .map(id -> RefRule.judgeSuccessor(follower, named.apply(id)))
+            .filter(verdict -> !(verdict instanceof RefVerdict.Go))
+            .findFirst()
+            .orElseGet(RefVerdict.Go::new);
     return follower.ref() != null && asSuccessor instanceof RefVerdict.Go
         ? RefRule.judge(follower, named.apply(follower.ref()))
         : asSuccessor;

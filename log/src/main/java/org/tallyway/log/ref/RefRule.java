@@ -58,7 +58,7 @@ public final class RefRule {
   }
 
   private static RefVerdict notReplaceable(String what, boolean mayChange) {
-    return new RefVerdict.Never(Refusal.NOT_REPLACEABLE, "replaces names " + what, mayChange);
+    return new RefVerdict.Never(Refusal.NOT_REPLACEABLE, "replaces leads to " + what, mayChange);
   }
 
   /** Why a person must see to a decision that was executed, if it is judged thus now. */

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.ledgerapi.Departure;
@@ -55,6 +56,11 @@ final class Fetching {
    */
   Fetched next(BooleanSupplier inTime) throws IOException {
     for (Begun earlier : List.copyOf(begun.values())) {
+      // The ledger repeats a hand-over that it has recorded, even under a freeze.
+      Set<Attempt> attempts = earlier.names().keySet();
+      if (!register.namesIfFree(attempts).keySet().containsAll(attempts)) {
+        return SILENCE;
+      }
       Optional<Fetched> answer = finish(earlier, inTime);
       if (answer.isPresent()) {
         return answer.get();

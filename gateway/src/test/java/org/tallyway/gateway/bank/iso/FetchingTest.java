@@ -117,6 +117,17 @@ class FetchingTest {
   }
 
   @Test
+  void aHandOverThatCameTooLateForItsCallerIsNotFinishedUnderAFreeze() {
+    site.handOver(gateway, 1);
+    ledger.onceNamed = () -> ledger.frozen = true;
+    assertThat(gateway.fetch(() -> !ledger.frozen)).isInstanceOf(Fetched.Unavailable.class);
+
+    assertThat(gateway.fetch(() -> true)).isInstanceOf(Fetched.Unavailable.class);
+    ledger.frozen = false;
+    assertThat(fetchThrough(gateway)).hasSize(1);
+  }
+
+  @Test
   void aDamagedFileIsNotFetchedAndHoldsUpNoOther() throws IOException {
     site.handOver(gateway, 1);
     Path file = site.list("ready").getFirst();

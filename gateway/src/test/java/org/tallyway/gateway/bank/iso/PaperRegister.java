@@ -42,7 +42,8 @@ final class PaperRegister implements Register {
 
   @Override
   public synchronized Map<Attempt, String> name(Map<Attempt, String> expected, String file) {
-    if (silent || (frozen && Departure.isFile(file))) {
+    boolean isRepeat = expected.keySet().stream().map(names::get).allMatch(file::equals);
+    if (silent || (frozen && Departure.isFile(file) && !isRepeat)) {
       return Map.of();
     }
     var after = new HashMap<Attempt, String>();

@@ -29,7 +29,7 @@ final class AcceptsInTurn extends DefaultMaxMessagesRecvByteBufAllocator {
         return ++accepted < MOST;
       }
 
-      /** A port reads no bytes. */
+      // A port reads no bytes.
       @Override
       public int guess() {
         return 0;

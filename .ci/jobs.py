@@ -87,7 +87,7 @@ def checks(wanted: Callable[[str], bool]) -> list[Job]:
 
 
 def _lints() -> list[Job]:
-    python = ".ci board/model promisecheck examples scripts/cost-of-a-payment"
+    python = ".ci board/model promisecheck examples scripts/cost-of-a-payment scripts/restart-figures"
     return [
         # A module that stopped at a warning would hide those above it, so the warnings are read here.
         # They are printed only when a class is compiled, so no earlier class may be left.
@@ -117,6 +117,7 @@ def _lints() -> list[Job]:
         Job(
             "lint.python-types",
             "mypy --strict .ci/*.py board/model examples/python/engine.py scripts/cost-of-a-payment"
+            " && mypy --strict scripts/restart-figures"
             " && mypy --config-file promisecheck/pyproject.toml -p promisecheck",
         ),
         Job("lint.web", "cd web && npm run lint", needs=("build.npm",)),

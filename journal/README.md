@@ -176,6 +176,8 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [cores-in-use](cores-in-use.md) | Why polling went, and where the processor time goes now. |
 | [rounds](rounds.md) | The log runs one round at a time, which saves a quarter of the cores. |
 | [payday](payday.md) | What still made cash-outs wait for a file, stage by stage. |
+| [short-restarts](short-restarts.md) | Where a restart's seconds go, why warm-ups come later, and why the cache has no profiles. |
+| [long-queues](long-queues.md) | A payout does not age while its bank takes those before it, and says when it should leave. |
 | [sharing-a-bank](sharing-a-bank.md) | Who gets a bank's next turn under its rate limit, and where a backed-up bank's payouts wait. |
 | [recovering-with-slow-banks](recovering-with-slow-banks.md) | What each fault costs once thousands of payments are at the banks. |
 | [payouts-in-flight](payouts-in-flight.md) | Where a stall spends its time, and how repeats are followed by slot. |

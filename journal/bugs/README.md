@@ -84,7 +84,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [debit-under-first-header-is-skipped](debit-under-first-header-is-skipped.md) | A lone debit above a second header was passed over |
 | [demand-says-answered-for-voided-receipt](demand-says-answered-for-voided-receipt.md) | One board node made `demand` say `answered` for a voided receipt |
 | [demand-stays-open-for-ever](demand-stays-open-for-ever.md) | One board node kept `demand` waiting for ever |
-| [demo-stops-at-a-pending-claw-back](demo-stops-at-a-pending-claw-back.md) | The demo stopped at a claw-back that was still pending (open) |
+| [demo-stops-at-a-pending-claw-back](demo-stops-at-a-pending-claw-back.md) | The demo stopped at a claw-back that was still pending |
 | [direction-word-beside-amount-gets-tick](direction-word-beside-amount-gets-tick.md) | A pasted line got a tick with "Sent" in the field before its amount |
 | [disk-guard-counts-non-voters](disk-guard-counts-non-voters.md) | The log went on issuing while two voters of three were short of disk |
 | [disk-low-though-quorum-has-room](disk-low-though-quorum-has-room.md) | Listing a new node stopped a lane with `disk_low` |

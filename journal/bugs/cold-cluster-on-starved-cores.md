@@ -37,7 +37,18 @@ It is no storm of elections: the lane changed its leader twice, and the shard on
 | 300,000 a second for 10 s, not shed, with an early form of the push-back | 32 | 26,000 | 2.5 s, probably most of it in the generator | none |
 | 30,000 a second for 15 s, with `--shed`, three runs | 4, of a machine with a load average of 110 to 160 | 250 to 610 | 5 to 22 s | 3 to 5 |
 
-**What remains.** Seventeen cold Java processes and a generator on four shared cores still pay little, and change leaders. Why each leader changed was not traced. In those runs no answer was wrong, and every payout that was sent was paid.
+**A second fix.** Nodes that crowd a host no longer warm up, and a cluster that is made on four cores uses only the quick compiler. Each row is one new cluster, flooded with `--rate 30000 --shed`, on four cores of a machine with a load average of 100 to 160.
+
+| Compilers | Paid a second, in the first 10 s | In the next 10 s | Changes of leader |
+| --- | --- | --- | --- |
+| both | 400 | 2,400 | 1 |
+| both with one thread each, and only the quick one for the board and ledger | 550 | 2,280 | 2, in 30 s |
+| the quick one, with one thread for the collector | 1,350 | 3,280 | 1 |
+| **the quick one** | 1,610 | 2,990 | 2 |
+
+The price is the rate that four cores would reach after minutes, which was once 7,900 a second.
+
+**What remains.** A flood on four shared cores still changes a leader once or twice. With so many threads waiting for a core, one collection stopped a log for 0.75 s. A longer timeout for such hosts would slow every real failover there. In those runs no answer was wrong, and every payout that was sent was paid.
 The stalls across three sites and in `scale proofs` with 90 million accounts were not run.
 
 **Test.** `PushBackTest.aFloodStaysWithItsSenderWhoKnowsThatItWasNotSent` floods a route that finishes nothing, and fails without the fix. `InFlightLimitTest` has a lane that is slow at first, on a clock of its own.

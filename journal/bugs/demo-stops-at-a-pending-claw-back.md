@@ -1,9 +1,12 @@
-# The demo stopped at a claw-back that was still pending (open)
+# The demo stopped at a claw-back that was still pending
 
 **Found by** running `./tallyway demo` from a fresh clone at e727c264, on two cores, beside five other clusters under faults.
 
-**How it showed.** `payout` ended with 3. The three payments were executed, and the claw-back was `pending` and `not_sent`. That answer was true, but the demo expects all four to be executed.
+**How it showed.** `payout` ended with 3. The three payments were executed, and the claw-back was `pending` and `not_sent`.
 
-**Cause.** Not known, since the demo keeps no logs. A claw-back waits for its `ref`, the seal and a watch's audit, and the guess is that those outlasted the wait.
+**Cause.** The demo took a true answer for a failure. A claw-back is `pending` if its audit outlasts the call, or if the look-up of its `ref` does not succeed at the first try. The log then pays it by itself.
+Which of those it was is not known, since the demo keeps no logs. Stopping both watches for 15 s did not bring it back, and nor did stopping the gateways for 2.5 s at a time.
 
-**Fix.** None yet. Three later demos passed, two of them on two cores, and a fourth met a port in use. On two cores of a quieter machine, twelve runs of the same file took 3 to 6 s, as did six on 0.2.1.
+**Fix.** The demo sends its file again while an outcome is open, for up to two minutes, as a user may.
+
+**Test.** `ShellTest.aCommandIsRepeatedOnlyWhileAnOutcomeIsUnknownAndTimeIsLeft`.

@@ -32,12 +32,16 @@ import org.tallyway.runtime.http.HttpClient;
 
 /** A sandbox deployment's directory, and those of its nodes that belong on this machine. */
 public final class LocalCluster {
-  /** On fewer, the optimising compilers of a whole cluster leave its nodes no time to run. */
-  private static final int LEAST_PROCESSORS_TO_OPTIMISE = 4;
+  /**
+   * On fewer, the optimising compilers of a whole cluster leave its nodes no time to run
+   * (journal/bugs/cold-cluster-on-starved-cores.md).
+   */
+  private static final int LEAST_PROCESSORS_TO_OPTIMISE = 5;
 
   private static final String QUICK_COMPILER_ONLY =
       """
       # This machine has too few processors for every node's optimising compiler.
+      # Without the next line, a heavy load starts worse, and is served faster after some minutes.
       -XX:TieredStopAtLevel=1
       """;
 

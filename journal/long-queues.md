@@ -32,3 +32,17 @@ The first version lost 3 to 7% of a bank's rate. It found payouts that had been 
 
 A look-up gives `expected_at_ms`: its place, by the pace of the last minute. Counting the place for each look-up would read 10,000 records. The leader reads them every 2 s instead, and keeps a few thousand points, which are right to one page or a thousandth.
 It is no promise: it is absent for the first seconds of a leader, and a minute after the bank has stopped.
+
+## Measured
+
+`scripts/backlog-figures`, with one bank at 150 a second and an age limit of a minute, on four cores of a busy machine. **Ten million were not run.** Each column is one run, and the first used only the quick compiler.
+
+| Rows in the file | 100,000 | 1,000,000 |
+| --- | --- | --- |
+| a log replica's live heap, against 60 MB before; and after all were killed and restarted | 195; 178 MB | 258; 227 MB |
+| p99 of 300 cash-outs a second at all banks, with the queue; and after the restart | 340; 199 ms, against 174 before | 73; 110 ms |
+| the file's payments a second, at the same two times | 123; 102 | 143; 105 |
+| stopped for their age | none | none |
+
+Most of the growth is probably the counts' tiles, which [are bounded](counts-log-and-sweep.md). The larger run has no control, since its cold cluster could not carry the load before the file.
+About 25 s after the restart, the last payout was expected in 3.7 hours, where the bank's limit gives 1.9. The pace then rested on a cold start, and on cash-outs that took the bank first.

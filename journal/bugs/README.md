@@ -148,6 +148,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [green-after-conviction](green-after-conviction.md) | A conviction that came while the page loaded was missed |
 | [group-shrinks-to-one](group-shrinks-to-one.md) | `member remove` took a shard down to one voter |
 | [grouped-dinars-paid-a-thousandth](grouped-dinars-paid-a-thousandth.md) | `250.000` dinars were paid as 250 |
+| [held-payouts-told-wrongly](held-payouts-told-wrongly.md) | Three wrong answers about payouts that a limit or a batch held |
 | [holds-delay-backlog-of-pay](holds-delay-backlog-of-pay.md) | Waiting holds delayed a bank's ordinary payouts |
 | [id-as-date-or-decimal-paid-twice](id-as-date-or-decimal-paid-twice.md) | A paid table was paid again after its ids became dates, lost decimals or were misread |
 | [id-not-found-under-missing-locale](id-not-found-under-missing-locale.md) | Under a locale that is not installed, an id with an accent was not found |

@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.payout.LookUps;
@@ -15,6 +17,7 @@ import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.genesis.IdLanes;
 import org.tallyway.runtime.flow.Urgency;
@@ -58,6 +61,23 @@ record Caller(Rig rig) {
 
   /** Gives a decision its slot as an earlier release did, before it was checked for slips. */
   void issueUnchecked(Decision decision) {
+    issue(decision, command -> command);
+  }
+
+  /** As release 0.2.1 logged it: in the book, and with nothing reserved. */
+  void issueUnreserved(Decision decision) {
+    KeyedBody body = rig.bankKey.passbook(decision.account()).encrypt(decision);
+    var handling =
+        new Handling(
+            decision.bank(),
+            rig.bankKey.lock(body.key(), body.published().commitment()),
+            Handling.Wish.PAYOUT);
+    long now = rig.node(0).loop.utcMillis();
+    issue(
+        decision, command -> new Command.IssueTracked(command, now, List.of(handling), List.of()));
+  }
+
+  private void issue(Decision decision, Function<Command.Issue, Command> form) {
     int lane =
         IdLanes.laneOf(rig.board.genesis, Decision.hashOfId(decision.id()), rig.board.lanes.size());
     Passbook passbook = rig.bankKey.passbook(decision.account());
@@ -65,7 +85,7 @@ record Caller(Rig rig) {
     var draft =
         new Draft(
             IdKey.of(Decision.hashOfId(decision.id())), passbook.tag(), body.commitment(), body);
-    byte[] command = new Command.Issue(0, 0, List.of(draft)).toBytes();
+    byte[] command = form.apply(new Command.Issue(0, 0, List.of(draft))).toBytes();
     rig.clock.await(rig.node(lane * Rig.REPLICAS).core.lane().replica().submit(command));
   }
 }

@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Note;
+import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Details;
 import org.tallyway.protocol.decision.Kind;
@@ -120,6 +122,25 @@ class ReservationsTest {
 
     rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
     assertThat(listed()).containsExactly("a ref_returned", "c ref_returned");
+  }
+
+  @Test
+  void anOlderReleasesClawBackGoesToAPersonWhenItsPaymentComesBack() {
+    Decision clawBack = decision("old", Kind.CLAWBACK, 30, "wage");
+    List.of(WAGE, clawBack).forEach(new Caller(rig)::issueUnreserved);
+    long slot = engine().lookUp("wage").slot();
+    List<Long> both = List.of(slot, engine().lookUp("old").slot());
+    rig.gateway.paidSlots.addAll(both);
+    List<Note> paid =
+        both.stream().map(at -> new Note(at, PaymentOutcome.PAID, Note.Next.NO_CHANGE)).toList();
+    rig.clock.await(
+        rig.node(0).core.lane().replica().submit(new Command.TakeNotes(0, paid).toBytes()));
+    pay(Rig.decision("new"));
+    assertThat(listed()).isEmpty();
+
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+
+    assertThat(listed()).containsExactly("old ref_returned");
   }
 
   @Test

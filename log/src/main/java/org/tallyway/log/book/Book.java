@@ -314,9 +314,10 @@ public final class Book {
     }
   }
 
-  /** Money that came back matters only to the decisions that took some of it. */
+  /** Money that came back matters only to those that took some. Older releases reserved none. */
   private void noteOverturned(Change change) {
     if (change.outcome() == PaymentOutcome.PAID
+        || change.slot() < reservingFrom
         || stored.reservations(StoredReservations.keyOf(change.slot(), 0)).exists()) {
       unwritten.put(Keys.OVERTURNED.of(change.slot()), NOTHING);
     }

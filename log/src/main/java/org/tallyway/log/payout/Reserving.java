@@ -126,13 +126,11 @@ final class Reserving {
   static CompletableFuture<Optional<List<String>>> holders(
       Questions questions, Payout named, Link link) {
     var source = new Source(named, link);
-    return new Reserving(questions)
+    var attempt = new Reserving(questions);
+    return attempt
         .order(List.of(source))
-        .thenApply(
-            _ ->
-                source.needsSearch
-                    ? Optional.of(List.of())
-                    : source.held.map(all -> all.stream().map(ReservedPart::id).toList()));
+        .thenCompose(_ -> attempt.searchEarlier(List.of(source)))
+        .thenApply(_ -> source.held.map(all -> all.stream().map(ReservedPart::id).toList()));
   }
 
   private Supplier<RefVerdict> add(Need need) {

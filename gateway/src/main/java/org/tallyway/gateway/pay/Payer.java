@@ -328,7 +328,7 @@ final class Payer {
                           payment::finishRejected,
                           () -> payment.finish(Answers.LEDGER_UNREACHABLE)));
       case SlotState.Settled(Fate fate)
-          when fate == Fate.EXECUTED && mayHaveBeenRecorded(payment.decision()) ->
+          when fate == Fate.EXECUTED && mayHaveBeenRecorded(payment) ->
           askWhetherRecorded(payment);
       case SlotState.Settled(Fate fate) -> payment.finish(resultOf(payment, fate));
       case SlotState.NotYet _ -> awaitWitness(payment);
@@ -345,7 +345,12 @@ final class Payer {
     }
   }
 
-  private boolean mayHaveBeenRecorded(Decision decision) {
+  /** A public part does not show its kind. */
+  private boolean mayHaveBeenRecorded(Payment payment) {
+    if (!payment.isWhole()) {
+      return true;
+    }
+    Decision decision = payment.decision();
     ServedBank bank = world.banks().get(decision.bank());
     return !decision.kind().paysWorker()
         && (bank == null || bank.desk().carriageOf(decision) != Carriage.SENT);

@@ -325,6 +325,17 @@ class ClaimConditionsTest {
   }
 
   @Test
+  void aPublicPartCannotCancelWhatTheLedgerHasAsExecuted() {
+    Receipt paid = side.issue(Kind.PAY, "bank-0");
+    assertThat(side.pay(0, paid)).isEqualTo("executed");
+    side.clock.runFor(Duration.ofSeconds(1));
+
+    assertThat(side.clock.await(side.cancelTexts(1, List.of(paid.publicPart().format()))))
+        .map(PaymentSide::describe)
+        .containsExactly("already_spent");
+  }
+
+  @Test
   void aReceiptWithAnyOneCharacterChangedIsInvalid() {
     String good = side.issue(Kind.PAY, "bank-0").format();
     List<String> altered =

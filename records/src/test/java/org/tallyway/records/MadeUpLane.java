@@ -55,7 +55,7 @@ record MadeUpLane(int lane, int lanes, long payouts, long startMs, long seed)
   }
 
   long amountMinor(long number) {
-    return 100 + Math.floorMod((number + seed) * 7919 + lane, 50_000);
+    return 100L + Math.floorMod((number + seed) * 7919 + lane, 50_000);
   }
 
   long loggedAtMs(long number) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ShellTest {
   /** It counts its runs, of which the first two leave an outcome unknown. */
   private static final String COMMAND =
-      "echo >>runs; n=$(($(wc -l <runs))); echo $n; [ $n -gt 2 ] && exit %d; exit 3";
+      "echo >>runs; n=$(($(wc -l <runs))); echo $n; [ $n -gt 2 ] && exit $0; exit 3";
 
   @ParameterizedTest
   @CsvSource({"600, 0, 0, 3", "600, 1, 1, 3", "0, 0, 3, 1"})
@@ -19,7 +19,8 @@ class ShellTest {
       int seconds, int finalCode, int code, String runs, @TempDir Path directory) throws Exception {
     try (var shell = new Shell(Path.of("/bin/sh"), directory)) {
       Shell.Output last =
-          shell.runUntilKnown(Duration.ofSeconds(seconds), "-c", COMMAND.formatted(finalCode));
+          shell.runUntilKnown(
+              Duration.ofSeconds(seconds), "-c", COMMAND, String.valueOf(finalCode));
 
       assertThat(last.code()).isEqualTo(code);
       assertThat(last.out().strip()).isEqualTo(runs);

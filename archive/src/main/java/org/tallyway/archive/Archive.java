@@ -47,7 +47,6 @@ import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Halt;
@@ -305,9 +304,9 @@ public final class Archive implements AutoCloseable {
     return writer.used();
   }
 
-  /** The slot of the next entry, if the open window has room. For the writer. */
+  /** The slot of the next entry, if the open window has room. Any thread may ask. */
   public long nextSlot() {
-    return Windows.firstSlot(openWindow()) + used();
+    return writer.writtenBelow();
   }
 
   /**

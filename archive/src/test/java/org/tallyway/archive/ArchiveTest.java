@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,33 @@ import org.tallyway.testkit.MemoryKeyValue;
 class ArchiveTest {
   private final TestLane lane = new TestLane(TestLane.inMemory(), 1);
   private final Archive archive = lane.archive;
+
+  @Test
+  void anotherThreadNeverSeesTheNextSlotGoBack() {
+    var ended = new AtomicBoolean();
+    var falls =
+        CompletableFuture.supplyAsync(
+            () -> {
+              int seen = 0;
+              for (long last = 0; !ended.get(); ) {
+                long next = archive.nextSlot();
+                seen += next < last ? 1 : 0;
+                last = next;
+              }
+              return seen;
+            },
+            Thread.ofPlatform().daemon()::start);
+    try {
+      for (int window = 0; window < 100; window++) {
+        lane.fill(3, 3);
+        lane.seal();
+      }
+    } finally {
+      ended.set(true);
+    }
+
+    assertThat(falls.join()).isZero();
+  }
 
   @Test
   void sealsMatchTheDefinitionsAtEveryTileBoundary() {

@@ -41,6 +41,10 @@ class PlainPathTest {
   }
 
   private void start(Decision... decisions) {
+    start(Duration.ofSeconds(1), decisions);
+  }
+
+  private void start(Duration wait, Decision... decisions) {
     RigNode leader = rig.node(0);
     leader
         .core
@@ -49,7 +53,7 @@ class PlainPathTest {
             leader.loop,
             List.of(decisions),
             Urgency.INSTANT,
-            Duration.ofSeconds(1),
+            wait,
             (_, result) -> results.add(result));
   }
 
@@ -119,6 +123,17 @@ class PlainPathTest {
     rig.run(0.6);
     assertThat(rig.gateway.paidSlots).hasSize(4);
     assertThat(rig.gateway.presented).isEqualTo(4);
+  }
+
+  @Test
+  void aHoldThatHasLeftForAGatewayIsNoLongerCalledUnsent() {
+    rig.gateway.takesNoPayments = true;
+    start(Duration.ofMillis(1700), hold("h"));
+    rig.run(1.8);
+
+    assertThat(results)
+        .extracting(result -> ((PayoutResult.Logged) result).outcome())
+        .containsExactly(PaymentOutcome.AT_BANK);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,20 @@ class RecordsFeedTest {
     assertThat(page(1, 0, 0, false).closedBeforeMs()).contains(asked);
     assertThat(page(1, 0, 0, true).closedBeforeMs().orElseThrow())
         .isGreaterThanOrEqualTo(asked + 10_000);
+  }
+
+  @Test
+  void oneWrongClockClosesNoFuturePeriodWhileAReplicaIsDown() {
+    long before = page(1, 0, 0, true).closedBeforeMs().orElseThrow();
+    rig.nodes.forEach(RigNode::crash);
+    rig.node(1).wallClockError = Duration.ofDays(365);
+    rig.node(0).restart();
+    rig.node(1).restart();
+    rig.node(0).lead();
+    rig.run(40);
+
+    assertThat(page(0, 0, 0, true).closedBeforeMs().orElseThrow() - before)
+        .isBetween(40_000L, 60_000L);
   }
 
   @Test

@@ -34,6 +34,7 @@ public final class WindowWriter {
   private OpenWindow open;
   private boolean hasUnheld;
   private boolean orderly;
+  private volatile long writtenBelow;
 
   /**
    * Takes up the window that was open at a mark, by reading its entries again.
@@ -64,6 +65,12 @@ public final class WindowWriter {
       open.add(Merkle.leaf(bytes.array()), SegmentedFile.span(record.length));
       position += SegmentedFile.span(record.length);
     }
+    writtenBelow = nextSlot();
+  }
+
+  /** Every entry below this slot can be read. Any thread may ask. */
+  public long writtenBelow() {
+    return writtenBelow;
   }
 
   public long window() {
@@ -113,6 +120,7 @@ public final class WindowWriter {
       open.add(
           Merkle.leaf(entries.get(i).leaf().array()), SegmentedFile.span(records.get(i).length));
     }
+    writtenBelow = nextSlot();
     orderly &= suspects.isEmpty();
     return suspects.stream().map(this::describe).toList();
   }
@@ -125,6 +133,7 @@ public final class WindowWriter {
         "a leaf without its entry must be the next in its window and for its tag");
     tally.set(leaf.tag(), leaf.ordinal(), before.link());
     open.add(leaf.hash(), 0);
+    writtenBelow = nextSlot();
     hasUnheld = true;
   }
 
@@ -143,6 +152,7 @@ public final class WindowWriter {
   public Closed close() {
     Closed closed = counting.close();
     open = store.open(window(), store.entries.size());
+    writtenBelow = nextSlot();
     hasUnheld = false;
     orderly = true;
     return closed;

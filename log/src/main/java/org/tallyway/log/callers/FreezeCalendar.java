@@ -18,6 +18,11 @@ record FreezeCalendar(Calendar time, Supplier<Freezes> freezes) implements Calen
   }
 
   @Override
+  public long reachedMillis() {
+    return time.reachedMillis();
+  }
+
+  @Override
   public boolean isSettled() {
     return time.isSettled();
   }

@@ -71,6 +71,9 @@ final class AuditWait {
     Lot lot = Objects.requireNonNull(lots.remove(departure));
     Loop loop = departure.loop();
     waiting.addAndGet(-lot.orders.loads().size());
+    for (int load = 0; load < lot.orders.loads().size(); load++) {
+      lot.orders.delayed(load, PaymentOutcome.AT_BANK);
+    }
     courier.carry(
         loop,
         lot.orders.loads(),

@@ -127,6 +127,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [history-in-objects](history-in-objects.md) | Closed history as blocks that prove themselves, and why tags stay whole. |
 | [object-stores](object-stores.md) | When a local copy may go, and how a read gets past a failing store. |
 | [seeded-log](seeded-log.md) | A complete old log that needs no disk for its objects, and what it measured |
+| [a-billion-decisions](a-billion-decisions.md) | A preload on all cores, the cold statement's three waits, cache misses in the counts, and the old log's missed goals |
 | [ids-at-any-age](ids-at-any-age.md) | Tiers of fingerprints against a hash file and RocksDB, at 2 billion ids. |
 | [counts-log-and-sweep](counts-log-and-sweep.md) | Changes to the counts go to a short log, and an even sweep stores them. |
 | [backing-up-a-running-node](backing-up-a-running-node.md) | A backup is what a power cut could have left. |

@@ -42,3 +42,4 @@ In that same disturbed run, a watch took about 80 s to serve at its first start,
 ## Not measured
 
 A billion decisions, 200 million accounts, 200,000 demands while paying, and a payment's cost on an old log. The preload keeps under four cores busy, so a billion would take about two hours. The guess had been 45 minutes.
+[a-billion-decisions.md](a-billion-decisions.md) goes on from here.

@@ -102,6 +102,7 @@ paths:
 
   /v1/batches:
     get:
+      operationId: listOpenBatches
       tags: [log]
       summary: The names of the batches that are neither approved nor cancelled
       security: [log: []]

@@ -6,10 +6,14 @@ import static org.tallyway.archive.TestLane.tag;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.CountsMark;
 import org.tallyway.archive.counts.OldJournal;
@@ -112,6 +116,32 @@ class OldCountsTest {
         directory, new CountsMark.Journal(directory.open(JOURNAL).size(), 0), counts, 2000);
 
     assertThat(counts.root()).isEqualTo(lane.board.record(9).countsRoot());
+  }
+
+  @Test
+  void theSumsOfAMigratedJournalProveBorrowedLinks() {
+    lane.archive = Archive.open(0, directory, index, Runnable::run);
+    Hash root = lane.seal().countsRoot();
+    lane.archive.persist(MARKER).join();
+    var counts =
+        new CountsMap(
+            new CountsMap.Files(new MemoryDirectory(), "counts", 4096),
+            CountsMark.lost(Manifest.load(0, index, directory).counts()),
+            root,
+            11,
+            UndoLog.none(index),
+            (_, _, _) -> false);
+
+    Borrowing.Lender lender =
+        request -> CompletableFuture.completedFuture(lane.archive.lend(request).orElseThrow());
+    for (int round = 0; round < 10; round++) {
+      var _ = Borrowing.run(counts, lender, (_, _) -> Optional.of(Map.of()), Runnable::run).join();
+    }
+
+    for (int subject = 0; subject < 100; subject++) {
+      assertThat(counts.latest(tag(subject)).count())
+          .isEqualTo(lane.entriesOf(tag(subject)).size());
+    }
   }
 
   @Test

@@ -330,6 +330,8 @@ class PackingTest {
         .forEach(packed.directory::delete);
     lane.archive = packed.open();
     Borrowing.Lender lender = request -> completedFuture(watch.archive.lend(request).orElseThrow());
+    assertThat(lane.archive.ordinals().tryFetch(List.of(BUSY), Runnable::run))
+        .isCompletedExceptionally();
     var waiting = lane.archive.ordinals().fetch(List.of(BUSY), Runnable::run);
     for (int step = 0; liarFirst && step < 10; step++) {
       var _ = lane.archive.repair().step(List.of(withFalseLinks(lender)), Runnable::run);

@@ -41,10 +41,10 @@ final class Parties implements AutoCloseable {
   private final Map<String, List<String>> parties = new LinkedHashMap<>();
   private final Map<String, Shell.Running> running = new LinkedHashMap<>();
 
-  /** Holds the ceremony, and starts nothing. */
-  Parties(Path temporary) throws IOException, InterruptedException {
+  /** Holds the ceremony, in which the operator states these limits, and starts nothing. */
+  Parties(Path temporary, String... limits) throws IOException, InterruptedException {
     root = Files.createDirectory(temporary.resolve("with a space"));
-    found(firstPort);
+    found(firstPort, List.of(limits));
     shell = new Shell(Release.unpack(root.resolve("release")).resolve("bin/tallyway"), root);
   }
 
@@ -168,7 +168,7 @@ final class Parties implements AutoCloseable {
     old.await();
   }
 
-  private void found(int port) throws IOException {
+  private void found(int port, List<String> limits) throws IOException {
     IntStream.range(0, 7)
         .forEach(i -> parties.put("guild-" + i, List.of(node("board-" + i, port + i, 10))));
     parties.put("acme", replicas("log", port + 100));
@@ -194,6 +194,7 @@ final class Parties implements AutoCloseable {
     Trust agreed = Trust.read(root.resolve("union/trust.json"));
     for (String party : parties.keySet()) {
       tallyway(
+          party.equals("acme") ? limits : List.of(),
           "init",
           "join",
           "--fingerprint",

@@ -27,8 +27,9 @@ class SeparatePartiesTest {
   @Test
   void theyFoundADeploymentAndPayThroughACertificateRotationAndARestart(@TempDir Path temporary)
       throws Exception {
-    try (var parties = new Parties(temporary)) {
+    try (var parties = new Parties(temporary, "--per-payout=EUR=12.50")) {
       parties.startAll();
+      assertOverLimit(parties, "the-very-first");
       Payroll payroll = parties.payroll();
       List<String> before = Payroll.ids("before", 300);
       payroll.pay(payroll.decide(before));
@@ -66,6 +67,7 @@ class SeparatePartiesTest {
                   .identify(stolen.certificate())
                   .isEmpty());
       parties.restart(parties.trust().nodes(Role.LOG).getFirst());
+      assertOverLimit(parties, "after-new-packs");
       List<String> after = Payroll.ids("after", 300);
       payroll.pay(payroll.decide(after));
 
@@ -132,6 +134,15 @@ class SeparatePartiesTest {
       assertThat(Payroll.field(parties.payroll().pay(receipts), "status"))
           .containsOnly("already_spent");
     }
+  }
+
+  private static void assertOverLimit(Parties parties, String id)
+      throws IOException, InterruptedException {
+    Files.writeString(
+        Path.of(parties.at(id + ".jsonl")),
+        Payroll.decision(id, "pay", "A1").replace("1250", "1251"));
+    Shell.Output held = parties.shell().run("decide", id + ".jsonl", "--dir", "acme").expect(1);
+    assertThat(Payroll.field(held, "reason")).containsExactly("over_limit");
   }
 
   private static void rotateKey(Parties parties) throws IOException, InterruptedException {

@@ -60,7 +60,7 @@ Files of 60,000 rows went in turn as plain payouts and as an approved batch. The
 
 ## What it costs elsewhere
 
-- A lane's Raft log holds amounts and currencies unencrypted until it is trimmed.
+- Under limits or in a batch, [amounts lie unencrypted](bugs/amounts-unencrypted-on-the-logs-disks.md) on the log's disks.
 - Every repeat on `/v1/decisions` reads the book.
 - The client accepts a public part alone for any unsent payout, and cannot match that to its decision.
 - A rollback of the ledger bars an open batch's slots like all others, and each then needs a ruling.

@@ -10,6 +10,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [accepted-after-unfunded-is-sent-again](accepted-after-unfunded-is-sent-again.md) | A transfer that its bank accepted after a shortage was sent again |
 | [account-without-its-zeros-is-paid](account-without-its-zeros-is-paid.md) | An account that had lost its leading zeros was paid |
 | [added-voter-unknown-to-followers](added-voter-unknown-to-followers.md) | `member add` gave a vote to a node that the followers could not reach |
+| [amounts-unencrypted-on-the-logs-disks](amounts-unencrypted-on-the-logs-disks.md) | Every amount lay unencrypted in the lane's Raft log |
 | [backup-from-before-rollback-pays-twice](backup-from-before-rollback-pays-twice.md) | A replica from before a rollback joined its shard with other contents, and paid twice |
 | [backup-of-010-pays-twice-beside-empty-watches](backup-of-010-pays-twice-beside-empty-watches.md) | A ledger restored from backups of 0.1.0 paid again beside watches that had lost their marks |
 | [backup-of-020-revives-undone-return](backup-of-020-revives-undone-return.md) | A return that was undone after the upgrade came back with a backup of 0.2.0 |
@@ -173,6 +174,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [leaders-wrong-address-blames-the-node](leaders-wrong-address-blames-the-node.md) | `up` blamed a board node for its leader's wrong address |
 | [ledger-and-watches-go-back-together](ledger-and-watches-go-back-together.md) | A shard that went back to snapshots with all of its watches paid again |
 | [ledger-never-ready-under-unlisted-leader](ledger-never-ready-under-unlisted-leader.md) | A shard never became ready under a leader that the trust files left out |
+| [limits-lost-in-a-restore](limits-lost-in-a-restore.md) | A restore lost limits and approvals that were given during a pause |
 | [lines-with-receipts-not-sent](lines-with-receipts-not-sent.md) | `prove`, `pay` and `cancel` passed over lines that had receipts |
 | [link-with-escaped-space-refused](link-with-escaped-space-refused.md) | A link with `%20` in it was refused, and `/index.html` gave raw JSON |
 | [list-burst-with-one-replica-down](list-burst-with-one-replica-down.md) | A burst of requests for a list convicted an honest operator |

@@ -122,6 +122,32 @@ class CatchUpTest {
   }
 
   @Test
+  void aLaneThatIsRestoredFromEarlierInItsPauseGetsItsLimitsBack() {
+    rig.pause();
+    List<RigNode> old = backUp();
+    new RigEngine(rig, rig.node(0)).setLimits(LimitsTest.limits("EUR", 99, -1));
+
+    forceBackTo(old);
+    resume();
+
+    assertThat(rig.decide(Rig.decision("large"))).matches(RigEngine::isWithheld);
+  }
+
+  @Test
+  void aLaneThatIsRestoredFromEarlierInItsPausePaysABatchThatWasApproved() {
+    var engine = new RigEngine(rig, rig.node(0));
+    engine.send(new Origin("engine", "right"), RigEngine.decisions(Rig.BANK, 10));
+    rig.pause();
+    List<RigNode> old = backUp();
+    engine.approve("right", 10);
+
+    forceBackTo(old);
+    resume();
+
+    assertThat(rig.gateway.paidSlots).hasSize(10);
+  }
+
+  @Test
   void aLaneThatIsRestoredFromEarlierInItsPauseGetsItsBarsBack() {
     rig.assertSealsMatchReceipts();
     List<RigNode> old = backUp();

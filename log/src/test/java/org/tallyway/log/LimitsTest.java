@@ -1,5 +1,6 @@
 package org.tallyway.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.brakes.BatchReport;
@@ -20,10 +22,12 @@ import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.clearing.Clearing;
 import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Terms;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Settings;
 
 class LimitsTest {
@@ -168,6 +172,55 @@ class LimitsTest {
                 result instanceof PayoutResult.Logged logged
                     && logged.isExecuted()
                     && logged.issued().lane() == 3);
+  }
+
+  @Test
+  void noCommandShowsAnAmountThatNoLimitOrBatchNeeds() {
+    var rig = new Rig(1, 1);
+    var engine = new RigEngine(rig, rig.node(0));
+    long amount = 7_391_846_205_517_733L;
+    var logged = new StringBuilder();
+    rig.commands =
+        command -> {
+          logged.append(new String(command, ISO_8859_1));
+          return command;
+        };
+
+    assertThat(engine.pay(Rig.decision("plain", 1, amount)).isExecuted()).isTrue();
+    assertThat(rig.decide(Rig.decision("careful", 1, amount)))
+        .isInstanceOf(DecisionResult.Issued.class);
+
+    String written = new String(new Encoder().number(amount).toArray(), ISO_8859_1);
+    assertThat(logged.indexOf(written)).isNegative();
+    assertThat(logged.indexOf("\3EUR")).isNegative();
+    engine.send(new Origin("engine", "week-1"), List.of(Rig.decision("wage", 1, amount)));
+    assertThat(logged.indexOf(written)).as("the search can see an amount").isPositive();
+  }
+
+  @Test
+  void aPayoutThatIsOvertakenByTheFirstLimitsIsJudgedByThem() {
+    var rig = new Rig(1, 1);
+    var engine = new RigEngine(rig, rig.node(0));
+    var first = Settings.of(Clearing.LIMITS, 1, Clearing.asSetting(limits("EUR", 99, -1)));
+    rig.commands =
+        command -> {
+          if (Decoder.parse(command, Command::decode) instanceof Command.IssueTracked) {
+            rig.commands = UnaryOperator.identity();
+            var _ =
+                rig.node(0)
+                    .core
+                    .lane()
+                    .replica()
+                    .submit(new Command.Agree(Terms.NONE.with(first)).toBytes());
+          }
+          return command;
+        };
+
+    List<PayoutResult> results =
+        engine.send(List.of(Rig.decision("large", 1, 100), Rig.decision("small", 2, 99)));
+
+    assertThat(results).filteredOn(RigEngine::isWithheld).hasSize(1);
+    assertThat(rig.gateway.paidSlots).hasSize(1);
   }
 
   @Test

@@ -21,7 +21,7 @@ import org.tallyway.client.payout.PayoutPage;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Origin;
-import org.tallyway.log.clearing.Clearing;
+import org.tallyway.log.brakes.BrakeRoutes;
 import org.tallyway.log.payout.LookUps;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -74,10 +74,8 @@ record RigEngine(Rig rig, RigNode node) {
   }
 
   void setLimits(Limits limits) {
-    assertThat(
-            rig.clock.await(
-                node.core.settings().change(Clearing.LIMITS, Clearing.asSetting(limits))))
-        .isTrue();
+    var routes = new BrakeRoutes(node.core.settings(), node.core.batches(), node.core.acts());
+    var _ = rig.clock.await(routes.set(limits));
   }
 
   /**

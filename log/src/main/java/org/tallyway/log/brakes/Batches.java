@@ -33,6 +33,9 @@ import org.tallyway.runtime.http.Problem;
 public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clock, Loop loop) {
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(10);
   private static final Duration CANCEL_PAUSE = Duration.ofMillis(100);
+  private static final String NO_BATCH = "";
+  private static final String UNCONFIRMED =
+      ", but a lane, the board or the watches have not confirmed it.";
 
   /** Also starts a leader's part in batches and limits. */
   public static Batches start(
@@ -76,7 +79,25 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
                   : close(name, turn, compare, recording)
                       .thenCompose(closed -> commit(name, turn, closed));
             })
-        .thenApply(parts -> report(name, parts));
+        .thenCompose(
+            parts ->
+                orUnknown(
+                        lanes.whenLasting(LaneBatches.FIRST_LANE, name),
+                        "The batch is approved" + UNCONFIRMED)
+                    .thenApply(_ -> report(name, parts)));
+  }
+
+  /**
+   * Completes once no restore could lose what the lanes have now. It asks them first, since a lane
+   * that is catching up must be given no bar.
+   *
+   * @param done begins the sentence of a failure
+   */
+  CompletableFuture<?> whenAllIsLasting(String done) {
+    return orUnknown(
+        tellRest(NO_BATCH, BatchStanding.NONE, List.of())
+            .thenCompose(parts -> whenLasting(NO_BATCH, parts)),
+        done + UNCONFIRMED);
   }
 
   private CompletableFuture<List<Part>> close(
@@ -146,7 +167,7 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
                     tellAll(name, BatchStanding.CANCELLED)
                         .thenCompose(parts -> whenLasting(name, parts))
                         .thenCompose(_ -> whenSettled(name, deadline)),
-                    "The batch may be cancelled, but a lane, the board or the watches have not confirmed it."));
+                    "The batch may be cancelled" + UNCONFIRMED));
   }
 
   private CompletableFuture<?> whenLasting(String name, List<Part> parts) {

@@ -57,13 +57,21 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
     Limits limits = Limits.read(call.json().only(Set.of("limits", Act.REASON)));
     call.after(
         acts.record(call.caller(), "set_limits", Act.reasonOf(call), limits::writeFields)
-            .thenCompose(_ -> settings.change(Clearing.LIMITS, Clearing.asSetting(limits))),
-        everywhere -> {
-          if (!everywhere) {
-            throw SettingsExchange.unknown();
-          }
-          call.respond(Response.json(limits::writeFields));
-        });
+            .thenCompose(_ -> set(limits)),
+        _ -> call.respond(Response.json(limits::writeFields)));
+  }
+
+  /** Completes once every lane has them, and no restore could lose them. */
+  public CompletableFuture<?> set(Limits limits) {
+    return settings
+        .change(Clearing.LIMITS, Clearing.asSetting(limits))
+        .thenCompose(
+            everywhere -> {
+              if (!everywhere) {
+                throw SettingsExchange.unknown();
+              }
+              return batches.whenAllIsLasting("The limits are set");
+            });
   }
 
   private void approve(Exchange call) {

@@ -110,6 +110,11 @@ public final class Clearing implements Wire {
   }
 
   /** Any thread. */
+  public boolean hasLimits() {
+    return !limits.each().isEmpty();
+  }
+
+  /** Any thread. */
   public boolean isOpen(String batch) {
     Tally tally = live.get(batch);
     return tally != null && tally.standing.phase() == BatchStanding.Phase.OPEN;
@@ -246,6 +251,10 @@ public final class Clearing implements Wire {
   }
 
   private boolean canJudge(Amount amount) {
+    if (amount.equals(Amount.UNSTATED)) {
+      // Limits may have been set since its leader looked.
+      return !hasLimits();
+    }
     return spend.lanes() > 0 || limits.of(amount.currency()).perBankHourMinor().isEmpty();
   }
 

@@ -411,6 +411,7 @@ public final class Issuer {
     public byte[] encode(List<Submission> submissions) {
       List<Command.IssueTracked.Part> parts = new ArrayList<>(submissions.size());
       long absentBelow = Decoder.MAX_NUMBER;
+      boolean limited = lane.machine().filter(its -> its.clearing().hasLimits()).isPresent();
       for (Submission submission : submissions) {
         if (lane.machine()
             .filter(its -> !its.store().ids().isFresh(submission.absentBelow()))
@@ -419,7 +420,7 @@ public final class Issuer {
           continue;
         }
         absentBelow = Math.min(absentBelow, submission.absentBelow());
-        parts.add(submission.rows().asPart());
+        parts.add(submission.rows().asPart(limited));
       }
       // A replica without a machine does not lead, so its command goes nowhere.
       long usableFrom =

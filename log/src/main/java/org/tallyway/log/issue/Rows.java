@@ -25,6 +25,8 @@ final class Rows {
   /** Of the last row. The first follows some other request in its command. */
   private @Nullable Origin origin;
 
+  private boolean inBatch;
+
   Rows(int expected) {
     drafts = new Encoder(expected * USUAL_DRAFT_BYTES);
     handlings = new Encoder(expected * USUAL_HANDLING_BYTES);
@@ -42,6 +44,7 @@ final class Rows {
     draft.encode(drafts);
     handling.encodeAfter(origin, handlings);
     origin = handling.origin();
+    inBatch |= !origin.batch().isEmpty();
     amount.encode(amounts);
     tags.add(draft.tag());
   }
@@ -58,7 +61,17 @@ final class Rows {
     return tags;
   }
 
-  Command.IssueTracked.Part asPart() {
-    return new Command.IssueTracked.Part(size(), drafts, handlings, amounts);
+  /** A command reaches the disk, so it has the amounts only if the lane needs them. */
+  Command.IssueTracked.Part asPart(boolean limited) {
+    return new Command.IssueTracked.Part(
+        size(), drafts, handlings, limited || inBatch ? amounts : unstated());
+  }
+
+  private Encoder unstated() {
+    var out = new Encoder(amounts.size());
+    for (int row = 0; row < size(); row++) {
+      Amount.UNSTATED.encode(out);
+    }
+    return out;
   }
 }

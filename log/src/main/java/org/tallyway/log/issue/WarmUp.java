@@ -104,7 +104,8 @@ public final class WarmUp {
                     Origin.OPERATOR,
                     answers,
                     tickets.size())));
-    byte[] command = Command.IssueTracked.join(0, 0, 0, List.of(Rows.of(tickets).asPart()));
+    byte[] command =
+        Command.IssueTracked.join(0, 0, 0, List.of(Rows.of(tickets).asPart(random.nextBoolean())));
     commands.accept(command);
     List<Leaf> leaves = new ArrayList<>();
     for (Draft draft :

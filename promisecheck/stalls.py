@@ -44,7 +44,7 @@ class Stall:
 
 def stall_of(fault: Fault, until: float, report: Json) -> Stall:
     """Of the payouts that were due from just before one fault until just before the next."""
-    waits = report.get("quick_max_ms_by_second", report["max_ms_by_second"])
+    waits: list[float] = report.get("quick_max_ms_by_second") or report["max_ms_by_second"]
     began = report["started_utc_ms"] / 1000
     first, end = (max(0, math.floor(at - began) - LONGEST_BANK_S) for at in (fault.start, until))
     usual_ms = statistics.quantiles(waits, n=4)[0] + UNUSUAL_MS

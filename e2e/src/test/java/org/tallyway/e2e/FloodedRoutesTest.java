@@ -69,6 +69,10 @@ class FloodedRoutesTest {
       }
 
       cluster.setBank("up");
+      // The flood's orders to freeze were obeyed.
+      for (var freeze : cluster.run("freeze", "--list", "--json").expect(0).jsonLines()) {
+        cluster.run("unfreeze", freeze.text("id")).expect(0);
+      }
       URI log = leader.node().url();
       Web.until(
           "a look-up is answered",

@@ -51,3 +51,16 @@ A day of 40 million payouts is 80 million rows, which leaves 3.75 µs for each. 
 | Parquet | 3.5 | 1.2 | writing the columns side by side |
 
 Turning Parquet's statistics off gained 0.2 µs, and was undone. Parquet's libraries add 13 MB to the release.
+
+## A search right after a payout
+
+At first a search answered from an index up to 250 ms old, and lacked a payout that had just been acknowledged in 503 of 613 tries. It now waits up to 50 ms for a new read of each lane, and says how far it goes.
+Reads are at least 10 ms apart, which is now most of a search's time.
+
+## What was missed
+
+The one run with 100 million payouts, on 32 cores, was stopped after 520 s, and its output was lost with it. The guess had been that eight lanes would fill the index in about three minutes.
+
+A run with 40 million on three busy cores suggests why not. It took 440 s, at 20.7 µs each, and had 6.9 GB on disk before its merges were done. RocksDB slowed its writers at 20 files on level 0.
+Every flush spans all lanes and tables, and merges run at the lowest priority. So 55,000 a second takes about 1.1 cores at that size, and at 90,000 a second a rebuild of 13 months of the design load would take two days.
+A column family for the terms, so that the tables that only grow are never merged again, is the next thing to try.

@@ -757,3 +757,33 @@ The slowest seal took 15.4 s of its 30, so the wait for the margin left the lane
 
 **A mix that can fail with no bug.** `far-apart:ledger,strand:gateway,overdue:bank` once left 143 payouts `too_old` on starved cores. `overdue` cuts the age limit to 15 s for the whole run, but the judge excuses only the bank
 that it took down. So any other stall of over 15 s is reported, though the log is then right to stop. The same seed, 296829, passed on quiet cores. The first run's record is gone, so its stall is put down to the lack of processors by inference.
+
+## With freezes, limits, batches and reissues
+
+Each run offered 200 decisions a second, without `--timed`, on 7 cores that other work shared. Median waits were 3 to 22 s, so these runs say nothing of speed.
+
+| Plan | Seed | Commit | Result |
+| --- | --- | --- | --- |
+| `rivals` | 47061 | f30ecae8 | Passed. That seed had failed twice on 3 cores, the second time only by missed seals. |
+| `freezes` | 88102 | f30ecae8 | Passed. |
+| `keyed-banks` | 88104 | 9a961564 | Passed. |
+| `brakes` | 88103 | 9a961564 | **Failed.** [Every gateway halted](bugs/cancelling-a-paid-public-part-halts-gateways.md). No other promise was broken. |
+| `brakes` | 88103 | f05293f9 | **Failed** promise 8, with six missed seals. No gateway halted, and no other promise was broken. |
+| `short` | 88105 | 05ae8f99 | Passed. |
+
+**`brakes` has never passed whole.** Its second run shared the machine with the whole CI, at a load average near 190. Killed log nodes took up to 25 s to listen and 8 s more to serve, so the lane
+twice had no quorum for about 35 s. The judge excuses only the outage that it caused, which ends when it starts the process. That the lack of processors alone made the starts slow is an inference:
+the same faults cost no seal in the first run, and the plan was not run on quiet cores.
+
+The check restores no whole group from a backup, so a script did that at 9a961564, with no load, on two lanes and two shards of one replica each. It compared the answers with the banks' list, and found no breach.
+
+| After | What held |
+| --- | --- |
+| both lanes were restored from earlier backups, and caught up | the limits and the hour's spending; an open, an approved and a cancelled batch; a revoked token; what was reserved of a hold, a payment and a cancelled payout |
+| a payment came back that had been clawed back | The claw-back was listed as `ref_returned`. |
+| a freeze, a restore of both shards from before it, and `doubts resume` | Nothing was paid, and `fetch` gave no file. Payouts from after the resumption went out once it was lifted. |
+
+Reading the code against the manual found four bugs that no plan reaches: [a second payment through a line of reissues](bugs/successors-successor-pays-twice.md), [a freeze that a restore forgot](bugs/restore-forgets-a-freeze.md),
+[a file fetched under a freeze](bugs/fetch-gives-a-file-under-a-freeze.md) and [an older claw-back that was not listed](bugs/older-claw-back-outlives-its-payment.md).
+
+No plan judges scopes, revocation, the audit feed, the cap on claw-backs, `recorded`, the age of frozen or queued payouts, the sliding of the hour, or search, totals and export.

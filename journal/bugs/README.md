@@ -36,6 +36,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [cancelled-hold-cancels-its-pay](cancelled-hold-cancels-its-pay.md) | Cancelling a hold silently cancelled the `pay` that named it |
 | [cancelled-reads-in-doubt](cancelled-reads-in-doubt.md) | A repeat of a cancelled payout read `in_doubt` |
 | [cancelled-slot-leaves-its-twin-in-doubt](cancelled-slot-leaves-its-twin-in-doubt.md) | After a rollback, the second receipt for a cancelled slot stayed in doubt for ever |
+| [cancelling-a-paid-public-part-halts-gateways](cancelling-a-paid-public-part-halts-gateways.md) | Cancelling a paid receipt by its public part halted every gateway |
 | [cash-out-loses-its-priority](cash-out-loses-its-priority.md) | A cash-out whose first try failed waited behind the file |
 | [cheated-statement-exits-0](cheated-statement-exits-0.md) | `statement` exited 0 when the operator had been convicted of cheating about the account |
 | [cheats-skip-payouts](cheats-skip-payouts.md) | An armed cheat never fired on `/v1/payouts` |
@@ -117,6 +118,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [feed-events-without-id](feed-events-without-id.md) | The feed gave events with no id, and moved past them |
 | [feed-lags-behind-backlog](feed-lags-behind-backlog.md) | One bank's backlog delayed another bank's events |
 | [fenced-while-its-grant-waits](fenced-while-its-grant-waits.md) | A payment was fenced while its grant waited for a witness |
+| [fetch-gives-a-file-under-a-freeze](fetch-gives-a-file-under-a-freeze.md) | `fetch` gave a frozen bank's file to the transport |
 | [fetch-stops-short-in-silence](fetch-stops-short-in-silence.md) | While the board was down, `amend fetch` gave a part of the amendments as all of them |
 | [file-lacks-what-its-bank-needs](file-lacks-what-its-bank-needs.md) | Files left without what their bank needs |
 | [file-status-overrides-its-counts](file-status-overrides-its-counts.md) | A file's status overrode the report's own counts |
@@ -218,6 +220,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [old-ledger-unwitnessed](old-ledger-unwitnessed.md) | A copy of a shard that no watch had heard paid its receipts again |
 | [old-trust-file-stops-seals](old-trust-file-stops-seals.md) | An older trust file stopped the seals of a working lane |
 | [old-watch-hides-part-return](old-watch-hides-part-return.md) | A watch of 0.2.0 signed a payment as plainly paid, though a part had come back |
+| [older-claw-back-outlives-its-payment](older-claw-back-outlives-its-payment.md) | An older release's claw-back stood unnoticed after its payment had come back |
 | [one-bad-piece-drops-the-journal-copy](one-bad-piece-drops-the-journal-copy.md) | One bad piece made a watch drop its whole copy of a journal |
 | [one-bank-exhausts-gateway-heap](one-bank-exhausts-gateway-heap.md) | One bank's endless answers halted every gateway |
 | [one-bank-returns-another-banks-payment](one-bank-returns-another-banks-payment.md) | One bank's word returned another bank's payment |
@@ -307,6 +310,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [restarted-candidate-forgets-twin](restarted-candidate-forgets-twin.md) | A copy that got its address back could vote away what its twin had confirmed |
 | [restarted-gateway-pays-from-other-account](restarted-gateway-pays-from-other-account.md) | A gateway that was restarted with another `debtor_account` paid from it |
 | [restarted-watches-miss-the-fork](restarted-watches-miss-the-fork.md) | A restarted watch raised no alarm when the board went back to its backups |
+| [restore-forgets-a-freeze](restore-forgets-a-freeze.md) | A shard that was put back just after a freeze granted again |
 | [restore-refused-after-init-node](restore-refused-after-init-node.md) | `restore` refused a sound group after `init node` |
 | [restored-outbox-is-sent-again](restored-outbox-is-sent-again.md) | A restored `outbox` was sent again |
 | [restored-paused-lane-loses-bars](restored-paused-lane-loses-bars.md) | A lane restored from earlier in its pause paid an id that had been barred |
@@ -396,6 +400,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stripe-reversal-lost-after-a-month](stripe-reversal-lost-after-a-month.md) | A Stripe reversal was lost if no gateway ran for 30 days |
 | [stripe-reversal-of-another-transfer](stripe-reversal-of-another-transfer.md) | The reversal of another Stripe transfer returned a payout |
 | [stripe-test-key-pays-twice](stripe-test-key-pays-twice.md) | A Stripe account's test key made a live transfer pay twice |
+| [successors-successor-pays-twice](successors-successor-pays-twice.md) | A reissue of a failed reissue was paid, though the original had been paid after all |
 | [table-with-hidden-debit-passes](table-with-hidden-debit-passes.md) | A table passed though its column of balances showed a missing debit |
 | [text-id-paid-twice-after-resave](text-id-paid-twice-after-resave.md) | A file with ids like `="000101"` was paid again after a spreadsheet saved it |
 | [third-report-is-ignored](third-report-is-ignored.md) | A file bank's second change of its word did nothing |

@@ -34,6 +34,8 @@ Each node's messages were counted by method for 10 s. Two things were larger tha
 
 The election timeout is unchanged. The first change shifted a fault test's events, and so showed [an older bug](bugs/slow-backlog-moves-the-lead.md).
 
+On 32 cores the idle log fell from 0.37 to 0.30 cores, and the ledger from 0.19 to 0.18, in one run that also had new features.
+
 What is left of an idle log node is spread thin: its main loop 17 to 27 ms a second, checking stored objects 8 to 11, verifying each block 7, and reading its keys 2. A ledger replica also answers about 35 polls a second from gateways, watches and peers.
 
 ## Four lanes
@@ -44,6 +46,9 @@ Four lanes and shards took 9.2 cores for the same 6,000 a second, of which 1.6 w
 | --- | --- |
 | The log handled 5,944 pieces a second, against 410 with one lane. Each connection brought four payouts in a beat, and it took eight to be read on the beat. | Two are enough at the log, since the second would wait for the next round anyway. |
 | The shards made 576 rounds a second for the lanes' 239. A settlement waited 8 ms for a claim to ride with, and claims came 20 ms apart. | While claims keep coming, it waits 25 ms. |
+
+Afterwards the log handled 1,883 pieces a second, and its fronts fell from 169 to 129 µs a payment. The shards made 269 rounds, and their loops fell from 210 to 155 µs. The whole was 7.6 cores.
+Those are single runs on 32 cores, and the first had the larger young spaces of the next section.
 
 ## The p99
 

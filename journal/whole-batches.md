@@ -157,3 +157,25 @@ Each figure is µs for a payment, summed over a role's nodes: the median of the 
   The watches rose from 24 to 43.
 - **Idle,** the board takes 0.43 cores, the log 0.37 and the ledger 0.19.
 - **With four lanes and shards,** the log goes from 221 to 628 µs a payment, and the ledger from 90 to 308.
+
+## After the second pass
+
+[Holds and followers](plain-payouts.md#holds-followers-and-single-receipts) got cheaper ways, and [wake-ups](cost-of-waking.md) were cut. Callers, limits and freezes joined the path meanwhile. **No further goal is met.** These are of 79f2aa4a, without the index.
+
+| Goal | Reached | Where the rest goes | Designs tried |
+| --- | --- | --- | --- |
+| 2.5 cores at 6,000 singly | 5.5, 4.9, 4.8; less the compilers 4.5, 4.0, 3.9 | Log 2.0, ledger 0.9, board 0.8, gateways 0.7, watches 0.5. Ten replicas each wake and sync 200 times a second. | Followers that apply by ticks; followers that are fed by ticks |
+| Added p99 of 20 ms | 34, 33, 32 | G1's pauses of 20 to 25 ms, on a median of 13 | ZGC; young spaces of 1 to 2 GB |
+| 60 µs in lists | 167, 152, 150 with fences. 1ba0dbf7 in turn: 251, 179, 182. | Log 75, watches 34, gateways 28, ledger 16. The archive and counts, kept five times over, took about 80 before this pass. | Whole batches; holds in lots |
+| 300,000 a second in lists | 101,000, 111,000, 112,000. 1ba0dbf7: 87,000, 110,000, 118,000. | The machine: 24 of 32 cores are busy. | The same, and 2.5 times as many payouts in flight, which only doubled the median wait |
+| 100,000 singly under 100 ms | 40,000 at 71 ms; 70,000 at 126 | Not traced | Netty alone; reading on the beat |
+| 0.4 idle cores | 1.2, in one run | Board 0.54, log 0.30, ledger 0.18 | Fewer heartbeats; shared timers |
+| Cash-outs' p99 twice as long, with lists at half | 2.1 times, with lists at 55%, in one run | Probably the collector | A fixed limit; [one that follows the wait](bulk-by-waits.md) |
+| 1.2 times the cores with 4 lanes | 7.6 cores, or twice the earlier 3.8 | 18 more processes each compile, tick and follow the board. | A longer gap; reading on the beat, and settlements that wait longer |
+| Three sites: two rounds, p99 under 90 ms | Two rounds. p50 73 and p99 92 ms; with slow banks 77 and 100. One run of d1c41f70, through a delaying proxy. | Probably the collector | Answering before recording |
+
+- **The warm-up was 30 s singly, not 60,** so the compilers took 0.9 cores, not 0.5. In lists it was 10 s, and costs are from the last 3 s, in which this build paid 115,000 to 128,000 a second and the release 86,000 to 113,000.
+- **The release was not run singly in turn.** The command gave its `up` an option that it lacks. Overload and files were not run again.
+- **The fall in lists with fences, from 116,000 to 85,000, did not recur.** The two are now level.
+- **Nor did the wait of 2.3 s, and its cause is still not known.** In nine runs flat out, the longest was 0.9 s. The log makes plain payouts wait once its writers are 196,608 decisions behind, which a stall of under 2 s in the disk or a seal would bring about.
+  That is a guess, so the log now says when it happens. It did not in the last three runs.

@@ -67,3 +67,23 @@ so the middle of the queue waited until all of it was gone. It now keeps the ord
 
 Across sites that queue hardly moved. A payout held the log's door until its claim was granted, about 110 ms, and a new leader's door aims at 80 ms until it has learnt better. By reading, it first shrinks to its least, which passes 1,000 a second.
 Where the quorum is far, and claims take no longer than their distance explains, a payout now leaves the door once it is logged.
+
+Those two changes, the returning leader and the 0.3 s were measured only together. A lost site fell from 7.05 s to 1.75, and a freeze from 1.48 s to 1.28.
+
+## Each row against its floor
+
+The goal was 1 s and no refusal for one node or site, 4 s for a group's restart, and 5 s for everything. Times are in seconds.
+
+| Row | Floor | Worst | The rest |
+| --- | --- | --- | --- |
+| Frozen log leader | 0.30 to elect, and one round | 1.28, **missed** | A successor that had led before took 0.47 to 0.52, and one that had not 1.16 and 1.28. No stage took over 0.29, so it is the engine's queue before cold code. No warm-up practises repeats. |
+| Frozen ledger leader | 0.30, and one round | 0.46, against the 0.4 of the last release, which was not run beside it | A claim took 0.37 to 0.42. The 0.1 after the election was not traced. |
+| Frozen gateway | 0.35 to notice, and one enquiry | 0.69, met | Look-ups queued for up to 0.16, and 7,000 receipts were presented again. |
+| Lost site | 0.39 to elect; for a claim that was never sent, 0.3 more and about eight round trips | 1.75 and 2.00, **missed** | Most of what was in flight took 0.8 to 1.3. Unsent claims lay for 1.0 to 1.3 after the election. Three trials of eight were answered `overloaded`, which was not traced. |
+| Slow disk or processor | 0.4 to 0.5 to hand over | 0.69, met | Payouts go on meanwhile. |
+| Slow link | 0.55 to decide, and 0.2 for the word to arrive | 0.90 for the ledger; 2.39 for the log, **missed** | The old leader took up to 1.1 to have a payout logged and 0.8 to reach a gateway. Taking the queue back did not lower the worst, which was 2.30 before. |
+| Gateways or ledger restart | [a start](short-restarts.md) | 2.47 and 2.77, met | The backlog cleared at once. |
+| Log restarts | a start | 6.68, **missed** | Payouts that were due over six seconds all ended at about 6.5. Logging took up to 1.4 and repeats 0.9, on cold code. |
+| Everything restarts | after a real loss of power, the 12 that [a lane waits for a copy of itself](../docs/log.md), on which safety rests | 14.01, **missed** | Twenty-two processes started on one machine. Whether that wait applied here was not checked. |
+
+The 330 s of faults on one site brought no election or hand-over without a fault. Thirty minutes on noisy machines were not run.

@@ -115,6 +115,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [cost-of-waking](cost-of-waking.md) | Rounds, idling and lanes cost by their wake-ups, and the p99 is the collector's. |
 | [plain-payouts](plain-payouts.md) | A short way through the log that can only say yes. |
 | [batches-at-the-gateway](batches-at-the-gateway.md) | One claim for a run, answering before recording, and what rides on the ledger's rounds. |
+| [quiet-board](quiet-board.md) | Fewer wake-ups on a calm board, and fewer syncs at the sandbox bank. |
 | [one-owner-of-outcomes](one-owner-of-outcomes.md) | The ledger appends numbered facts, and the book follows them by one cursor. |
 | [http-on-netty](http-on-netty.md) | The server uses Netty's frame listener, and reads a busy connection once a beat. |
 | [pushing-back](pushing-back.md) | A caller's HTTP/2 window follows how long its payouts stay in the log. |

@@ -770,10 +770,11 @@ Each run offered 200 decisions a second, without `--timed`, on 7 cores that othe
 | `brakes` | 88103 | 9a961564 | **Failed.** [Every gateway halted](bugs/cancelling-a-paid-public-part-halts-gateways.md). No other promise was broken. |
 | `brakes` | 88103 | f05293f9 | **Failed** promise 8, with six missed seals. No gateway halted, and no other promise was broken. |
 | `short` | 88105 | 05ae8f99 | Passed. |
+| `brakes`, on 16 cores of its own | 88103 | 1f6666b9 | Passed. |
 
-**`brakes` has never passed whole.** Its second run shared the machine with the whole CI, at a load average near 190. Killed log nodes took up to 25 s to listen and 8 s more to serve, so the lane
+**`brakes` has passed only on cores of its own,** with no change to the product since it failed. Its second run shared the machine with the whole CI, at a load average near 190. Killed log nodes took up to 25 s to listen and 8 s more to serve, so the lane
 twice had no quorum for about 35 s. The judge excuses only the outage that it caused, which ends when it starts the process. That the lack of processors alone made the starts slow is an inference:
-the same faults cost no seal in the first run, and the plan was not run on quiet cores.
+the same faults cost no seal in the first run or the last. The README lists it as a known issue.
 
 The check restores no whole group from a backup, so a script did that at 9a961564, with no load, on two lanes and two shards of one replica each. It compared the answers with the banks' list, and found no breach.
 

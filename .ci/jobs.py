@@ -87,7 +87,7 @@ def checks(wanted: Callable[[str], bool]) -> list[Job]:
 
 
 def _lints() -> list[Job]:
-    python = ".ci board/model promisecheck examples scripts/cost-of-a-payment scripts/restart-figures"
+    python = ".ci board/model promisecheck realday examples scripts/cost-of-a-payment scripts/restart-figures"
     return [
         # A module that stopped at a warning would hide those above it, so the warnings are read here.
         # They are printed only when a class is compiled, so no earlier class may be left.
@@ -118,7 +118,7 @@ def _lints() -> list[Job]:
             "lint.python-types",
             "mypy --strict .ci/*.py board/model examples/python/engine.py scripts/cost-of-a-payment"
             " && mypy --strict scripts/restart-figures"
-            " && mypy --config-file promisecheck/pyproject.toml -p promisecheck",
+            " && mypy --config-file promisecheck/pyproject.toml -p promisecheck -p realday",
         ),
         Job("lint.web", "cd web && npm run lint", needs=("build.npm",)),
         Job(
@@ -136,6 +136,7 @@ def _other_tests() -> list[Job]:
         Job("board-model", "python3 board/model/forks.py"),
         Job("ci.unit", "python3 -m unittest discover -s .ci"),
         Job("promisecheck.unit", "python3 -m unittest discover -s promisecheck/tests -t ."),
+        Job("realday.unit", "python3 -m unittest discover -s realday/tests -t ."),
         Job(
             "promisecheck.short",
             'promisecheck/run local short --rate 200 --seed 1 --port "$PORT" --out "$OUT/runs"',

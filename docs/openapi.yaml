@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tallyway
-  version: 0.2.0
+  version: 0.3.0
   description: >-
     Every HTTP route of every node. An operation's tags name the roles that serve it, and
     trust.json gives each node's address. api.md has the conventions, and formats.md the encoded
@@ -164,7 +164,7 @@ paths:
       operationId: resumePayouts
       tags: [engine, log]
       summary: Pay what waits for a person and was never sent
-      description: Give either `ids` or `bank`. It is safe to repeat.
+      description: Give either `ids` or `bank`. It is safe to repeat. What is over a limit needs another caller than its sender, who gets 403 `own_payout` if nothing else is resumed.
       security: [log: []]
       requestBody:
         required: true
@@ -802,8 +802,8 @@ paths:
       tags: [gateway]
       summary: Every change to what came back of one lane's payments, from a cursor on
       description: >-
-        A return, a further part and an undo are each a change. So is a payment that its bank has settled after it was rejected,
-        freed or cancelled, or one that is found executed after a rollback; both read `paid`. Those of one payment come in order, with rising numbers.
+        A return, a further part and an undo are each a change. Other changes are a payment that its bank has settled after it was rejected,
+        freed or cancelled, and one that is found executed after a rollback; both read `paid`. Those of one payment come in order, with rising numbers.
         A ledger shard that is out of reach keeps its place in the cursor, and the answer is 503 only if all are.
       security: [gateway: []]
       parameters:
@@ -1339,7 +1339,7 @@ paths:
       operationId: postGroupRecover
       tags: [board, log, ledger]
       summary: Say whom this node waits for, or stop waiting
-      description: Forcing can lose confirmed data. Read replication.md first.
+      description: Forcing can lose confirmed data. Read operating/replicas.md first.
       security: [admin: []]
       requestBody:
         required: true
@@ -1804,6 +1804,7 @@ components:
         receipt: {type: string}
         asked: {type: boolean, description: Whether the log was asked to pay it.}
         expected_at_ms: {type: integer, description: "When it should leave, if it waits its turn at a bank that is taking others."}
+        delayed_by: {enum: [bank_frozen, bank_down], description: "Present while it is unsent and its bank can be given nothing."}
         needs_person: {type: boolean}
         reason: {$ref: "#/components/schemas/WaitReason"}
         bank_code: {$ref: "#/components/schemas/PayoutBankCode"}
@@ -1867,7 +1868,7 @@ components:
       properties:
         results: {type: array, items: {$ref: "#/components/schemas/DecisionResult"}}
     DecisionResult:
-      description: "`issued` has the lane, slot, window and receipt. log.md explains each reason."
+      description: "`issued` has the lane, slot, window and receipt. api.md explains each reason."
       type: object
       required: [status]
       properties:

@@ -41,6 +41,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [http-and-peer-transport](http-and-peer-transport.md) | One loop from socket to core, and Netty's client measured against Vert.x's. |
 | [public-shares](public-shares.md) | Each caller has a share of a node, and gateways and watches have their own. |
 | [reading-the-libraries](reading-the-libraries.md) | The faults found by holding the product's assumptions against its libraries and standards. |
+| [outside-assumptions-of-0.3.0](outside-assumptions-of-0.3.0.md) | S3, Netty, the JDK's cache, RocksDB, Parquet and Stripe's reversals: ten assumptions that were wrong. |
 | [slow-is-not-dead](slow-is-not-dead.md) | A slow voter says that its vote is coming, and nothing else takes a slow disk for a dead one. |
 | [restart-evidence](restart-evidence.md) | Restarts use a note of the log's end, stray frames, answered roll calls, the board's record of members, and digests of state. |
 | [memory-snapshots](memory-snapshots.md) | Loops read VMClock's generation counter before each task; Linux shows no other. |
@@ -57,6 +58,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [orderly-stop](orderly-stop.md) | A replica says that it is leaving before it asks who stays, and a lane seals before it loses its quorum. |
 | [dates-and-foundings](dates-and-foundings.md) | Each party checks a block's date and foundings against what it has heard itself. |
 | [upgrading-together](upgrading-together.md) | The log, the ledger and the gateways refuse older peers, and upgrade in one short pause. |
+| [upgrade-to-0.3.0](upgrade-to-0.3.0.md) | Deployments of all three earlier releases reach 0.3.0 by the changelog. Totals lack the decisions of 0.1.0. |
 | [cloned-lane](cloned-lane.md) | The board decides which of two copies of a lane may work. |
 | [id-index](id-index.md) | An id is looked up before its command is replicated, and not in the state machine. |
 | [adding-lanes](adding-lanes.md) | An old lane cedes ids first and is copied afterwards, measured against moving partitions and against a filter. |
@@ -129,6 +131,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [object-stores](object-stores.md) | When a local copy may go, and how a read gets past a failing store. |
 | [seeded-log](seeded-log.md) | A complete old log that needs no disk for its objects, and what it measured |
 | [a-billion-decisions](a-billion-decisions.md) | A preload on all cores, the cold statement's three waits, cache misses in the counts, and the old log's missed goals |
+| [stalls-on-an-old-log](stalls-on-an-old-log.md) | Fresh memory, a flood that every node answered, and each goal of the old log with its figures |
 | [ids-at-any-age](ids-at-any-age.md) | Tiers of fingerprints against a hash file and RocksDB, at 2 billion ids. |
 | [counts-log-and-sweep](counts-log-and-sweep.md) | Changes to the counts go to a short log, and an even sweep stores them. |
 | [backing-up-a-running-node](backing-up-a-running-node.md) | A backup is what a power cut could have left. |
@@ -157,9 +160,12 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [a-first-reading](a-first-reading.md) | Where a reader who had never seen the project went wrong, and what was mended. |
 | [simulator](simulator.md) | The real cores under seeded faults: the bugs found, and the planted ones caught. |
 | [promise-check](promise-check.md) | A judge that sees only what clients see, and its runs. |
+| [promises-of-0.3.0](promises-of-0.3.0.md) | Each promise with its test and result, and what was not tested. |
 | [changed-tests](changed-tests.md) | A second reading of each test that a fix changed, and the checks that were put back. |
 | [quick-ci](quick-ci.md) | One build, and jobs side by side on cores and ports of their own. |
 | [separate-machines](separate-machines.md) | Faults, power loss and scale-out on separate machines: every run, and the goals missed. |
+| [real-day](real-day.md) | The whole day at once, and the questions that only more machines answer. |
+| [figures-of-earlier-builds](figures-of-earlier-builds.md) | Timings that have not been taken again on release 0.3.0. |
 | [catching-up](catching-up.md) | Copies share a result, followers wait for a busy leader, and nodes warm up over sockets. |
 | [scale](scale.md) | A billion leaves on one disk, what 300 gateways broke, and three tries at the whole hour. |
 | [crooked-log](crooked-log.md) | The cheating log wraps the real one, which holds no cheat. |

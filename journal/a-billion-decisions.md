@@ -50,7 +50,9 @@ Not built: keeping every bucket in the heap. It would end a read that is a tenth
 - **1 TB on a node.** It stays 1.8. The fingerprints alone take 0.9, half of it for the number of each id's block. Dropping that needs an exact index that is sorted by hash, and so rewritten in stores that never delete. Compressing the anchors would save about 0.1, and was not tried.
 - **A new watch on many cores.** Downloads, checks, fetches and large buckets' hashes are spread out, but each window's tree is still hashed in turn. The one run, of 63,000 decisions a second, was before most of that, with 6,667 accounts and a disturbed host.
 
-## Payments waited on the largest log, and the cause is not known
+## Payments waited on the largest log
+
+[A later entry](stalls-on-an-old-log.md) has the causes. These were the guesses.
 
 In lists they waited up to 23 s. Beside 200,000 demands in two minutes, 70,278 of 1,080,000 were unfinished after a minute.
 
@@ -61,4 +63,4 @@ In lists they waited up to 23 s. Beside 200,000 demands in two minutes, 70,278 o
 | A queue that payments share with demands | The log answers demands on a thread of their own. On that small cluster, 5,000 demands took four minutes, and no payment in their first 25 s took over 2.4 s. |
 | The test store fills the processors | It took 4 ms a demand there, far less than the nodes. It may make a window up to seven times on a large log. |
 
-Every replica and watch fetches and answers every demand, so that flood was 1.4 million requests to the store, at 30 times the design's rate. Next, spread it over its hour, and profile the leader.
+Every replica and watch fetches and answers every demand, so that flood was 1.4 million requests to the store, at 30 times the design's rate.

@@ -122,3 +122,7 @@ Two gateways shared one local directory, on 8 cores of a busy machine. One run e
 | 60,000 in lists of 50, each list to both gateways, through 6 kills and 2 freezes of 7 s | 63, from about 1,200 parts | 0 | 0 |
 
 In the second run 150 payments reached no file. None was in a released one, so they are the claims that a kill leaves to a person, as before.
+
+## SEPA Instant is off by default
+
+`sepa_instant` asks the bank to credit each transfer at once. A gateway cannot find out whether the contract allows that, or what it costs, so a person must say. It was never tried against a real bank.

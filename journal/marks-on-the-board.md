@@ -12,7 +12,7 @@
 
 The earlier entry ruled the board out because every grant would wait for a block. That was a wrong guess about what the board is needed for. It need not see each grant. It only has to bound how much a rollback can hide.
 
-The behaviour is in [docs/payments.md](../docs/payments.md#an-old-ledger-grants-nothing). The options below were compared by reasoning, unless a figure is given.
+The behaviour is in [ledger/README.md](../ledger/README.md#an-old-ledger-grants-nothing). The options below were compared by reasoning, unless a figure is given.
 
 ## Who may write a mark
 

@@ -56,7 +56,7 @@ No name that the first release's manual shows to programs changed.
 - **A false age.** `age_ms` was believed to be true in every list, since only overdue claims are listed. That overlooked
   `doubts --at-bank`, which lists claims that a gateway still attends, and gave each an age of exactly 2,000. A test first showed 2,000 for a claim of 4.3 s.
 - **MicroRaft's part is smaller than it sounds.** It runs elections and matches a follower's log. The engine counts majorities and rules on
-  changes of members. Each behaviour that is relied on now has a test, and [the manual](../docs/replication.md#what-microraft-does) has the table.
+  changes of members. Each behaviour that is relied on now has a test, and [the manual](../replication/README.md#what-microraft-does) has the table.
   Tests of behaviour alone would pass an upgrade that changed something nobody had thought to list, so one more test fails on any other version. The same goes for Vert.x.
 - **In a test, MicroRaft swallows even the halt** that its swallowed failures cause. A node's process ends before that, so the test watches the log.
 - **Three decoders were never fuzzed to their end.** A signed amendment holds the hash of one of its fields, which no mutation hits on. The fuzzer now starts from a sound one.

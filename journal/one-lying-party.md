@@ -9,7 +9,7 @@ the simulator a follower did each of these to the first release:
 | sent a `Jump`, and offered an invented state | The others signed it. Twelve seals and three convictions vanished. |
 | appended the byte `0x02` | The other six halted, and halted again after a restart. |
 
-What was built is in [docs/board-agreement.md](../docs/board-agreement.md).
+What was built is in [board/agreement.md](../board/agreement.md).
 
 ## Guard Raft, or leave it
 
@@ -146,7 +146,7 @@ changing of nodes for status reads and for the oldest demands has no test that f
 ## What it cost
 
 One run each, with every node on the same 8 cores of a busy 32-core machine (load 70 to 130). `experiments/board-defences/confirmation.py` timed
-about 90 blocks for each figure in [the manual](../docs/board-agreement.md#what-it-costs), on an otherwise idle cluster.
+about 90 blocks for each figure in [the manual](../board/agreement.md#what-it-costs), on an otherwise idle cluster.
 
 `scale flood --kill` on a log of 4 million leaves had all 200,000 demands answered in 244 s, at 17.8 writes a second. Three board nodes
 and a log replica were killed halfway, and that caused the run's only change of leader.

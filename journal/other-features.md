@@ -2,7 +2,7 @@
 
 **Problem.** Only the single payment had been tuned. A cold statement of 1,001 entries took 1.1 s, and
 the other features had never been timed side by side. `scripts/time-features` now does that, and
-[performance.md](../docs/performance.md#other-features) has its figures. Runs here alternate old and new on
+[Figures of earlier builds](figures-of-earlier-builds.md#other-features) has its figures. Runs here alternate old and new on
 four cores of a shared machine, which also ran the cluster.
 
 ## Statements

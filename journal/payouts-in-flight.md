@@ -84,6 +84,6 @@ The goal was 1 s and no refusal for one node or site, 4 s for a group's restart,
 | Slow link | 0.55 to decide, and 0.2 for the word to arrive | 0.90 for the ledger; 2.39 for the log, **missed** | The old leader took up to 1.1 to have a payout logged and 0.8 to reach a gateway. Taking the queue back did not lower the worst, which was 2.30 before. |
 | Gateways or ledger restart | [a start](short-restarts.md) | 2.47 and 2.77, met | The backlog cleared at once. |
 | Log restarts | a start | 6.68, **missed** | Payouts that were due over six seconds all ended at about 6.5. Logging took up to 1.4 and repeats 0.9, on cold code. |
-| Everything restarts | after a real loss of power, the 12 that [a lane waits for a copy of itself](../docs/log.md), on which safety rests | 14.01, **missed** | Twenty-two processes started on one machine. Whether that wait applied here was not checked. |
+| Everything restarts | after a real loss of power, the 12 that [a lane waits for a copy of itself](../log/README.md), on which safety rests | 14.01, **missed** | Twenty-two processes started on one machine. Whether that wait applied here was not checked. |
 
 The 330 s of faults on one site brought no election or hand-over without a fault. Thirty minutes on noisy machines were not run.

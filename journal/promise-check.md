@@ -1,7 +1,7 @@
 # The black-box promise check
 
 The check was written from the manual, `--help` and the running product, without reading any Java or
-TypeScript. [docs/promise-check.md](../docs/promise-check.md) lists the promises and how each is judged.
+TypeScript. [promisecheck/README.md](../promisecheck/README.md) lists the promises and how each is judged.
 The verifier, written from `docs/formats.md` alone, accepted the live cluster's bytes at its first run.
 
 ## Choices
@@ -448,7 +448,7 @@ The rows marked "not repeated" predate bcfddd0, which changed when the election 
 Waits are judged only with `--timed`, and only during a fault. That run's cold start cost 2.0 s. On 16 cores, the start's backlog
 lasted into the first fault of `cuts` and of `pauses`, where payments waited 1.9 and 2.1 s.
 
-The check does not overload a cluster. On bcfddd0, [`bench`](../docs/bench.md) offered 150,000 a second for 60 s, while the ledger's leader
+The check does not overload a cluster. On bcfddd0, [`bench`](../sandbox/bench.md) offered 150,000 a second for 60 s, while the ledger's leader
 was killed and the log's frozen for 1 s. It paid 144,000 a second and finished all 9 million decisions, of which 2.7 million were
 first told `overloaded`. The longest wait was 26 s, or 27 s for a hold. No answer was wrong, and nobody was slashed.
 

@@ -54,13 +54,29 @@ Turning Parquet's statistics off gained 0.2 µs, and was undone. Parquet's libra
 
 ## A search right after a payout
 
-At first a search answered from an index up to 250 ms old, and lacked a payout that had just been acknowledged in 503 of 613 tries. It now waits up to 50 ms for a new read of each lane, and says how far it goes.
+At first a search answered from an index up to 250 ms old, and lacked a payout that had just been acknowledged in 503 of 613 tries. It now waits up to 50 ms for a new read of each lane, and says how far it goes, [by the lanes' own time](bugs/search-claims-more-than-it-has.md).
 Reads are at least 10 ms apart, which is now most of a search's time.
 
 ## What was missed
 
-The one run with 100 million payouts, on 32 cores, was stopped after 520 s, and its output was lost with it. The guess had been that eight lanes would fill the index in about three minutes.
+The first run with 100 million payouts, on 32 cores, was stopped after 520 s, and its output was lost with it. The guess had been that eight lanes would fill the index in about three minutes.
 
 A run with 40 million on three busy cores suggests why not. It took 440 s, at 20.7 µs each, and had 6.9 GB on disk before its merges were done. RocksDB slowed its writers at 20 files on level 0.
 Every flush spans all lanes and tables, and merges run at the lowest priority. So 55,000 a second takes about 1.1 cores at that size, and at 90,000 a second a rebuild of 13 months of the design load would take two days.
 A column family for the terms, so that the tables that only grow are never merged again, is the next thing to try.
+
+## At 100 million
+
+The second try kept the filled index between runs. Filling took 639 s at 33.6 µs each, with RocksDB again slowing its writers, so the first run had simply been stopped too soon. [The module's page](../records/README.md#speed) has every figure.
+
+| Goal | Result, in two runs on 32 cores |
+| --- | --- |
+| A search's p99 under 100 ms | 65 and 73 ms from the library; 83 and 114 ms by HTTP, which was timed first and so on cold code. Among 20,000 the medians are nearly the same, so the wait for a fresh read is most of it. |
+| A month's totals under 2 s | Met: medians under 0.1 s, and 0.8 s as a command beside traffic. |
+| At most 5 s behind at 55,000 a second | **Missed.** With that rate on one lane, and an export running, each series of searches ended in a 503. |
+| A day of 40 million exported in 5 minutes | **Not shown.** The runs' time ran out about three and four minutes into it, and the progress was not kept. Three cores gave 172,000 rows a second, or 7.8 minutes. |
+
+The worst gap is the third, and it is not fixed. The likely cause, which was not profiled: a lane's one thread fetches a page and then indexes it, in turn, and indexing alone costs about 20 µs where 55,000 a second leaves 18.
+The next things to try are to fetch the next page meanwhile, and to write the terms on another thread. In a short profile of an export, about half of the index's samples were in parsing each stored decision and encoding it again, so it should copy those bytes.
+
+A wrong guess in planning the runs: that an export would take three minutes on 32 cores. They should have been fewer and longer.

@@ -1,6 +1,6 @@
 # Resuming after a restart
 
-The rule is in [docs/replication.md](../docs/replication.md#the-safe-restart). This is why it has a third way in.
+The rule is in [replication/README.md](../replication/README.md#the-safe-restart). This is why it has a third way in.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The safe restart, and catching up
 
-The rule is in [docs/replication.md](../docs/replication.md). `SafeRestart` holds it with no I/O, and the
+The rule is in [replication/README.md](../replication/README.md). `SafeRestart` holds it with no I/O, and the
 engine only filters votes and marks acknowledgements. The rule was first checked in a small model of Raft.
 This entry records what that model left out: snapshots, pre-vote, changes of members, and second copies.
 

@@ -41,7 +41,7 @@ It is one HTTP/2 request for each signed batch, on a route that only the log's t
 
 ## The claim
 
-A claim for a run has the signed header, a bitmap, and each slot's leaf, bank and attempt. The ledger applies `LedgerRule.claim` to each slot, so [the argument](../docs/at-most-once.md) does not change. It keeps the run's
+A claim for a run has the signed header, a bitmap, and each slot's leaf, bank and attempt. The ledger applies `LedgerRule.claim` to each slot, so [the argument](../spend/README.md) does not change. It keeps the run's
 bytes once, with enough hashes to rebuild any claimed receipt's public part, until a watch has checked the run against the seal. So no evidence is lost. A lone receipt is a run of one.
 
 ## Outcomes

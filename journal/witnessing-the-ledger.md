@@ -6,7 +6,7 @@ Stop a cluster, copy the three ledger folders, pay 100 receipts, stop it, and pu
 again, and `status` saw nothing wrong. The safe restart protects against a minority of old disks, and the founding id against
 empty ones. A whole group that is old agrees with itself, so the evidence has to lie outside it.
 
-The behaviour is in [docs/payments.md](../docs/payments.md#an-old-ledger-grants-nothing). The board has since become [a second holder of marks](marks-on-the-board.md).
+The behaviour is in [ledger/README.md](../ledger/README.md#an-old-ledger-grants-nothing). The board has since become [a second holder of marks](marks-on-the-board.md).
 
 ## Who witnesses
 

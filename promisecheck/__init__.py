@@ -1,1 +1,1 @@
-"""A black-box check of Tallyway's promises. See docs/promise-check.md."""
+"""A black-box check of Tallyway's promises. See promisecheck/README.md."""

@@ -41,7 +41,7 @@ def _parser() -> argparse.ArgumentParser:
         "--port", type=int, default=16000, help="the cluster uses 1,000 ports from here (16000)"
     )
 
-    parser = argparse.ArgumentParser(prog="promisecheck/run", description="See docs/promise-check.md.")
+    parser = argparse.ArgumentParser(prog="promisecheck/run", description="See promisecheck/README.md.")
     commands = parser.add_subparsers(required=True)
     local = commands.add_parser("local", parents=[load, here, timed], help="the whole check, on this machine")
     local.add_argument(
@@ -56,6 +56,7 @@ def _parser() -> argparse.ArgumentParser:
     local.add_argument(
         "--from", dest="old", type=Path, help="for upgrade and growth: the older release's tallyway command"
     )
+    local.add_argument("--office", action="store_true", help="add the back office and an index to each plan")
     for size in SIZES:
         local.add_argument(f"--{size}", type=int, help="in place of the plan's own")
     local.set_defaults(run=_local)
@@ -67,6 +68,7 @@ def _parser() -> argparse.ArgumentParser:
     drive.add_argument("--pay-anew", action="store_true", help="add the engine that pays anew")
     drive.add_argument("--name-seals", action="store_true", help="add demands that name a seal")
     drive.add_argument("--brakes", action="store_true", help="add the engine that races limits and approvals")
+    drive.add_argument("--office", action="store_true", help="add the back office, which needs an index")
     drive.set_defaults(run=_drive)
     collect = commands.add_parser("collect", parents=[record, cluster], help="fetch the histories afterwards")
     collect.add_argument("--patience", type=float, default=180, help="seconds for a node to catch up (180)")
@@ -84,7 +86,7 @@ def _local(args: argparse.Namespace) -> bool:
     failed = []
     for plan in [plan_named(name, args.seed, args.trials) for name in args.plans]:
         shaped, directory = (
-            replace(plan, shape=replace(plan.shape, **sizes)),
+            replace(plan.with_office() if args.office else plan, shape=replace(plan.shape, **sizes)),
             out / f"{plan.name}-{args.seed}",
         )
         old = args.old and args.old.resolve()
@@ -114,7 +116,7 @@ def _drive(args: argparse.Namespace) -> bool:
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     load = Load(Deployment(args.dir), args.launcher, args.record, args.rate, args.seed, args.pay_anew)
-    load = replace(load, names_seals=args.name_seals, brakes=args.brakes)
+    load = replace(load, names_seals=args.name_seals, brakes=args.brakes, office=args.office)
     with load.running([]):
         print(f"The load is on, with seed {args.seed}.", flush=True)
         stop.wait(args.seconds)

@@ -5,6 +5,7 @@ import json
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlsplit
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -102,9 +103,24 @@ class Deployment(Trust):
         usual = {"kinds": "pay,hold,clawback", "fences": "true", "never_resent": "true"}
         self.set_bank_adapter(banks, "http", usual | options)
 
-    def banks_with_adapter(self, adapter: str) -> set[str]:
-        settings = json.loads((self.settings_dir(self.role("gateway")[0]) / "node.json").read_text())
-        return {bank["name"] for bank in settings["banks"] if bank["adapter"] == adapter}
+    def _bank_settings(self) -> list[dict[str, Any]]:
+        return list(
+            json.loads((self.settings_dir(self.role("gateway")[0]) / "node.json").read_text())["banks"]
+        )
+
+    def banks_with_keys(self) -> set[str]:
+        return {bank["name"] for bank in self._bank_settings() if bank["adapter"].endswith("_keys")}
+
+    def banks_that_take(self, kinds: str | None) -> list[str]:
+        """By their option `kinds`. A sandbox bank without one takes every kind."""
+        return [bank["name"] for bank in self._bank_settings() if bank["options"].get("kinds") == kinds]
+
+    def carry_only_payments(self, name: str) -> None:
+        """By a real adapter, since the sandbox's own take every kind."""
+        if name in self.banks_with_keys():
+            self.set_bank_adapter([name], "http_keys", {"kinds": "pay"})
+        else:
+            self.set_bank_options([name], kinds="pay")
 
     def set_bank_adapter(self, banks: list[str], adapter: str, options: dict[str, str]) -> None:
         """An option may hold `{gateway}`, for each gateway's own name."""

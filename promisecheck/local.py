@@ -101,11 +101,13 @@ class LocalRun:
             use_keys(deployment, deployment.banks)
         if "kill-when-full" in actions:
             mix_contracts(deployment)
-        if actions & {"payday", "bulk-payday"}:
+        if actions & {"payday", "bulk-payday", "long-queue"}:
             limit_last_bank(deployment, limit_for(self.rate, deployment.banks))
         if "unlimited-payday" in actions:
             use_keys(deployment, deployment.banks[-1:])
-        if actions & {"overdue", "oversleep"}:
+        if "office" in actions:
+            deployment.carry_only_payments(deployment.banks[1])
+        if actions & {"overdue", "oversleep", "long-freeze", "long-queue"}:
             shorten_age_limit(deployment)
         if "use-stores" in actions:
             open_stores(cluster)
@@ -120,6 +122,7 @@ class LocalRun:
             naming = "name-seals" in actions
             load = Load(deployment, first_launcher, record, self.rate, self.seed, anew, hastily, naming)
             load = replace(load, brakes="brakes" in actions, races="rivals" in actions)
+            load = replace(load, office="office" in actions)
             with load.running(twins):
                 self._inject(cluster, isolation, line, record)
             collect_ending(

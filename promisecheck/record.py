@@ -185,6 +185,16 @@ class Record:
         return self.directory / "payroll.jsonl.gz"
 
     @property
+    def office(self) -> Path:
+        """The same for the back office."""
+        return self.directory / "office.jsonl.gz"
+
+    @property
+    def books(self) -> Path:
+        """The index's whole export at the end, in a run with a back office."""
+        return self.directory / "books.jsonl.gz"
+
+    @property
     def old_release(self) -> Path:
         """Exists while some node may still run an older release. It tells the clients so."""
         return self.directory / "old-release"
@@ -200,7 +210,7 @@ class Record:
 
     def clear_ending(self) -> None:
         """Tapes only append, so this goes before the histories are collected again."""
-        for path in (self.ending, *self.directory.glob("transfers-*")):
+        for path in (self.ending, self.books, *self.directory.glob("transfers-*")):
             path.unlink(missing_ok=True)
 
     def statements(self, client: int) -> Path:
@@ -237,6 +247,7 @@ class Run:
     keyed_banks: list[str]
     names_seals: bool = False
     """Whether the first client also files demands that name a seal."""
+    only_paying_banks: list[str] = field(default_factory=list)
 
     def save(self, record: Record) -> None:
         record.run.write_text(json.dumps(vars(self), indent=1))
@@ -249,6 +260,10 @@ class Run:
     def employer(self) -> int:
         """The number in the ids of the engine that pays anew. Its tapes come after the clients'."""
         return self.clients
+
+    @property
+    def office(self) -> int:
+        return self.clients + 1
 
     def decision_id(self, client: int, serial: int | str) -> str:
         return f"{self.name}-{client}-{serial}"

@@ -108,7 +108,7 @@ def main() -> None:
         )
         if (unsplit == 0) != (rule == AS_BUILT):
             raise SystemExit(
-                f"That is not what docs/board-agreement.md relies on for: {rule.name}"
+                f"That is not what board/agreement.md relies on for: {rule.name}"
             )
 
 

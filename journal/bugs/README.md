@@ -9,12 +9,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [accepted-after-rejected-is-silent](accepted-after-rejected-is-silent.md) | Nobody heard when a file bank accepted a transfer that had been called unpaid |
 | [accepted-after-unfunded-is-sent-again](accepted-after-unfunded-is-sent-again.md) | A transfer that its bank accepted after a shortage was sent again |
 | [account-without-its-zeros-is-paid](account-without-its-zeros-is-paid.md) | An account that had lost its leading zeros was paid |
+| [added-lane-reopens-a-period](added-lane-reopens-a-period.md) | An added lane could put rows into a closed period |
 | [added-voter-unknown-to-followers](added-voter-unknown-to-followers.md) | `member add` gave a vote to a node that the followers could not reach |
-| [amounts-unencrypted-on-the-logs-disks](amounts-unencrypted-on-the-logs-disks.md) | Every amount lay unencrypted in the lane's Raft log |
+| [amounts-unencrypted-on-the-logs-disks](amounts-unencrypted-on-the-logs-disks.md) | Amounts and sums lay unencrypted on a log node's disks |
 | [backup-from-before-rollback-pays-twice](backup-from-before-rollback-pays-twice.md) | A replica from before a rollback joined its shard with other contents, and paid twice |
 | [backup-of-010-pays-twice-beside-empty-watches](backup-of-010-pays-twice-beside-empty-watches.md) | A ledger restored from backups of 0.1.0 paid again beside watches that had lost their marks |
 | [backup-of-020-revives-undone-return](backup-of-020-revives-undone-return.md) | A return that was undone after the upgrade came back with a backup of 0.2.0 |
 | [backup-through-link-is-empty](backup-through-link-is-empty.md) | `backup` of a linked data directory copied nothing and succeeded |
+| [bank-options-were-ignored](bank-options-were-ignored.md) | A bank was sent kinds that its `kinds` left out |
 | [bank-settings-were-guessed](bank-settings-were-guessed.md) | Three things about a bank were guessed |
 | [bar-hands-out-followers-receipt](bar-hands-out-followers-receipt.md) | After a resumption, a look-up gave the whole receipt of a claw-back that had never been sent |
 | [batch-entry-is-called-unbacked](batch-entry-is-called-unbacked.md) | A gateway's own file, booked as one sum, was called unbacked |
@@ -27,6 +29,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [board-health-under-slow-callers](board-health-under-slow-callers.md) | A board node once answered `/health` with 503 under a crowd |
 | [board-party-exhausts-watch-heap](board-party-exhausts-watch-heap.md) | One board party's endless answers halted every watch |
 | [booked-rows-are-passed-over](booked-rows-are-passed-over.md) | `reconcile` passed over rows that had moved money |
+| [busy-leader-hands-over](busy-leader-hands-over.md) | A busy leader handed over to a colder replica, again and again |
 | [busy-node-accepts-no-connection](busy-node-accepts-no-connection.md) | A busy node took no new connection in time |
 | [camt-balances-unchecked](camt-balances-unchecked.md) | `reconcile` passed a camt whose balances showed that a debit was left out |
 | [camt-parser-exception](camt-parser-exception.md) | A DOCTYPE with a rare character crashed `reconcile` |
@@ -53,6 +56,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [check-stripe-short-currency](check-stripe-short-currency.md) | One payout that could not be funded stalled its whole bank |
 | [check-unicode-id](check-unicode-id.md) | One id, composed and decomposed, was paid twice |
 | [check-zipped-statement](check-zipped-statement.md) | A ZIP archive was called "not UTF-8 text" |
+| [class-cache-ran-other-code](class-cache-ran-other-code.md) | A class cache could run old, damaged or unfit code |
 | [clawback-exceeds-its-ref](clawback-exceeds-its-ref.md) | A claw-back could take more than the payment that it named |
 | [clawback-follows-unheard-return](clawback-follows-unheard-return.md) | A claw-back could follow a returned payment while the ledger was silent |
 | [clawback-leaves-after-return](clawback-leaves-after-return.md) | A claw-back left up to 25 s after its payment was recorded as returned |
@@ -112,6 +116,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [failed-fetch-shown-as-gap](failed-fetch-shown-as-gap.md) | A lost connection was shown as missing decisions |
 | [false-count-takes-every-bond](false-count-takes-every-bond.md) | One false count, voided receipt or missing entry forfeited each later bond |
 | [far-leader-on-one-machine](far-leader-on-one-machine.md) | Leaders changed needlessly on a starved machine |
+| [fast-clock-dates-rows-ahead](fast-clock-dates-rows-ahead.md) | One fast clock dated rows in the future |
 | [fast-clock-withdraws-every-file](fast-clock-withdraws-every-file.md) | A gateway with a fast clock withdrew every other's file |
 | [fee-line-is-called-a-repeat](fee-line-is-called-a-repeat.md) | A fee that quoted a payment's reference was called a repeat |
 | [feed-cursor-refused-after-restart](feed-cursor-refused-after-restart.md) | A true feed cursor got 400 after a restart |
@@ -121,6 +126,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [fetch-gives-a-file-under-a-freeze](fetch-gives-a-file-under-a-freeze.md) | `fetch` gave a frozen bank's file to the transport |
 | [fetch-stops-short-in-silence](fetch-stops-short-in-silence.md) | While the board was down, `amend fetch` gave a part of the amendments as all of them |
 | [file-lacks-what-its-bank-needs](file-lacks-what-its-bank-needs.md) | Files left without what their bank needs |
+| [file-outlasts-the-shortest-wait](file-outlasts-the-shortest-wait.md) | A long file stopped giving way to cash-outs |
 | [file-status-overrides-its-counts](file-status-overrides-its-counts.md) | A file's status overrode the report's own counts |
 | [file-waits-for-limited-bank](file-waits-for-limited-bank.md) | A rate-limited bank held up the other banks in a file |
 | [filters-and-cursors-ignored](filters-and-cursors-ignored.md) | A filter was ignored, and an invented cursor skipped events |
@@ -159,6 +165,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [id-through-a-double-paid-twice](id-through-a-double-paid-twice.md) | A paid table was paid again after a script had read its ids as numbers |
 | [id-with-plainer-letters-paid-twice](id-with-plainer-letters-paid-twice.md) | An id whose letters were saved in another code page was paid twice |
 | [in-doubt-not-listed](in-doubt-not-listed.md) | Payouts needed a person by their look-up, and the list was empty |
+| [item-reported-after-its-end](item-reported-after-its-end.md) | The client reported an item after it had ended |
 | [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
 | [journal-is-not-refilled-from-a-watch](journal-is-not-refilled-from-a-watch.md) | A journal of ids that was cut short everywhere stayed so, and stopped every cancellation of a free id |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
@@ -182,16 +189,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [list-burst-with-one-replica-down](list-burst-with-one-replica-down.md) | A burst of requests for a list convicted an honest operator |
 | [listed-replicas-unpin-every-watch](listed-replicas-unpin-every-watch.md) | Listing new ledger replicas unpinned every watch |
 | [lists-show-returns-in-doubt](lists-show-returns-in-doubt.md) | The lists showed returns that a resumption had put in doubt |
+| [locked-bucket-took-no-upload](locked-bucket-took-no-upload.md) | A bucket with Object Lock would take no upload |
 | [log-memory-never-shown-to-level-off](log-memory-never-shown-to-level-off.md) | The log's resident memory had not been shown to level off |
 | [lone-ledger-halts-at-start](lone-ledger-halts-at-start.md) | A shard of one replica could halt as it started |
 | [lone-replica-slashed-by-init-node](lone-replica-slashed-by-init-node.md) | Listing a second node stopped a lane of one from sealing |
-| [long-cold-look-up-is-always-refused](long-cold-look-up-is-always-refused.md) | A look-up of over 500 payouts in object stores was refused every time |
+| [long-cold-look-up-is-always-refused](long-cold-look-up-is-always-refused.md) | A look-up of many old payouts was refused every time |
 | [long-lists-weigh-one-item](long-lists-weigh-one-item.md) | A lane's leader admitted a list of 10,000 ids as one item |
 | [look-up-behind-the-answer](look-up-behind-the-answer.md) | A look-up said `at_bank` just after a final outcome was told |
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
 | [lost-counts-wait-for-a-store](lost-counts-wait-for-a-store.md) | A lane that had lost its counts waited for an object store before it sealed |
 | [lost-entry-blanks-later-outcomes](lost-entry-blanks-later-outcomes.md) | After one lost entry, every later payment read `unknown` in statements |
 | [lost-entry-stops-packing](lost-entry-stops-packing.md) | An entry that nobody had stopped the packing for good |
+| [lost-entry-stops-the-index](lost-entry-stops-the-index.md) | An entry that was lost for good stopped the index for ever |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
 | [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it |
 | [lost-outcomes-leave-no-next-step](lost-outcomes-leave-no-next-step.md) | A connection lost while outcomes loaded left no next step |
@@ -201,6 +210,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lower-case-code-is-final](lower-case-code-is-final.md) | A bank's code in another letter case was a final rejection |
 | [mangled-link-shows-json](mangled-link-shows-json.md) | A link that had lost its `#` showed raw JSON |
 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself in nine places |
+| [many-gateways-bury-the-ledger](many-gateways-bury-the-ledger.md) | Hundreds of gateways buried the ledger |
 | [marked-debit-taken-for-funding](marked-debit-taken-for-funding.md) | A row that was marked as a debit was taken for funding |
 | [memory-snapshot-goes-unnoticed](memory-snapshot-goes-unnoticed.md) | A node that was resumed from a snapshot of its memory went on as if nothing had happened |
 | [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |
@@ -243,7 +253,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [other-status-column-hides-debits](other-status-column-hides-debits.md) | A `Pending` in any status column hid a booked debit |
 | [overdue-payout-paid-after-a-freeze](overdue-payout-paid-after-a-freeze.md) | Payouts past their age limit were paid when a frozen gateway woke |
 | [overdue-payout-paid-after-outage](overdue-payout-paid-after-outage.md) | A payout past its age limit was paid after an outage |
+| [overtaken-payout-grows-too-old](overtaken-payout-grows-too-old.md) | A payout that only found no room grew too old |
 | [overturned-rejection-reads-rejected](overturned-rejection-reads-rejected.md) | A payout that its bank had settled after all could still read `rejected` |
+| [own-payout-resumed-over-its-limit](own-payout-resumed-over-its-limit.md) | A caller could resume its own payout over a limit |
 | [pack-brings-back-old-account-form](pack-brings-back-old-account-form.md) | A routine pack took an account form back to an earlier one |
 | [pack-refuses-new-seat](pack-refuses-new-seat.md) | `init pack` refused a node that `init seat` had made |
 | [padded-quoted-id-paid-twice](padded-quoted-id-paid-twice.md) | A paid table with quoted ids was paid again once it was indented |
@@ -272,6 +284,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [payment-state-outwaits-its-limit](payment-state-outwaits-its-limit.md) | A payment's state took 45 s, and not 5 |
 | [printed-report-holds-passbook](printed-report-holds-passbook.md) | A printed report carried the passbook |
 | [public-callers-exhaust-log-heap](public-callers-exhaust-log-heap.md) | Public callers within every limit filled a node's heap |
+| [query-text-was-changed](query-text-was-changed.md) | A query's value was cut at a semicolon, or its letters changed |
 | [recalled-duplicate-recorded-as-return](recalled-duplicate-recorded-as-return.md) | A bank's correction was recorded as a return |
 | [receipt-green-after-return](receipt-green-after-return.md) | A pasted receipt was green after its payment had come back |
 | [reconcile-returns-and-holds](reconcile-returns-and-holds.md) | `reconcile` failed a known return and a hold |
@@ -305,6 +318,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [resend-called-a-transfer-without-cause](resend-called-a-transfer-without-cause.md) | The promise check called a lawful resend a transfer without a cause |
 | [resend-passes-the-rollback-bar](resend-passes-the-rollback-bar.md) | A resumed shard sent an old attempt again |
 | [resending-proxy-pays-twice](resending-proxy-pays-twice.md) | A proxy that resent a request made a receipt pay twice |
+| [resets-closed-clients-connection](resets-closed-clients-connection.md) | A client closed its connection once a server had reset 200 streams |
 | [restart-outlasts-the-seal-deadline](restart-outlasts-the-seal-deadline.md) | With 90 million accounts, a restart could outlast the seal deadline |
 | [restart-revives-undone-return](restart-revives-undone-return.md) | A restart of a gateway revived a return that was undone |
 | [restarted-candidate-forgets-twin](restarted-candidate-forgets-twin.md) | A copy that got its address back could vote away what its twin had confirmed |
@@ -318,9 +332,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [restored-share-hides-contradiction](restored-share-hides-contradiction.md) | After a restore, a file bank's word against an outcome was filed in silence |
 | [restored-share-hides-settlement-of-freed-transfer](restored-share-hides-settlement-of-freed-transfer.md) | After a restore of `records`, the settlement of a freed transfer was filed in silence |
 | [restored-share-sends-paid-transfer-again](restored-share-sends-paid-transfer-again.md) | A restored share sent a paid transfer again |
+| [results-print-payable-receipts](results-print-payable-receipts.md) | The library's results printed payable receipts |
 | [resume-believes-old-status](resume-believes-old-status.md) | `doubts resume` barred too few windows |
+| [resumed-session-skipped-trust](resumed-session-skipped-trust.md) | A server that was no longer trusted could resume its TLS session |
 | [resumed-shard-pays-twice-at-keyed-bank](resumed-shard-pays-twice-at-keyed-bank.md) | A resumed shard paid twice at a bank with keys |
 | [retired-bank-stays-open-after-typo](retired-bank-stays-open-after-typo.md) | A typo in one bank's file kept another, retired bank open |
+| [retired-certificate-keeps-its-connection](retired-certificate-keeps-its-connection.md) | A server with a retired certificate kept its HTTP callers |
 | [retired-certificate-works-elsewhere](retired-certificate-works-elsewhere.md) | A retired certificate went on working at the other parties |
 | [retired-keys](retired-keys.md) | `verify` believed four keys that had left the board |
 | [retired-token-works-after-chown](retired-token-works-after-chown.md) | A retired token went on working if its successor arrived under another owner |
@@ -346,6 +363,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [sandbox-forgets-retirement](sandbox-forgets-retirement.md) | On a local cluster, `key rotate` undid `rotate certificates --retire` |
 | [saved-evidence-lacks-conviction](saved-evidence-lacks-conviction.md) | Evidence saved after a conviction for withheld data verified as complete |
 | [saved-statement-loses-its-broken-receipt](saved-statement-loses-its-broken-receipt.md) | A saved statement still verified without its broken receipt |
+| [search-claims-more-than-it-has](search-claims-more-than-it-has.md) | A search left out a payout from before its `until` |
 | [search-misses-amounts-and-dates](search-misses-amounts-and-dates.md) | The page's search missed amounts and dates |
 | [search-misses-what-the-page-prints](search-misses-what-the-page-prints.md) | The search did not find what the page had printed |
 | [second-force-loses-confirmed-payments](second-force-loses-confirmed-payments.md) | A second `recover --force` lost confirmed payments |
@@ -357,6 +375,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [shard-used-before-gateways-reach-it](shard-used-before-gateways-reach-it.md) | `use-shards` was taken though the gateways could not reach the new shards |
 | [share-from-before-upgrade-sends-again](share-from-before-upgrade-sends-again.md) | A transfer that left under 0.2.0 left again when the share was restored after the upgrade |
 | [short-balance-row-is-unreadable](short-balance-row-is-unreadable.md) | A closing balance in a short row was unreadable |
+| [short-balance-without-code](short-balance-without-code.md) | A claw-back from an empty Stripe balance could wait, and pause payments |
 | [short-batch-reconciles-clean](short-batch-reconciles-clean.md) | A batch that debited less than its transfers reconciled clean |
 | [short-row-swallowed-by-quotes](short-row-swallowed-by-quotes.md) | Two stray quotation marks still hid a short row |
 | [shut-out-entry-reads-in-doubt](shut-out-entry-reads-in-doubt.md) | A statement's entry went from `cancelled` to `in_doubt` and back |
@@ -405,6 +424,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [text-id-paid-twice-after-resave](text-id-paid-twice-after-resave.md) | A file with ids like `="000101"` was paid again after a spreadsheet saved it |
 | [third-report-is-ignored](third-report-is-ignored.md) | A file bank's second change of its word did nothing |
 | [time-out-splits-stripe-rail](time-out-splits-stripe-rail.md) | A 408 from Stripe could put one gateway on a rail of its own |
+| [totals-leave-out-the-first-release](totals-leave-out-the-first-release.md) | Totals silently left out the decisions of release 0.1.0 |
 | [true-receipt-called-forged](true-receipt-called-forged.md) | A true receipt was called forged after a change of keys |
 | [turned-away-copy-pays-twice](turned-away-copy-pays-twice.md) | A proxy's copy that the bank turned away made a receipt pay twice |
 | [two-banks-one-directory-wrong-payer](two-banks-one-directory-wrong-payer.md) | Transfers left from another bank's funding account |
@@ -425,6 +445,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [unpinned-watch-signs-for-an-hour](unpinned-watch-signs-for-an-hour.md) | An unpinned watch's outcomes verified for another hour |
 | [unpinned-witness-hides-restore](unpinned-witness-hides-restore.md) | A restored shard paid again if its only witness had been unpinned |
 | [unread-report-is-on-no-list](unread-report-is-on-no-list.md) | A report that could not be read was on no list |
+| [unreadable-object-stopped-checks](unreadable-object-stopped-checks.md) | One object that a store could not read stopped all checks of that store |
 | [unrecorded-founding-goes-unreported](unrecorded-founding-goes-unreported.md) | Nothing said that a shard from 0.1.0 was not yet on the board's record |
 | [unsent-follower-gives-its-receipt](unsent-follower-gives-its-receipt.md) | A payout with a `ref` gave away its whole receipt before any gateway had it |
 | [unsent-payout-is-sent-by-frozen-process](unsent-payout-is-sent-by-frozen-process.md) | A frozen process could send a payout that was listed as unsent |

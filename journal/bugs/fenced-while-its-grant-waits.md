@@ -9,7 +9,7 @@
 **Fix.** The leader attends the claims whose grants it is holding back (`UnsentGrants`).
 
 **What it does not explain.** The record of that run was not kept, so its 7 fences cannot be told apart. A repeat on starved cores, with each fence timed against its transfer, had two kinds.
-Some came before or just as the transfer left, as here. Most came later, and [still do](../promise-check.md#on-starved-cores). They fit a gateway or ledger that got no processor for 0.6 s, which nobody can tell from a pause. [The manual](../../docs/payments.md#payments-in-doubt) says what that costs.
+Some came before or just as the transfer left, as here. Most came later, and [still do](../promise-check.md#on-starved-cores). They fit a gateway or ledger that got no processor for 0.6 s, which nobody can tell from a pause. [The manual](../../gateway/paying.md#asking-the-bank) says what that costs.
 
 **Cost.** If a gateway is lost while its grant waits, the 0.6 s begin when the wait ends, up to 3 s later.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `FreezeCalendar` passes it on.
 
-**What remains.** A decision's own row is still dated by the median. That closes no period.
+A decision's own row was [mended later](fast-clock-dates-rows-ahead.md).
 
 **Test.** `RecordsFeedTest.oneWrongClockClosesNoFuturePeriodWhileAReplicaIsDown`.

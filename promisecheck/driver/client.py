@@ -153,7 +153,7 @@ class Client:
             await part.abandon()
 
     def _decision(self, serial: int | str, account: int) -> Json:
-        return {
+        decision = {
             "id": self._run.decision_id(self._number, serial),
             "worker": f"w-{account}",
             "kind": self._rng.choice(KINDS),
@@ -162,6 +162,7 @@ class Client:
             "reason": f"trip {serial} à Zürich",
             **account_of(self._run.name, self._number, account, self._deployment.banks),
         }
+        return decision | {"kind": "pay"} if decision["bank"] in self._run.only_paying_banks else decision
 
     def _new_decision(self, serial: int, due: float) -> None:
         rng = self._rng

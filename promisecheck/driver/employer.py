@@ -91,7 +91,7 @@ class Employer:
         self._http = Http(deployment)
         self._races = races
         self._as_admin = Http(deployment, gateway=deployment.token(deployment.role("gateway")[0], "admin"))
-        self._keyed_banks = deployment.banks_with_adapter("sandbox_keys")
+        self._keyed_banks = deployment.banks_with_keys()
         self._tries: dict[str, Try] = {}
         self._tasks: set[asyncio.Task[None]] = set()
 

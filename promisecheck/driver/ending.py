@@ -12,6 +12,7 @@ from itertools import accumulate
 from pathlib import Path
 
 from promisecheck.deployment import Deployment, Node
+from promisecheck.driver.books import collect_books
 from promisecheck.driver.http import RETRY_PAUSE_S, Http, NoAnswerError
 from promisecheck.driver.outcomes import ask_about
 from promisecheck.driver.payouts import Feed, settled_lists
@@ -45,6 +46,9 @@ class Ending:
                 await asyncio.gather(self._collect_archives(status), self._collect_transfers(), feed)
                 for lane in range(self._deployment.lanes):
                     await self._collect_claims(lane)
+                if self._record.office.exists():
+                    books = collect_books(self._http, self._deployment, self._record, self._patience_s)
+                    self._tape.write(await books)
                 await asyncio.gather(*map(self._collect_metrics, self._ready))
         finally:
             self._tape.close()
@@ -160,7 +164,7 @@ class Ending:
         self._record.claims(lane).write_bytes(claims)
 
     async def _collect_transfers(self) -> None:
-        tapes = [Tape(self._record.transfers(client)) for client in range(self._run.employer + 1)]
+        tapes = [Tape(self._record.transfers(client)) for client in range(self._run.office + 1)]
         start, banks = self._run.first_transfer, self._deployment.role("bank")
         while True:
             page = await self._http.insist(

@@ -1,6 +1,7 @@
 """A small HTTP/1.1 client. It never resends, and says whether a failed request can have arrived."""
 
 import asyncio
+import copy
 import json
 import ssl
 import time
@@ -31,6 +32,12 @@ class Http:
         self._tokens = deployment.tokens | tokens
         self._tls = ssl.create_default_context(cadata=deployment.authorities)
         self._idle: dict[Node, list[tuple[float, _Connection]]] = defaultdict(list)
+
+    def under(self, **tokens: str) -> "Http":
+        """Shares this one's connections, so that a node must judge each request by its own token."""
+        other = copy.copy(self)
+        other._tokens = self._tokens | tokens
+        return other
 
     async def fetch(
         self,

@@ -16,6 +16,7 @@ from promisecheck.driver.client import account_of, run_client
 from promisecheck.driver.employer import run_employer
 from promisecheck.driver.http import Http
 from promisecheck.driver.observer import TRANSFER_COUNT, run_observer
+from promisecheck.driver.office import run_office
 from promisecheck.driver.payouts import run_feed
 from promisecheck.driver.payroll import run_payroll
 from promisecheck.driver.statements import run_statement_readers
@@ -40,6 +41,7 @@ class Load:
     brakes: bool = False
     races: bool = False
     """Whether that engine also races releases and reissues."""
+    office: bool = False
 
     @contextmanager
     def running(self, more_logs: list[Node]) -> Iterator[None]:
@@ -64,6 +66,9 @@ class Load:
         if self.brakes:
             payroll = (self.deployment, self.record, stop_clients)
             clients.append(context.Process(target=run_payroll, args=payroll))
+        if self.office:
+            office = (self.deployment, self.record, stop_clients)
+            clients.append(context.Process(target=run_office, args=office))
         for process in (observer, *clients):
             process.start()
         try:
@@ -97,9 +102,11 @@ class Load:
                 for client in range(clients)
             ]
         first_transfer, first_conviction = asyncio.run(self._starting_point())
-        keyed = sorted(self.deployment.banks_with_adapter("sandbox_keys"))
+        keyed = sorted(self.deployment.banks_with_keys())
         run = Run(name, self.seed, self.rate, clients, first_transfer, first_conviction, passbooks, keyed)
-        run = replace(run, names_seals=self.names_seals)
+        run = replace(
+            run, names_seals=self.names_seals, only_paying_banks=self.deployment.banks_that_take("pay")
+        )
         run.save(self.record)
         return run
 

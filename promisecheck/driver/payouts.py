@@ -26,7 +26,7 @@ class Feed:
     def __init__(self, deployment: Deployment, record: Record) -> None:
         self._deployment, self._record, self._run = deployment, record, Run.load(record)
         self._http, self._rng = Http(deployment), random.Random(f"{self._run.seed}/feed")
-        self._tapes = [Tape(record.events(client)) for client in range(self._run.employer + 1)]
+        self._tapes = [Tape(record.events(client)) for client in range(self._run.office + 1)]
         self._cursor = record.cursor.read_text() if record.cursor.exists() else ""
 
     async def follow(self, stop: Event) -> None:

@@ -14,7 +14,7 @@ RETRY_GAP_S = 1.0
 class Returns:
     def __init__(self, deployment: Deployment, tape: Tape, rng: random.Random) -> None:
         self._deployment, self._tape, self._rng = deployment, tape, rng
-        self._keyed_banks = deployment.banks_with_adapter("sandbox_keys")
+        self._keyed_banks = deployment.banks_with_keys()
         self._http = Http(deployment)
         self._as_admin = Http(deployment, gateway=deployment.token(deployment.role("gateway")[0], "admin"))
         self._tasks: set[asyncio.Task[None]] = set()

@@ -3,20 +3,25 @@
 import time
 
 from promisecheck.driver.observer import TRANSFER_COUNT
+from promisecheck.faultlog import AGELESS
 from promisecheck.faults.cluster import wait_until
 from promisecheck.faults.trial import Trial
 from promisecheck.record import Exchange
 
 
-def freeze(trial: Trial) -> None:
+def long_freeze(trial: Trial) -> None:
+    freeze(trial, 45, AGELESS)
+
+
+def freeze(trial: Trial, least_s: float = 12, note: str = "its payments are frozen") -> None:
     cluster, deployment = trial.cluster, trial.cluster.deployment
     name, banks = trial.rng.choice(deployment.banks), deployment.role("bank")
-    with trial.logged([name], "its payments are frozen"):
+    with trial.logged([name], note):
         start, order = time.time(), {"reason": trial.label, "bank": name}
         answer = cluster.insist(deployment.role("log"), "/v1/freezes", "id", order)
         in_force = time.time()
         page = cluster.insist(banks, TRANSFER_COUNT, "next")
-        trial.hold(12, 15)
+        trial.hold(least_s, least_s + 3)
         end = cluster.insist(banks, TRANSFER_COUNT, "next")["next"]
         paid: list[str] = []
         while page["next"] < end:

@@ -10,6 +10,7 @@ from promisecheck.faults import (
     distance,
     freezing,
     growing,
+    indexing,
     keyed,
     lying,
     mixing,
@@ -116,6 +117,10 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "payday": terms.payday("instant"),
     "unfunded": terms.unfunded,
     "freeze": freezing.freeze,
+    "long-freeze": freezing.long_freeze,
+    "long-queue": terms.long_queue,
+    "office": indexing.start_index,
+    "lose-index": indexing.lose_index,
     "overdue": outside.overdue,
     "oversleep": outside.oversleep,
     "throttle": outside.throttle,
@@ -165,6 +170,11 @@ class Plan:
     @property
     def actions(self) -> set[str]:
         return {action_of(fault) for step in self.steps for fault in step.split("+")}
+
+    def with_office(self) -> "Plan":
+        """The office opens first of all, or once the older release is gone."""
+        at = self.steps.index("upgrade:all") + 1 if "upgrade:all" in self.steps else 0
+        return Plan(self.name, [*self.steps[:at], "office:log", *self.steps[at:]], self.shape)
 
 
 WIDE, FIVE = Shape(lanes=2, shards=2), Shape(replicas=5)
@@ -325,6 +335,22 @@ ALONE = [
             "freeze:bank+empty:ledger+pause:log-leader",
         ],
         WIDE,
+    ),
+    Plan(
+        "office",
+        [
+            "office:log",
+            "kill-thrice:log-leader+pause:ledger-leader",
+            "pause:log-leader+kill:gateway",
+            "split:log+lose-replies:bank",
+            "lose-index:log+restore:log",
+            "kill:all",
+        ],
+        WIDE,
+    ),
+    Plan(
+        "ageless",
+        ["long-freeze:bank+kill-thrice:log-leader+kill:ledger-leader", "long-queue:bank+kill:log-leader"],
     ),
     Plan("payday", ["payday:bank"]),
     Plan("overdue", ["overdue:bank", "overdue:bank+kill:log-leader"]),

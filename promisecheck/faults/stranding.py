@@ -82,7 +82,7 @@ def list_doubts(cluster: Cluster) -> Exchange:
 def banks_word(cluster: Cluster, doubt: Json) -> str:
     """Asks the bank with no fence, so that only the ruling can free the payment."""
     banks = cluster.deployment.role("bank")
-    if doubt["bank"] in cluster.deployment.banks_with_adapter("sandbox_keys"):
+    if doubt["bank"] in cluster.deployment.banks_with_keys():
         path = f"/v1/banks/{doubt['bank']}/orders?reference={doubt['reference']}&attempt={doubt['attempt']}"
         return str(cluster.insist(banks, path, "status")["status"])
     enquiry = {"attempts": [{name: doubt[name] for name in ("reference", "attempt")}], "fence": False}

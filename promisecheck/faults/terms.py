@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from promisecheck.deployment import Deployment
 from promisecheck.driver.errands import CASH_OUT, FILE, RUSH, Errand
-from promisecheck.faultlog import PAYDAY, RUSHING, UNFUNDED
+from promisecheck.faultlog import AGELESS, PAYDAY, RUSHING, UNFUNDED
 from promisecheck.faults.keyed import set_terms, use_keys
 from promisecheck.faults.trial import Trial
 from promisecheck.record import Exchange, Run
@@ -46,6 +46,15 @@ def payday(cash_outs_as: str) -> Callable[[Trial], None]:
             _count_requests(trial, bank, limit, FILE_S + RUSH_S)
 
     return fault
+
+
+def long_queue(trial: Trial) -> None:
+    """A file that takes the limited bank three times the age limit."""
+    banks, rate = trial.cluster.deployment.banks, Run.load(trial.cluster.record).rate
+    with trial.logged(banks[-1:], AGELESS):
+        payouts = FILE_S * (limit_for(rate, banks) - rate // len(banks))
+        Errand(FILE, banks[-1:], payouts).order(trial.cluster.record.errands)
+        trial.hold(FILE_S, FILE_S)
 
 
 def _count_requests(trial: Trial, bank: str, limit: int, seconds: float) -> None:

@@ -126,7 +126,7 @@ def upgrade(trial: Trial) -> None:
 
 
 def use_founding_trust(trial: Trial) -> None:
-    """After amendments, the founding trust file is enough, and the old release calls nothing complete."""
+    """After amendments, the founding trust file is enough, and no release calls a short list complete."""
     cluster, trust = trial.cluster, f"--trust={trial.cluster.record.founding / 'trust.json'}"
     passbook = f"--passbook={Run.load(cluster.record).passbooks[0][0]['passbook']}"
     with trial.logged([], "using papers"):
@@ -138,7 +138,7 @@ def use_founding_trust(trial: Trial) -> None:
             _run(cluster, cluster.launcher, "verify", f"{prefix}-{paper}")
         _run(cluster, cluster.launcher, "board", "audit", "--state=audit")
         if cluster.first_launcher != cluster.launcher:
-            _run(cluster, cluster.first_launcher, "statement", passbook, trust, must_fail=True)
+            _run(cluster, cluster.first_launcher, "statement", passbook, trust, "--json", may_fail=True)
 
 
 def use_papers(trial: Trial) -> None:

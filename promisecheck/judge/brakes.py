@@ -7,20 +7,24 @@ from math import inf
 from promisecheck.driver.employer import wage_of
 from promisecheck.driver.payroll import BATCHES, LIMITED, PER_BANK_HOUR, PER_PAYOUT, RESUME, is_whole
 from promisecheck.judge.findings import Findings, Promise
+from promisecheck.judge.priority import BankClock
 from promisecheck.record import Exchange, Json
 
 EVENTS = ("over_limit", "batch_closed", "approved", "cancelled")
 
 
 class Brakes:
-    def __init__(self, tape: Iterable[Exchange], transfers: Iterable[Json], findings: Findings) -> None:
-        self._check = findings.check
+    def __init__(
+        self, tape: Iterable[Exchange], transfers: list[Json], clock: BankClock, findings: Findings
+    ) -> None:
+        self._check, self._clock = findings.check, clock
+        self._places = {transfer["id"]: transfer["number"] for transfer in transfers}
         self._paid = Counter(transfer["id"] for transfer in transfers)
         self._decisions: dict[str, Json] = {}
         self._members: dict[str, set[str]] = defaultdict(set)
         self._logged: set[str] = set()
         self._whole_at: dict[str, float] = {}
-        self._resumed: set[str] = set()
+        self._resumed_at: dict[str, float] = {}
         self._approvals: dict[str, list[Exchange]] = defaultdict(list)
         self._cancellations: list[Exchange] = []
         self.events: Counter[str] = Counter()
@@ -39,7 +43,8 @@ class Brakes:
                 self._whole_at.setdefault(said["id"], exchange.end)
         batch, _, action = exchange.purpose.removeprefix(BATCHES).rpartition("/")
         if exchange.purpose == RESUME:
-            self._resumed.update(sent["ids"])
+            for name in sent["ids"]:
+                self._resumed_at.setdefault(name, exchange.start)
         elif action == "approve":
             self._approvals[batch].append(exchange)
         elif action == "cancel" and said:
@@ -48,7 +53,9 @@ class Brakes:
 
     def judge(self) -> None:
         gone = (self._paid.keys() | self._whole_at.keys()) & self._decisions.keys()
-        self._judge_limits(gone - self._resumed)
+        self._judge_limits(
+            {name for name in gone if self._left_before(name, self._resumed_at.get(name, inf))}
+        )
         for batch, members in self._members.items():
             self._judge_batch(batch, members & (self._logged | gone), members & gone)
         for exchange in self._cancellations:
@@ -64,6 +71,10 @@ class Brakes:
     def require_every_event(self) -> None:
         for event in EVENTS:
             self._check(Promise.PROGRESS, self.events[event], 0, "no answer ever said %s", event)
+
+    def _left_before(self, name: str, moment: float) -> bool:
+        was_paid = self._places.get(name, inf) < self._clock.count_at(moment)
+        return was_paid or self._whole_at.get(name, inf) <= moment
 
     def _judge_limits(self, gone: set[str]) -> None:
         at_bank: Counter[str] = Counter()
@@ -87,5 +98,5 @@ class Brakes:
             if right and approval.code not in (403, 409):
                 approved_from = min(approved_from, approval.start)
         for name in gone:
-            in_time = approved_from < self._whole_at.get(name, inf)
+            in_time = not self._left_before(name, approved_from)
             self._check(Promise.BRAKES, in_time, 0, "%s was let go before %s was approved", name, batch)

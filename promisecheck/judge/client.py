@@ -8,7 +8,7 @@ from promisecheck.deployment import Trust
 from promisecheck.driver.payouts import NEEDS_PERSON
 from promisecheck.faultlog import Fault
 from promisecheck.formats.receipt import Passbook
-from promisecheck.judge.ages import banks_overdue, judge_ages
+from promisecheck.judge.ages import banks_overdue, judge_ageless, judge_ages
 from promisecheck.judge.claims import judge_claims
 from promisecheck.judge.demands import EntryDemands
 from promisecheck.judge.doubts import Doubts
@@ -68,6 +68,7 @@ class Tally:
     totals: Counter[str] = field(default_factory=Counter)
     sights: Sights = field(default_factory=set)
     seen_of_growth: set[str] = field(default_factory=set)
+    outwaited: set[str] = field(default_factory=set)
 
     def add(self, other: "Tally") -> None:
         self.findings.add(other.findings)
@@ -75,6 +76,7 @@ class Tally:
         self.totals += other.totals
         self.sights |= other.sights
         self.seen_of_growth |= other.seen_of_growth
+        self.outwaited |= other.outwaited
 
 
 def results_of(exchange: Exchange, upgraded_at: float = 0.0) -> list[Json]:
@@ -227,6 +229,7 @@ class _ClientJudge:
             p["id"] for read in facts.lists if read.got["list"] == NEEDS_PERSON for p in read.got["payouts"]
         }
         judge_ages(facts.faults, self._stories, left, findings)
+        self._tally.outwaited = judge_ageless(facts.faults, self._stories, left, facts.bank_clock, findings)
         self._proofs.finish()
         self._demands.finish()
         self._doubts.finish()

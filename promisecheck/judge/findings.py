@@ -53,12 +53,33 @@ class Promise(Enum):
     AGE_LIMIT = "a payout past its age waits for a person"
     PAID_ANEW = "paying anew when invited pays no worker twice"
     BRAKES = "nothing passes a limit, or leaves unapproved"
+    AGELESS = "a frozen or queued payout does not age"
+    SCOPES = "a token does nothing beyond its scopes"
+    REVOKED = "no node takes a revoked token"
+    ACTS = "the feed of acts has each order, and no other"
+    CAPS = "takers never take more than the named amount"
+    RECORDED = "what is recorded moves no money"
+    SEARCH = "a search is never short"
+    BOOKS = "the export and the totals match the banks"
+    CLOSED = "a closed period never changes"
     MEMORY = "memory is flat"
     RESTARTS = "a planned restart or growth refuses nothing"
     WAITS = "waits when one node is lost or restarted"
 
 
+OF_THE_OFFICE = {
+    Promise.SCOPES,
+    Promise.REVOKED,
+    Promise.ACTS,
+    Promise.CAPS,
+    Promise.RECORDED,
+    Promise.SEARCH,
+    Promise.BOOKS,
+    Promise.CLOSED,
+}
 OCCASIONAL = {
+    *OF_THE_OFFICE,
+    Promise.AGELESS,
     Promise.ONE_LIAR,
     Promise.PRIORITY,
     Promise.RATE_LIMIT,

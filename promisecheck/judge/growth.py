@@ -65,6 +65,8 @@ class Growth:
         self, command: Exchange, slots: Iterable[tuple[int, int]], findings: Findings
     ) -> None:
         """The command had only the founding trust file. `slots` are those of all the account's receipts."""
+        if command.code and command.got.get("may_fail"):
+            return
         with findings.verifying(Promise.GROWTH, command.end, command.purpose):
             statement, history = json.loads(command.got["output"]), self._history
             owed = {

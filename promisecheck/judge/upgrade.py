@@ -45,7 +45,7 @@ class Upgrade:
         for command in commands:
             problem = "`%s` exited with %d: %s"
             details = (command.purpose, command.code, command.error)
-            right = (command.code == 0) != command.got.get("must_fail", False)
+            right = command.code == 0 or command.got.get("may_fail", False)
             findings.check(Promise.UPGRADE, right, command.end, problem, *details)
         for use in OLD_RECEIPT_USES.values():
             seen = (self._end, use) in sights

@@ -6,6 +6,7 @@ from functools import partial
 
 from promisecheck.deployment import Trust
 from promisecheck.faultlog import STRANDED, read_faults
+from promisecheck.judge.ages import require_outwaited
 from promisecheck.judge.brakes import Brakes
 from promisecheck.judge.claims import judge_strays
 from promisecheck.judge.client import Facts, Tally, judge_client
@@ -17,6 +18,7 @@ from promisecheck.judge.history import History
 from promisecheck.judge.lies import judge_lies
 from promisecheck.judge.memory import HeapRise, judge_memory
 from promisecheck.judge.observations import Timeline, judge_audits, judge_statuses
+from promisecheck.judge.office import judge_office
 from promisecheck.judge.priority import BankClock
 from promisecheck.judge.privacy import judge_privacy
 from promisecheck.judge.sealed import SealedLane
@@ -112,10 +114,13 @@ def judge(record: Record, timed: bool) -> Verdict:
             verdict.totals[f"paid anew on {word}"] = wages
     if record.payroll.exists():
         paid = [each for page in play(record.transfers(run.employer)) for each in page.got["transfers"]]
-        brakes = Brakes(play(record.payroll), paid, findings)
+        brakes = Brakes(play(record.payroll), paid, facts.bank_clock, findings)
         brakes.judge()
         brakes.require_every_event()
         verdict.totals.update({f"answers that said {event}": n for event, n in brakes.events.items()})
+    if record.office.exists():
+        judge_office(record, run, faults, ending, findings)
+    require_outwaited(faults, verdict.outwaited, findings)
     growth.finish(reads, verdict.seen_of_growth, findings)
     upgrade.finish(commands, doubts, verdict.sights, findings)
     upgrade.require_level_raised(ending, findings)

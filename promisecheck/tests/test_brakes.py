@@ -5,6 +5,7 @@ import unittest
 from promisecheck.driver.payroll import LIMITED, PAYOUTS, PER_BANK_HOUR, PER_PAYOUT, RESUME
 from promisecheck.judge.brakes import Brakes
 from promisecheck.judge.findings import Findings, Promise
+from promisecheck.judge.priority import BankClock
 from promisecheck.record import Exchange
 
 
@@ -19,9 +20,10 @@ def approval(count: int, code: int = 200) -> Exchange:
     return Exchange("/v1/batches/b/approve", "log", 2, 3, [sums], code)
 
 
-def holds(tape: list[Exchange], *executed: str) -> bool:
+def holds(tape: list[Exchange], *executed: str, paid_by: float = 9) -> bool:
     findings = Findings()
-    Brakes(tape, [{"id": name} for name in executed], findings).judge()
+    clock = BankClock([Exchange("bank_count", "bank", 0, paid_by, code=200, got={"next": 1})])
+    Brakes(tape, [{"id": name, "number": 0} for name in executed], clock, findings).judge()
     return Promise.BRAKES not in findings.violations
 
 
@@ -32,6 +34,11 @@ class BrakesTest(unittest.TestCase):
         self.assertFalse(holds([over], "a.0"))
         self.assertFalse(holds([sent("a.0", PER_PAYOUT + 1, "tw1.a.b")]))
         self.assertTrue(holds([over, Exchange(RESUME, "log", 2, 3, [{"ids": ["a.0"]}])], "a.0"))
+
+    def test_a_later_order_excuses_no_earlier_payment(self) -> None:
+        resumed = Exchange(RESUME, "log", 2, 3, [{"ids": ["a.0"]}])
+        self.assertFalse(holds([sent("a.0", PER_PAYOUT + 1), resumed], "a.0", paid_by=1.5))
+        self.assertFalse(holds([sent("a.0", batch="b"), approval(1)], "a.0", paid_by=1.5))
 
     def test_a_bank_gets_no_more_than_its_hour(self) -> None:
         names = [f"a{n}.0" for n in range(PER_BANK_HOUR // PER_PAYOUT + 1)]

@@ -25,9 +25,9 @@ def retirement_violations(story: Story) -> int:
     return findings.violations.total()
 
 
-def statement_violations(complete: bool, lanes: list[int]) -> int:
+def statement_violations(complete: bool, lanes: list[int], code: int = 0, old: bool = False) -> int:
     output = json.dumps({"complete": complete, "entries": [{"lane": lane, "slot": 7} for lane in lanes]})
-    command = Exchange("statement", "command", 20, 21, got={"output": output})
+    command = Exchange("statement", "command", 20, 21, code=code, got={"output": output, "may_fail": old})
     growth().judge_statement(command, [(0, 7), (1, 7)], findings := Findings())
     return findings.violations.total()
 
@@ -49,6 +49,11 @@ class GrowthTest(unittest.TestCase):
         self.assertEqual(0, statement_violations(True, [0, 1]))
         self.assertEqual(1, statement_violations(True, [0]))
         self.assertEqual(1, statement_violations(False, [0, 1]))
+
+    def test_an_old_release_may_fail_but_may_not_call_a_short_list_complete(self) -> None:
+        self.assertEqual(0, statement_violations(False, [], code=1, old=True))
+        self.assertEqual(0, statement_violations(True, [0, 1], old=True))
+        self.assertEqual(1, statement_violations(True, [0], old=True))
 
     def test_an_idle_lane_or_newcomer_is_caught(self) -> None:
         still = [

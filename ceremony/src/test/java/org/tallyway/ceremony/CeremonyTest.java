@@ -192,6 +192,21 @@ class CeremonyTest {
   }
 
   @Test
+  void aLogNodeRefusesToStartWithoutTheFirstSigningKey(@TempDir Path aside) throws IOException {
+    var config = config("log-0-a");
+    String name = trust.genesis().operator().signingKey().point().hex() + ".key";
+    Path first = config.files().signingKeys().resolve(name);
+    Files.move(first, aside.resolve(name));
+    try {
+      assertThatThrownBy(config::signingKeys)
+          .isInstanceOf(ConfigException.class)
+          .hasMessageContaining(name);
+    } finally {
+      Files.move(aside.resolve(name), first);
+    }
+  }
+
+  @Test
   void eachRoleFindsItsSecrets() {
     assertThat(config("board-2").nodeKey().publicKey())
         .isEqualTo(trust.genesis().parties().get(2).key());

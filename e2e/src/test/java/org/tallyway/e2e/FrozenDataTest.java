@@ -76,6 +76,7 @@ class FrozenDataTest {
       assertThat(cluster.paidIds())
           .filteredOn(id -> !id.startsWith("out-"))
           .filteredOn(id -> !id.startsWith("early-"))
+          .filteredOn(id -> !id.startsWith("guarded-"))
           .hasSize(FROZEN_PAYMENTS);
       if (Files.exists(cluster.file("earmarked.receipts"))) {
         assertEarmarksSettle(cluster);
@@ -85,6 +86,10 @@ class FrozenDataTest {
       }
       if (Files.exists(cluster.file("payouts.results"))) {
         assertPayoutsCarryOn(cluster);
+      }
+      if (Files.exists(cluster.file("held-back.jsonl"))) {
+        assertRefusalsStand(cluster);
+        assertBrakesHoldUntilLifted(cluster);
       }
       assertThat(Payroll.field(cluster.run("pay", "unpaid.receipts").expect(0), "status"))
           .containsOnly("executed");
@@ -157,6 +162,42 @@ class FrozenDataTest {
     assertThat(cluster.paidIds())
         .filteredOn(id -> id.startsWith("out-"))
         .containsExactlyInAnyOrderElementsOf(owed);
+  }
+
+  private static void assertRefusalsStand(Cluster cluster) throws Exception {
+    List<String> taken = Files.readAllLines(cluster.file("taken.jsonl"));
+    Files.write(
+        cluster.file("again.jsonl"),
+        List.of(
+            taken.get(1).replace("release-0", "release-1"),
+            taken.get(2).replace("reissue-0", "reissue-1"),
+            Payroll.decision("guarded-barred-0", "pay", "FROZEN3")));
+    assertThat(Payroll.field(cluster.run("payout", "again.jsonl").expect(1), "reason"))
+        .containsExactly("over_ref", "already_replaced", "invalid");
+    String revoked = Files.readString(cluster.file("revoked.token")).strip();
+    assertThat(Web.get(cluster.url(Role.LOG), "/v1/limits", revoked).status()).isEqualTo(401);
+  }
+
+  /** One payout is frozen, one is over a limit, and two are in an open batch. */
+  private static void assertBrakesHoldUntilLifted(Cluster cluster) throws Exception {
+    assertThat(Payroll.field(cluster.run("payout", "held-back.jsonl"), "outcome"))
+        .containsExactly("not_sent", "not_sent", "not_sent", "not_sent");
+    assertThat(fromLog(cluster, "/v1/limits").body()).contains("\"per_payout_minor\":1000000,");
+
+    String freeze = Json.parse(Files.readAllBytes(cluster.file("freeze.json"))).text("id");
+    for (String order :
+        List.of(
+            "unfreeze " + freeze,
+            "payout --resume --id guarded-large-0",
+            "batch approve week-1 --count 2 --total EUR=2.01")) {
+      cluster.run((order + " --token-file ann.token").split(" ")).expect(0);
+    }
+    Web.until("all four are paid", () -> guardedPayments(cluster).size() >= 7);
+    assertThat(guardedPayments(cluster)).hasSize(7).doesNotHaveDuplicates();
+  }
+
+  private static List<String> guardedPayments(Cluster cluster) {
+    return cluster.paidIds().stream().filter(id -> id.startsWith("guarded-")).toList();
   }
 
   private static List<String> events(Cluster cluster, String options) {

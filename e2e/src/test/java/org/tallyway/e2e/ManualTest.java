@@ -29,9 +29,9 @@ class ManualTest {
   }
 
   @Test
-  void theReadmeListsEveryPage() throws IOException {
-    assertLists("README.md", "docs", "docs/");
-    assertLists("README.md", "docs/operating", "docs/operating/");
+  void theManualsIndexListsEveryPage() throws IOException {
+    assertLists("docs/README.md", "docs", "");
+    assertLists("docs/README.md", "docs/operating", "operating/");
   }
 
   @Test

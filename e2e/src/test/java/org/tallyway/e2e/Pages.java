@@ -17,7 +17,7 @@ final class Pages {
 
   private Pages() {}
 
-  /** The pages at the top of a checkout or a release, and in each folder of the manual. */
+  /** The pages of a checkout or a release: at its top, in its manual, and beside its code. */
   static List<Path> under(Path home) throws IOException {
     List<Path> pages =
         new ArrayList<>(List.of(home.resolve("README.md"), home.resolve("CHANGELOG.md")));
@@ -27,6 +27,11 @@ final class Pages {
           files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
         }
       }
+    }
+    try (Stream<Path> files = Files.walk(home, 2)) {
+      files
+          .filter(file -> file.toString().endsWith(".md") && !pages.contains(file))
+          .forEach(pages::add);
     }
     return pages;
   }

@@ -14,7 +14,7 @@ import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.tls.Tls;
 
-/** A bare connection to a node's peer port, made as docs/transport.md describes. */
+/** A bare connection to a node's peer port, made as runtime/README.md describes. */
 final class PeerSocket {
   static final int VERSION = 3;
 

@@ -31,7 +31,7 @@ import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.sandbox.cluster.LocalNode;
 
-/** Each limit of docs/transport.md, on a gateway with a 64 MB heap, which must pay afterwards. */
+/** Each limit of runtime/README.md, on a gateway with a 64 MB heap, which must pay afterwards. */
 @SharedCluster
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

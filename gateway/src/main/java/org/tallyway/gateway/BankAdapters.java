@@ -112,6 +112,12 @@ final class BankAdapters {
    */
   private static final String TEST_MODE = "test_mode";
 
+  /**
+   * Asks a file bank for SEPA Instant, so that money arrives in seconds. It is off because a bank
+   * may reject such files or charge more. Set it if your contract has it (journal/file-rail.md).
+   */
+  private static final String SEPA_INSTANT = "sepa_instant";
+
   private static final String RATE = "requests_per_second";
   private static final int LONGEST_KEY_LIFE_SECONDS = 365 * 24 * 3600;
 
@@ -139,7 +145,7 @@ final class BankAdapters {
 
   /** Reads a bank's settings, or throws the {@link ConfigException} that says what is wrong. */
   Factory of(BankSettings bank) {
-    Factory factory = factoryOf(bank);
+    Factory factory = factoryOf(BankOptions.checked(bank));
     gauge(
         bank,
         "tallyway_gateway_bank_disputes",
@@ -191,8 +197,9 @@ final class BankAdapters {
       case "sandbox_keys" ->
           overHttp(
               bank,
-              new Provider.Terms("sandbox keys", Kind.ALL, keyLife(bank)),
-              true,
+              new Provider.Terms(
+                  "sandbox keys", kinds(bank), keyLife(bank), Declarations.payeeCodes(bank)),
+              isSet(bank, NEVER_RESENT),
               SANDBOX_REQUESTS_ON_LOOP * loops,
               loop -> sandboxClient(loop, url(bank)));
       case "http_keys" ->
@@ -230,7 +237,7 @@ final class BankAdapters {
                     options));
       }
       case "sandbox" -> {
-        HttpBank.Terms terms = httpTerms(bank, "sandbox", Kind.ALL, true, true);
+        HttpBank.Terms terms = httpTerms(bank, "sandbox");
         Capacity capacity = capacity(bank, SANDBOX_REQUESTS_ON_LOOP * loops);
         var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
         var refusals = new Refusals(bank.name());
@@ -239,9 +246,7 @@ final class BankAdapters {
                 sandboxClient(loop, terms.url()), terms, capacity, requestPacer, news, refusals);
       }
       case "http" -> {
-        HttpBank.Terms terms =
-            httpTerms(
-                bank, rail(bank), kinds(bank), flag(bank, "fences"), isSet(bank, NEVER_RESENT));
+        HttpBank.Terms terms = httpTerms(bank, rail(bank));
         Capacity capacity = capacity(bank, DEFAULT_REQUESTS);
         Optional<Duration> idle = idleLife(bank);
         var serial =
@@ -435,17 +440,16 @@ final class BankAdapters {
     return Integer.parseInt(text);
   }
 
-  private HttpBank.Terms httpTerms(
-      BankSettings bank, String rail, Set<Kind> kinds, boolean fences, boolean neverResent) {
+  private HttpBank.Terms httpTerms(BankSettings bank, String rail) {
     return new HttpBank.Terms(
         bank.name(),
         rail,
         url(bank),
         token(bank),
-        kinds,
-        fences,
+        kinds(bank),
+        flag(bank, "fences"),
         isSet(bank, IDEMPOTENCY_KEY),
-        neverResent,
+        isSet(bank, NEVER_RESENT),
         Declarations.payeeCodes(bank));
   }
 
@@ -503,7 +507,7 @@ final class BankAdapters {
               Declarations.zone(bank, now()).orElse(ZoneOffset.UTC),
               flag(bank, "sepa_characters"),
               flag(bank, bank.options().containsKey("sepa") ? "sepa" : "sepa_characters"),
-              isSet(bank, "sepa_instant"),
+              isSet(bank, SEPA_INSTANT),
               identifiers(bank));
     } catch (InvalidException invalid) {
       throw wrong(bank, "options", invalid.getMessage(), "Give them as the bank does.");

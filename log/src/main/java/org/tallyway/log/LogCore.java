@@ -139,12 +139,7 @@ public final class LogCore {
     loop = threads.replica();
     lane =
         new Lane(
-            world.lane(),
-            operator.genesis().lanes(),
-            loop,
-            world.replication(),
-            world.stores(),
-            world.recentIds());
+            world.lane(), operator, loop, world.replication(), world.stores(), world.recentIds());
     feed = new StatusFeed(world.board(), threads.board(), StatusFeed.Pace.EVERY_BLOCK);
     keeper =
         new WindowKeeper(

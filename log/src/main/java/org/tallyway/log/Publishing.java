@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.tallyway.archive.Answerer;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.board.AnswerTurns;
 import org.tallyway.archive.board.DemandResponder;
 import org.tallyway.archive.board.RecordFollower;
 import org.tallyway.client.board.StatusFeed;
@@ -21,9 +22,6 @@ import org.tallyway.runtime.store.DamagedException;
 /** Keeps this replica able to prove what the board has sealed, and answers the board's demands. */
 final class Publishing {
   private static final System.Logger LOG = System.getLogger(Publishing.class.getName());
-
-  /** Each replica leaves a demand to the one before it for this share of the deadline: 3 s. */
-  private static final int TURNS_IN_A_DEADLINE = 200;
 
   private final LogCore.World world;
   private final Lane lane;
@@ -86,9 +84,11 @@ final class Publishing {
                 .filter(node -> node.compareTo(world.name()) < 0 && !node.equals(leader))
                 .count();
     long demandMs = world.operator().genesis().timing().demandMs();
-    long turnAtMs = open.deadlineMs() - demandMs + ahead * demandMs / TURNS_IN_A_DEADLINE;
     return ahead == 0
-        || feed.latest().filter(seen -> seen.status().timeMs() >= turnAtMs).isPresent();
+        || feed.latest()
+            .map(StatusFeed.Reading::status)
+            .filter(status -> new AnswerTurns(demandMs, status).hasComeToReplica(open, ahead))
+            .isPresent();
   }
 
   private <T> Optional<T> withArchive(

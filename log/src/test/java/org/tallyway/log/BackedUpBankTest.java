@@ -122,6 +122,39 @@ class BackedUpBankTest {
     assertThat(rig.gateway.paidSlots).hasSize(1);
   }
 
+  @Test
+  void payoutsThatFindNoRoomDoNotAgeWhileLaterOnesOvertakeThem() {
+    assertThat(leftUnpaidWhenOvertaken(PaymentResult.Delay.OVERLOADED)).isZero();
+  }
+
+  @Test
+  void payoutsThatAreOvertakenForAnotherReasonStillAge() {
+    assertThat(leftUnpaidWhenOvertaken(PaymentResult.Delay.AWAITING_AUDIT)).isEqualTo(3);
+  }
+
+  /** Three of a file are put off for longer than the age limit, while the bank takes the rest. */
+  private int leftUnpaidWhenOvertaken(PaymentResult.Delay why) {
+    int limit = 25;
+    int seconds = 2 * (int) RigNode.MAX_PAYOUT_AGE.toSeconds();
+    List<Decision> file = RigEngine.decisions(Rig.BANK, limit * seconds);
+    List<Decision> unlucky = file.subList(100, 103);
+    rig.gateway.bankDown = true;
+    new RigEngine(rig, rig.node(2)).send(file);
+    rig.gateway.script =
+        receipt -> {
+          boolean putOff =
+              unlucky.contains(receipt.open()) && rig.gateway.paidSlots.size() < file.size() - 100;
+          PaymentResult.Delay delay = putOff ? why : PaymentResult.Delay.OVERLOADED;
+          return putOff || !joinsLine(limit)
+              ? Optional.of(new PaymentReply(new PaymentResult.Retry(delay, "", 500)))
+              : Optional.empty();
+        };
+    rig.gateway.bankDown = false;
+    rig.run(seconds + 30);
+
+    return file.size() - rig.gateway.paidSlots.size();
+  }
+
   /** As at a gateway, the line holds a second's work. */
   private boolean joinsLine(int limit) {
     long now = rig.clock.nanoTime();

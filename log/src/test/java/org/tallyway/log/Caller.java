@@ -11,6 +11,7 @@ import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.book.Stamp;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.payout.LookUps;
 import org.tallyway.log.state.Command;
@@ -74,7 +75,10 @@ record Caller(Rig rig) {
             Handling.Wish.PAYOUT);
     long now = rig.node(0).loop.utcMillis();
     issue(
-        decision, command -> new Command.IssueTracked(command, now, List.of(handling), List.of()));
+        decision,
+        command ->
+            new Command.IssueTracked(
+                command, Stamp.at(now), List.of(handling), Command.IssueTracked.NO_AMOUNTS));
   }
 
   private void issue(Decision decision, Function<Command.Issue, Command> form) {

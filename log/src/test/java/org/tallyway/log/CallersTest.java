@@ -253,6 +253,18 @@ class CallersTest {
   }
 
   @Test
+  void aLookUpSaysThatItsBankIsFrozenOnlyWhileItIs() {
+    String id = ok(1, "POST", "/v1/freezes", OPERATOR, "{'reason': 'too much'}").text("id");
+    send(0, "/v1/payouts", OPERATOR, "a");
+    rig.run(2);
+    assertThat(ok(4, "GET", "/v1/payouts?id=a", OPERATOR, "").text("delayed_by"))
+        .isEqualTo("bank_frozen");
+
+    ok(5, "DELETE", "/v1/freezes/" + id, OPERATOR, "");
+    assertThat(ok(4, "GET", "/v1/payouts?id=a", OPERATOR, "").has("delayed_by")).isFalse();
+  }
+
+  @Test
   void aFreezeThatTheLedgerMissedOrLostReachesItWithoutAnotherOrder() {
     rig.gateway.ledgerDown = true;
     assertThat(Problem.from(call(1, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x'}")).reason())

@@ -47,6 +47,21 @@ class DemandsTest {
   }
 
   @Test
+  void inAFloodTheLeaderLeavesTheFollowersAMinuteAndThenAnswers() {
+    rig.node(1).reachesBoard = false;
+    rig.node(2).reachesBoard = false;
+    rig.run(2);
+    for (int ordinal = 1; ordinal <= 1000; ordinal++) {
+      rig.board.file(new Demand.NthEntry(0, part.leaf().tag(), ordinal, 0));
+    }
+    rig.run(50);
+    assertThat(rig.board.answeredBy).isEmpty();
+
+    rig.run(20);
+    assertThat(rig.board.demands).isEmpty();
+  }
+
+  @Test
   void theLeaderAnswersWhenNoFollowerCan() {
     rig.node(1).reachesBoard = false;
     rig.node(2).reachesBoard = false;

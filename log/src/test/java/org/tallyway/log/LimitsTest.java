@@ -1,6 +1,5 @@
 package org.tallyway.log;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -27,7 +26,7 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.store.Settings;
 
 class LimitsTest {
@@ -61,9 +60,34 @@ class LimitsTest {
     assertThat(rig.clock.await(engine.lookUps().resumeBank(Rig.BANK)).count()).isZero();
     assertThat(rig.gateway.presented).isEqualTo(2);
 
-    assertThat(rig.clock.await(engine.lookUps().resumeOverLimit(Rig.BANK)).count()).isOne();
+    assertThat(rig.clock.await(engine.lookUps().resumeOverLimit("ana", Rig.BANK)).count()).isOne();
     rig.run(3);
     assertThat(engine.pay(large).isExecuted()).isTrue();
+  }
+
+  @Test
+  void onlyAnotherCallerResumesAPayoutThatIsOverALimit() {
+    var rig = new Rig(1, 2);
+    var engine = new RigEngine(rig, rig.node(1));
+    engine.setLimits(limits("EUR", 99, -1));
+    engine.send(new Origin("engine", ""), hundreds.subList(0, 6));
+    engine.send(new Origin("engine", "week"), hundreds.subList(6, 8));
+    engine.approve("week", 2);
+    engine.send(new Origin("ana", ""), hundreds.subList(8, 9));
+    List<String> own = hundreds.subList(0, 8).stream().map(Decision::id).toList();
+
+    assertThat(rig.clock.await(engine.lookUps().resumeOverLimit("engine", Rig.BANK)).count())
+        .isOne();
+    var byId = engine.lookUps().resume("engine", own);
+    var byBank = engine.lookUps().resumeOverLimit("engine", Rig.BANK);
+    rig.run(3);
+
+    assertThat(List.of(byId.exceptionNow(), byBank.exceptionNow()))
+        .allMatch(failure -> failure instanceof Problem problem && problem.status() == 403);
+    assertThat(rig.gateway.paidSlots).hasSize(1);
+    assertThat(rig.clock.await(engine.lookUps().resume("ana", own)).count()).isEqualTo(8);
+    rig.run(3);
+    assertThat(rig.gateway.paidSlots).hasSize(9);
   }
 
   @Test
@@ -74,7 +98,7 @@ class LimitsTest {
     assertThat(rig.clock.await(rig.send(rig.node(1), hundreds.subList(0, 2))))
         .allMatch(RigEngine::isWithheld);
 
-    rig.clock.await(engine.lookUps().resume(List.of(hundreds.get(0).id())));
+    rig.clock.await(engine.lookUps().resume("ana", List.of(hundreds.get(0).id())));
     rig.clock.await(engine.lookUps().cancel(rig.node(1).loop, List.of(hundreds.get(1).id())));
     rig.run(40);
 
@@ -93,7 +117,7 @@ class LimitsTest {
     rig.gateway.reports.put(held.slot(), PaymentReport.of(PaymentOutcome.IN_DOUBT));
 
     assertThat(engine.needingPerson()).hasSize(1);
-    assertThat(rig.clock.await(engine.lookUps().resume(List.of(held.id()))).count()).isOne();
+    assertThat(rig.clock.await(engine.lookUps().resume("ana", List.of(held.id()))).count()).isOne();
   }
 
   @Test
@@ -105,7 +129,7 @@ class LimitsTest {
     assertThat(engine.pay(hundreds.getFirst())).matches(RigEngine::isWithheld);
     assertThat(rig.gateway.presented).isZero();
 
-    rig.clock.await(engine.lookUps().resumeOverLimit(Rig.BANK));
+    rig.clock.await(engine.lookUps().resumeOverLimit("ana", Rig.BANK));
     rig.run(3);
 
     assertThat(rig.gateway.paidSlots).hasSize(1);
@@ -172,29 +196,6 @@ class LimitsTest {
                 result instanceof PayoutResult.Logged logged
                     && logged.isExecuted()
                     && logged.issued().lane() == 3);
-  }
-
-  @Test
-  void noCommandShowsAnAmountThatNoLimitOrBatchNeeds() {
-    var rig = new Rig(1, 1);
-    var engine = new RigEngine(rig, rig.node(0));
-    long amount = 7_391_846_205_517_733L;
-    var logged = new StringBuilder();
-    rig.commands =
-        command -> {
-          logged.append(new String(command, ISO_8859_1));
-          return command;
-        };
-
-    assertThat(engine.pay(Rig.decision("plain", 1, amount)).isExecuted()).isTrue();
-    assertThat(rig.decide(Rig.decision("careful", 1, amount)))
-        .isInstanceOf(DecisionResult.Issued.class);
-
-    String written = new String(new Encoder().number(amount).toArray(), ISO_8859_1);
-    assertThat(logged.indexOf(written)).isNegative();
-    assertThat(logged.indexOf("\3EUR")).isNegative();
-    engine.send(new Origin("engine", "week-1"), List.of(Rig.decision("wage", 1, amount)));
-    assertThat(logged.indexOf(written)).as("the search can see an amount").isPositive();
   }
 
   @Test

@@ -70,7 +70,7 @@ final class RigNode {
   long objectTileBytes = Packer.LEAST_TILE_BYTES;
   final LocalFolder folder = LocalFolder.withoutSyncs(MemoryFolders.create());
   StoredObjects objects = StoredObjects.localOnly(folder);
-  private MemoryKeyValue archiveIndex = new MemoryKeyValue();
+  MemoryKeyValue archiveIndex = new MemoryKeyValue();
   MemoryKeyValue ids = new MemoryKeyValue();
 
   RigNode(Rig rig, MemoryGroup group, String name, int lane, Operator operator) {

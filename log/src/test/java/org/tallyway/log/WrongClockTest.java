@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.log.book.Stamp;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.wire.Decoder;
 
@@ -91,9 +92,12 @@ class WrongClockTest {
         bytes ->
             Decoder.parse(bytes, Command::decode)
                     instanceof
-                    Command.IssueTracked(var issue, long utcMs, var handlings, var amounts)
+                    Command.IssueTracked(var issue, var stamp, var handlings, var amounts)
                 ? new Command.IssueTracked(
-                        issue, utcMs + Duration.ofDays(1).toMillis(), handlings, amounts)
+                        issue,
+                        Stamp.at(stamp.utcMs() + Duration.ofDays(1).toMillis()),
+                        handlings,
+                        amounts)
                     .toBytes()
                 : bytes;
     work.run();

@@ -29,9 +29,11 @@ import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** A bucket that is reached over the S3 API. Each request waits on a virtual thread of its own. */
 public final class S3Store implements ObjectStore {
@@ -132,6 +134,8 @@ public final class S3Store implements ObjectStore {
       return new ObjectRead.Found<>(bytes);
     } catch (NoSuchKeyException | NoSuchBucketException absent) {
       return new ObjectRead.Missing<>();
+    } catch (InvalidObjectStateException archived) {
+      return new ObjectRead.Damaged<>("the store has archived the object");
     } catch (S3Exception refused) {
       if (refused.statusCode() == RANGE_NOT_SATISFIABLE) {
         return new ObjectRead.Damaged<>("the object is cut short");
@@ -144,7 +148,11 @@ public final class S3Store implements ObjectStore {
   public CompletableFuture<Optional<String>> put(ObjectId id, Path file) {
     return call(
         s3 -> {
-          s3.putObject(put -> put.bucket(url.bucket()).key(id.key()), RequestBody.fromFile(file));
+          // A bucket with Object Lock takes no upload without a checksum.
+          String md5 = Md5Utils.md5AsBase64(file.toFile());
+          s3.putObject(
+              put -> put.bucket(url.bucket()).key(id.key()).contentMD5(md5),
+              RequestBody.fromFile(file));
           return Optional.empty();
         },
         Optional::of);

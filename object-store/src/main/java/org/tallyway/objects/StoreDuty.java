@@ -10,6 +10,8 @@ import org.tallyway.runtime.store.ObjectRead;
 
 /** Keeps a sound copy of each object in one store. */
 final class StoreDuty implements Duty {
+  private static final ObjectId NEVER_STORED = ObjectId.of("labels/none", new byte[1]);
+
   private final Places places;
   private final Places.Store store;
   private volatile Optional<String> refusal = Optional.empty();
@@ -19,7 +21,7 @@ final class StoreDuty implements Duty {
     this.store = store;
   }
 
-  /** Why the last upload failed, if it did. */
+  /** Why the last upload failed, or which object the store could not read since. */
   Optional<String> refusal() {
     return refusal;
   }
@@ -37,9 +39,23 @@ final class StoreDuty implements Duty {
   private CompletableFuture<Result> uploadUnlessSound(ObjectId id, ObjectRead<?> stored) {
     return switch (stored) {
       case ObjectRead.Found<?> _ -> completedFuture(Result.SOUND);
-      case ObjectRead.Unavailable<?> _ -> completedFuture(Result.BLOCKED);
+      case ObjectRead.Unavailable<?>(var reason) -> passUnlessDown(id, reason);
       case ObjectRead.Missing<?> _, ObjectRead.Damaged<?> _ -> upload(id);
     };
+  }
+
+  /** A store can fail for ever on one object, which must not keep the others from being checked. */
+  private CompletableFuture<Result> passUnlessDown(ObjectId id, String reason) {
+    return store
+        .probe(NEVER_STORED)
+        .thenApply(
+            other -> {
+              if (other instanceof ObjectRead.Unavailable) {
+                return Result.BLOCKED;
+              }
+              refusal = Optional.of("it cannot read " + id.key() + ": " + reason);
+              return Result.FAILED;
+            });
   }
 
   /** Only checked bytes are sent, for they may replace a sound copy that a peer has just sent. */

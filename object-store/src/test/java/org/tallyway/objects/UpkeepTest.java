@@ -172,6 +172,23 @@ class UpkeepTest {
   }
 
   @Test
+  void anObjectThatAStoreFailsToReadIsNamedAndHidesNoLaterLoss() {
+    add(3);
+    run(DROP);
+    a.failReadsOf(ids.getFirst().key());
+    a.lose(ids.getLast().key());
+    run(DROP);
+
+    assertThat(a.holdsSound(ids.getLast())).isTrue();
+    assertThat(objects.report().get(1).failure().orElseThrow()).contains(ids.getFirst().key());
+
+    a.lose(ids.getFirst().key());
+    run(DROP);
+    assertThat(ids).allMatch(a::holdsSound);
+    assertThat(objects.concerns()).isEmpty();
+  }
+
+  @Test
   void aDamagedLocalCopyIsNeverUploadedAndIsMendedFromAPeer() throws IOException {
     add(1);
     Path file = objects.local().file(ids.getFirst());

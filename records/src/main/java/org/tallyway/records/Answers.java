@@ -6,7 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.records.Coverage;
 import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.ExportPage;
 import org.tallyway.client.records.ExportRow;
@@ -26,6 +28,9 @@ record Answers(Lanes lanes, Genesis genesis) {
   /** The reason of the 503 for a period that the index has dropped. */
   static final String NOT_KEPT = "not_kept";
 
+  /** The same for a period that lacks a row. */
+  static final String ENTRY_LOST = "entry_lost";
+
   SearchPage search(Term term, OptionalLong fromMs, RowKey below, int limit) {
     return lanes.readCurrent(
         (all, until) -> {
@@ -35,6 +40,10 @@ record Answers(Lanes lanes, Genesis genesis) {
                   .flatMap(lane -> lane.find(term, below, from, limit + 1).stream())
                   .sorted(Comparator.reverseOrder())
                   .toList();
+          long oldestMs = found.size() > limit ? found.get(limit - 1).atMs() : from;
+          long endMs = below.equals(RowKey.firstAt(below.atMs())) ? below.atMs() : below.atMs() + 1;
+          refuseIfLost(
+              all.stream().flatMap(lane -> lane.losses().decisionsIn(oldestMs, endMs).stream()));
           return found.size() > limit
               ? page(
                   all, until, found.subList(0, limit), Optional.of(found.get(limit - 1).cursor()))
@@ -64,6 +73,7 @@ record Answers(Lanes lanes, Genesis genesis) {
                         if (named.slot() < lane.progress().keptFromSlot()) {
                           throw notKept(all);
                         }
+                        refuseIfLost(lane.losses().loggedAtMs(named.slot()).stream());
                         return lane.find(named.slot());
                       });
           return page(
@@ -81,9 +91,9 @@ record Answers(Lanes lanes, Genesis genesis) {
     return lanes.readClosed(
         toMs,
         (all, coverage) -> {
-          long from = requireKept(all, fromMs);
+          requireWhole(all, fromMs, coverage);
           var sums = new Sums();
-          all.forEach(lane -> lane.addUp(from, coverage.until().toEpochMilli(), sums));
+          all.forEach(lane -> lane.addUp(fromMs, coverage.until().toEpochMilli(), sums));
           return new PeriodTotals(sums.lines(), coverage);
         });
   }
@@ -92,7 +102,7 @@ record Answers(Lanes lanes, Genesis genesis) {
     return lanes.readClosed(
         toMs,
         (all, coverage) -> {
-          var _ = requireKept(all, from.atMs());
+          requireWhole(all, from.atMs(), coverage);
           RowKey end = RowKey.firstAt(coverage.until().toEpochMilli());
           // The page ends where the first lane has used up its share.
           RowKey next = end;
@@ -143,7 +153,7 @@ record Answers(Lanes lanes, Genesis genesis) {
     DatedOutcome now =
         lastEvent.equals(DatedOutcome.NONE)
             ? DatedOutcome.loggedAt(logged.loggedAtMs())
-            : lastEvent.of(logged);
+            : lastEvent.ofDecisionAt(logged.loggedAtMs());
     return new PayoutEvent(
         logged.decision().id(),
         lane,
@@ -165,12 +175,34 @@ record Answers(Lanes lanes, Genesis genesis) {
     return fromMs;
   }
 
+  private static void requireWhole(List<LaneIndex> all, long fromMs, Coverage coverage) {
+    long from = requireKept(all, fromMs);
+    refuseIfLost(
+        all.stream()
+            .flatMap(lane -> lane.losses().rowsIn(from, coverage.until().toEpochMilli()).stream()));
+  }
+
+  /** Nobody knows a lost decision's payee or amount, so it could belong in any answer. */
+  private static void refuseIfLost(Stream<Long> rowsAtMs) {
+    List<Instant> moments = rowsAtMs.sorted().map(Instant::ofEpochMilli).toList();
+    if (!moments.isEmpty()) {
+      throw new Problem(
+          503,
+          ENTRY_LOST,
+          "A decision that is lost for good, or that release 0.1.0 logged, may belong in this answer. Ask up to "
+              + moments.getFirst()
+              + " with 'to', or from "
+              + moments.getLast().plusMillis(1)
+              + " with 'from'.");
+    }
+  }
+
   private static Problem notKept(List<LaneIndex> all) {
     return new Problem(
         503,
         NOT_KEPT,
         "The index keeps nothing from before "
             + Instant.ofEpochMilli(keptFrom(all))
-            + ". Use an earlier export, or raise keep_months and rebuild it.");
+            + ". Use an earlier export, or raise keep_months and rebuild it. It never has what release 0.1.0 logged.");
   }
 }

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.tallyway.client.records.LanePage;
@@ -16,7 +15,7 @@ import org.tallyway.runtime.http.Problem;
 
 /** Keeps one lane's index up with the lane, on a thread of its own. Any thread may wait for it. */
 final class LaneFollower {
-  /** However many are waiting, since each read costs the leader a barrier. */
+  /** However many are waiting, since each read costs the leader a command. */
   private static final Duration LEAST_PAUSE = Duration.ofMillis(10);
 
   private static final Duration BUSY_PAUSE = Duration.ofMillis(100);
@@ -43,8 +42,11 @@ final class LaneFollower {
   private OptionalLong currentAtNanos = OptionalLong.empty();
 
   private OptionalLong advancedAtNanos = OptionalLong.empty();
+
+  /** When the read under way began, if it moves the time. */
+  private OptionalLong advancingAtNanos = OptionalLong.empty();
+
   private boolean wanted;
-  private boolean advanceWanted;
   private volatile String obstacle = "";
 
   LaneFollower(LaneIndex index, LaneSource source, Shared shared) {
@@ -81,25 +83,22 @@ final class LaneFollower {
     return isSince(currentAtNanos, nanos);
   }
 
-  /** Of one that has been current. */
-  synchronized long nanosBehind(long nanos) {
-    return Math.max(0, nanos - currentAtNanos.orElseThrow());
-  }
-
-  /** As {@link #isCurrentAsOf}, after waiting for it until the deadline. */
-  synchronized boolean awaitCurrent(long asOfNanos, long deadlineNanos) {
-    return await(() -> isSince(currentAtNanos, asOfNanos), false, deadlineNanos);
-  }
-
-  /** The same, and the lane has moved its time on since that moment. */
+  /** Waits until the deadline for the lane to move its time on after that moment, and be read. */
   synchronized boolean awaitAdvance(long asOfNanos, long deadlineNanos) {
-    return await(() -> isSince(advancedAtNanos, asOfNanos), true, deadlineNanos);
+    try {
+      while (!isSince(advancedAtNanos, asOfNanos) && deadlineNanos - System.nanoTime() > 0) {
+        hurry(asOfNanos);
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    }
+    return isSince(advancedAtNanos, asOfNanos);
   }
 
-  /** Ends its pause. */
-  synchronized void hurry(boolean advance) {
-    advanceWanted |= advance;
-    if (!wanted) {
+  /** Ends its pause, and has the lane move its time on, unless a read since that moment does. */
+  synchronized void hurry(long asOfNanos) {
+    if (!wanted && !isSince(advancingAtNanos, asOfNanos)) {
       wanted = true;
       notifyAll();
     }
@@ -129,6 +128,7 @@ final class LaneFollower {
       return Optional.empty();
     } finally {
       synchronized (this) {
+        advancingAtNanos = OptionalLong.empty();
         notifyAll();
       }
     }
@@ -138,10 +138,10 @@ final class LaneFollower {
     boolean advance;
     long began;
     synchronized (this) {
-      advance = advanceWanted;
-      advanceWanted = false;
+      advance = wanted;
       wanted = false;
       began = System.nanoTime();
+      advancingAtNanos = advance ? OptionalLong.of(began) : OptionalLong.empty();
     }
     dropOld(shared.keptFromMs().getAsLong());
     LanePage page = source.page(index.progress().place(), advance);
@@ -197,18 +197,6 @@ final class LaneFollower {
     while (!wanted && end - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
     }
-  }
-
-  private boolean await(BooleanSupplier done, boolean advance, long deadlineNanos) {
-    try {
-      while (!done.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
-        hurry(advance);
-        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-      }
-    } catch (InterruptedException closing) {
-      Thread.currentThread().interrupt();
-    }
-    return done.getAsBoolean();
   }
 
   private static boolean isSince(OptionalLong moment, long nanos) {

@@ -51,6 +51,7 @@ final class LaneIndex {
   private final RowTable rows;
   private final SumTable sums;
   private final TermTable terms;
+  private final LossTable losses;
   private volatile DecisionTable decisions;
   private volatile List<LoggedDecision> lastFetched = List.of();
   private volatile Progress progress;
@@ -62,6 +63,7 @@ final class LaneIndex {
     rows = new RowTable(store, lane);
     sums = new SumTable(store, lane);
     terms = new TermTable(store, lane);
+    losses = new LossTable(store, lane);
     decisions = new DecisionTable(store, lane);
     byte[] stored = store.get(Table.PROGRESS.key(lane, 0));
     progress = stored == null ? Progress.NEW : Decoder.parse(stored, Progress::decode);
@@ -103,16 +105,18 @@ final class LaneIndex {
         new Progress(
             page.end(),
             Math.max(old.closedBeforeMs(), page.closedBeforeMs().orElse(0L)),
-            old.keptFromMs(),
+            Math.max(old.keptFromMs(), page.unopened().loggedBeforeMs()),
             old.keptFromSlot());
     if (!after.equals(old)) {
-      var update = new Update();
+      var batch = new Batch();
+      var update = new Update(batch);
+      page.lost().forEach(update::addLoss);
+      page.unopened().newsAtMs().forEach(atMs -> losses.addRowAt(batch, atMs));
       page.decisions().forEach(update::addDecision);
       long number = old.place().events();
       for (LanePage.Change change : page.changes()) {
         update.addChange(number++, change);
       }
-      var batch = new Batch();
       decisions.add(batch, page.decisions());
       terms.add(batch, page.decisions());
       rows.add(batch, update.added);
@@ -125,9 +129,20 @@ final class LaneIndex {
   /** The rows of one page, and what they change. */
   private final class Update {
     final Map<Long, LoggedDecision> fresh = new HashMap<>();
+    final Map<Long, Long> freshLosses = new HashMap<>();
+    final Batch batch;
     final OutcomeTable outcomes = outcomes();
     final List<Row> added = new ArrayList<>();
     final Map<Long, Sums> bySecond = new HashMap<>();
+
+    Update(Batch batch) {
+      this.batch = batch;
+    }
+
+    void addLoss(LanePage.Lost lost) {
+      freshLosses.put(lost.slot(), lost.loggedAtMs());
+      losses.add(batch, lost);
+    }
 
     void addDecision(LoggedDecision logged) {
       fresh.put(logged.slot(), logged);
@@ -150,12 +165,21 @@ final class LaneIndex {
           last.equals(DatedOutcome.NONE) && (dropped || held.isPresent())
               ? DatedOutcome.loggedAt(0)
               : at(0, last);
-      held.or(() -> fetch(slot))
-          .ifPresent(
+      Optional<Long> lostAtMs =
+          held.isPresent()
+              ? Optional.empty()
+              : Optional.ofNullable(freshLosses.get(slot)).or(() -> losses.loggedAtMs(slot));
+      held.or(() -> lostAtMs.isPresent() ? Optional.empty() : fetch(slot))
+          .ifPresentOrElse(
               logged -> {
-                long atMs = after.atMs() == 0 ? logged.loggedAtMs() : after.of(logged).atMs();
+                long atMs = timeOf(after, logged.loggedAtMs());
                 add(logged, new RowKey(atMs, lane, true, number), before, at(atMs, after));
-              });
+              },
+              () -> losses.addRowAt(batch, timeOf(after, lostAtMs.orElse(0L))));
+    }
+
+    private static long timeOf(DatedOutcome change, long loggedAtMs) {
+      return change.atMs() == 0 ? loggedAtMs : change.ofDecisionAt(loggedAtMs).atMs();
     }
 
     private void add(LoggedDecision logged, RowKey key, DatedOutcome before, DatedOutcome after) {
@@ -251,6 +275,10 @@ final class LaneIndex {
         .or(() -> fetch(slot))
         .orElseThrow(
             () -> Problem.unavailable("Lane " + lane + " no longer has slot " + slot + "."));
+  }
+
+  LossTable losses() {
+    return losses;
   }
 
   OutcomeTable outcomes() {

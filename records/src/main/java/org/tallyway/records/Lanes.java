@@ -81,17 +81,17 @@ final class Lanes implements AutoCloseable {
 
   /**
    * Reads an index that is at most 5 s behind, or throws the 503. It has all from before the
-   * instant.
+   * instant, which is the lanes' own word: a decision is dated before it is committed, so no clock
+   * here can say what is still to come.
    */
   <T> T readCurrent(BiFunction<List<LaneIndex>, Instant, T> read) {
-    long nowMs = System.currentTimeMillis();
     long now = System.nanoTime();
-    followers.forEach(each -> each.hurry(false));
+    long recentMs = System.currentTimeMillis() - Duration.ofNanos(MOST_LAG_NANOS).toMillis();
+    followers.forEach(each -> each.hurry(now));
     for (int lane = 0; lane < followers.size(); lane++) {
-      var _ =
-          followers
-              .get(lane)
-              .awaitCurrent(now, now + (obstacle().isEmpty() ? MOMENT_NANOS : PATIENCE_NANOS));
+      LaneFollower each = followers.get(lane);
+      boolean isRecent = obstacle().isEmpty() && closedBefore(each) >= recentMs;
+      var _ = each.awaitAdvance(now, now + (isRecent ? MOMENT_NANOS : PATIENCE_NANOS));
     }
     return reading(
         () -> {
@@ -100,10 +100,11 @@ final class Lanes implements AutoCloseable {
                   why -> {
                     throw Problem.unavailable(why);
                   });
-          long lagNanos =
-              followers.stream().mapToLong(each -> each.nanosBehind(now)).max().orElse(0);
-          return read.apply(
-              indexes(), Instant.ofEpochMilli(nowMs - Math.ceilDiv(lagNanos, 1_000_000)));
+          long untilMs = Long.MAX_VALUE;
+          for (int lane = 0; lane < followers.size(); lane++) {
+            untilMs = Math.min(untilMs, closedBefore(followers.get(lane)));
+          }
+          return read.apply(indexes(), Instant.ofEpochMilli(untilMs));
         });
   }
 
@@ -136,7 +137,7 @@ final class Lanes implements AutoCloseable {
    */
   private long advance(long toMs, long deadlineNanos) {
     long now = System.nanoTime();
-    followers.stream().filter(each -> closedBefore(each) < toMs).forEach(each -> each.hurry(true));
+    followers.stream().filter(each -> closedBefore(each) < toMs).forEach(each -> each.hurry(now));
     long reached = toMs;
     for (int lane = 0; lane < followers.size(); lane++) {
       LaneFollower each = followers.get(lane);

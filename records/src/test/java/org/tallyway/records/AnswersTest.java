@@ -72,6 +72,7 @@ class AnswersTest {
   void aReturnInFebruaryLeavesJanuaryAsItWas() {
     LoggedDecision whole = paid("whole", 100, JANUARY);
     LoggedDecision part = paid("part", 200, FEBRUARY - 1);
+    first.clockStopped = true;
     Answers index = open(store);
     assertThat(search(index, Term.worker("w"), 0, NEVER)).containsExactly("part", "whole");
     PeriodTotals january = index.totals(JANUARY, JANUARY + 30 * DAY);
@@ -79,6 +80,7 @@ class AnswersTest {
     first.change(part, PAID, 30, FEBRUARY + 1);
     first.change(part, PAID, 50, MARCH);
     first.change(whole, PAID, 0, MARCH + 1);
+    first.clockStopped = false;
 
     assertThat(index.totals(JANUARY, JANUARY + 30 * DAY)).isEqualTo(january);
     assertThat(brief(index.totals(JANUARY, FEBRUARY))).containsExactly("paid 2 300");
@@ -101,8 +103,10 @@ class AnswersTest {
     var dice = new SplittableRandom(seed);
     addLane();
     long middle = makeHistory(dice, JANUARY);
+    log.forEach(lane -> lane.clockStopped = true);
     open(store).search(Term.worker("w0"), OptionalLong.empty(), RowKey.firstAt(NEVER), 1);
     close();
+    log.forEach(lane -> lane.clockStopped = false);
     addLane();
     long end = makeHistory(dice, middle) + 1;
     Answers index = open(store);
@@ -236,6 +240,72 @@ class AnswersTest {
     first.change(first.log(decision("a", "w", 100), "", JANUARY), PAID, 0, 0);
 
     assertThat(brief(open(store).totals(JANUARY, FEBRUARY))).containsExactly("paid 1 100");
+  }
+
+  @Test
+  void aPayoutThatIsDatedBeforeASearchAndCommittedAfterItIsNotBeforeItsUntil() {
+    long proposedAtMs = System.currentTimeMillis() - 5;
+    SearchPage page =
+        open(store).search(Term.worker("w"), OptionalLong.empty(), RowKey.firstAt(NEVER), 9);
+
+    assertThat(page.payouts()).isEmpty();
+    assertThat(page.until().toEpochMilli())
+        .isBetween(proposedAtMs, paid("slow", 1, proposedAtMs).loggedAtMs());
+  }
+
+  @Test
+  void aLostEntryRefusesOnlyTheAnswersThatItCouldBeIn() {
+    paid("before", 1, JANUARY);
+    LoggedDecision lost = paid("lost", 20, JANUARY + 1);
+    paid("after", 300, JANUARY + 2);
+    first.change(lost, RETURNED, 0, MARCH);
+    first.lost.add(lost);
+    Answers index = open(store);
+    String reference = new Reference(0, lost.slot()).format(GENESIS);
+
+    assertThat(brief(index.totals(0, JANUARY + 1))).containsExactly("paid 1 1");
+    assertThat(brief(index.totals(JANUARY + 2, MARCH))).containsExactly("paid 1 300");
+    assertThat(export(index, JANUARY + 2, MARCH, 9)).hasSize(2);
+    assertThat(search(index, Term.worker("w"), 0, JANUARY + 1)).containsExactly("before");
+    assertThat(search(index, Term.worker("w"), JANUARY + 2, NEVER)).containsExactly("after");
+    for (Runnable touched :
+        List.<Runnable>of(
+            () -> index.totals(JANUARY, FEBRUARY),
+            () -> index.totals(FEBRUARY, MARCH + 1),
+            () -> index.export(RowKey.firstAt(0), FEBRUARY, 1),
+            () -> search(index, Term.worker("anyone"), 0, NEVER),
+            () -> index.searchReference(reference, OptionalLong.empty(), RowKey.firstAt(NEVER)))) {
+      assertThatThrownBy(touched::run).hasMessageContaining("lost for good");
+    }
+  }
+
+  @Test
+  void aReturnOfALostEntryThatIsOlderThanTheIndexIsNotLeftOutSilently() {
+    LoggedDecision old = paid("old", 100, JANUARY);
+    first.clockStopped = true;
+    assertThat(search(open(store), Term.worker("w"), 0, NEVER)).containsExactly("old");
+    close();
+    keptFromMs.set(FEBRUARY);
+    assertThat(search(open(store), Term.worker("w"), FEBRUARY, NEVER)).isEmpty();
+    close();
+    first.clockStopped = false;
+    first.lost.add(old);
+    first.change(old, RETURNED, 0, MARCH);
+
+    assertThatThrownBy(() -> open(store).totals(FEBRUARY, NEVER))
+        .hasMessageContaining("lost for good");
+  }
+
+  @Test
+  void aPeriodInWhichTheFirstReleasesDecisionsWereLoggedOrPaidIsRefused() {
+    paid("a", 5, FEBRUARY);
+    first.unopened = new LanePage.Unopened(JANUARY, List.of(MARCH, MARCH + DAY));
+    Answers index = open(store);
+
+    assertThat(brief(index.totals(JANUARY, MARCH))).containsExactly("paid 1 5");
+    assertThatThrownBy(() -> index.totals(0, MARCH)).hasMessageContaining("before 2020-01-01");
+    assertThatThrownBy(() -> index.totals(JANUARY, NEVER))
+        .hasMessageContainingAll("up to 2020-03-01", "from 2020-03-02T00:00:00.001Z");
   }
 
   private long makeHistory(SplittableRandom dice, long fromMs) {

@@ -13,8 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.ExecutorService;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -52,6 +55,7 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.metrics.FreeDisk;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.RocksKeyValue;
 
 /**
@@ -65,6 +69,7 @@ final class IndexBenchmark {
   private final long startMs =
       (System.currentTimeMillis() / MadeUpLane.DAY_MS - 32) * MadeUpLane.DAY_MS;
   private final List<MadeUpLane> madeUp;
+  private final AtomicLong mostLagMs = new AtomicLong();
   private final String launcher;
   private final Path scratch;
   private final PartyDirectory files;
@@ -79,8 +84,7 @@ final class IndexBenchmark {
     long each = payouts / MADE_UP / MadeUpLane.MIXED * MadeUpLane.MIXED;
     madeUp =
         IntStream.rangeClosed(1, MADE_UP)
-            .mapToObj(
-                lane -> new MadeUpLane(lane, MADE_UP + 1, each, startMs, dice.nextLong(1L << 40)))
+            .mapToObj(lane -> new MadeUpLane(lane, MADE_UP + 1, each, startMs, startMs * lane))
             .toList();
     files = PartyDirectory.holding(scratch.resolve(".tallyway"), PartyDirectory::index);
     trust = Trust.read(files.trust());
@@ -92,7 +96,8 @@ final class IndexBenchmark {
 
   /**
    * Takes the launcher, the cluster's parent folder, a number of payouts, a rate of real traffic,
-   * and formats.
+   * its seconds, and formats. The payouts follow from the date, so an index can be used again that
+   * day.
    */
   public static void main(String[] args) throws IOException {
     Halt.install();
@@ -101,7 +106,7 @@ final class IndexBenchmark {
         new IndexBenchmark(
             args[0], Path.of(args[1]), Long.parseLong(args[2]), loops.newLoop("caller"));
     benchmark.serve(loops);
-    String seconds = "" + Math.max(35, Long.parseLong(args[2]) / 500_000);
+    benchmark.timeQuestions("calm");
     Process traffic =
         benchmark.start(
             "traffic",
@@ -111,12 +116,19 @@ final class IndexBenchmark {
             "--batch",
             "500",
             "--seconds",
-            seconds,
+            args[4],
             "--json");
-    benchmark.timeQuestions();
-    benchmark.timeExports(List.of(args).subList(4, args.length));
+    var questions =
+        CompletableFuture.runAsync(
+            () -> benchmark.timeQuestions("busy"),
+            CompletableFuture.delayedExecutor(15, TimeUnit.SECONDS, Thread.ofPlatform()::start));
+    benchmark.timeExports(Duration.ofDays(1), List.of(args).subList(5, args.length));
+    questions.join();
     traffic.onExit().join();
-    System.out.printf("traffic %.420s%n", Files.readString(benchmark.scratch.resolve("traffic")));
+    List<String> ways = List.of("http", "library", "csv", "parquet");
+    benchmark.timeExports(Duration.ofSeconds(1), ways);
+    benchmark.timeExports(Duration.ofMinutes(20), ways);
+    System.out.printf("traffic %.500s%n", Files.readString(benchmark.scratch.resolve("traffic")));
     Runtime.getRuntime().halt(0);
   }
 
@@ -124,15 +136,17 @@ final class IndexBenchmark {
     Tokens tokens = Tokens.read(files.token(Token.INDEX));
     var log = new HttpLanes(trust, loops.newLoop("lanes"), tokens::newest, new FreeDisk(scratch));
     long began = System.nanoTime();
+    KeyValue store = RocksKeyValue.openCompressed(scratch.resolve("index"));
     var lanes =
         new Lanes(
-            RocksKeyValue.openCompressed(scratch.resolve("index")),
+            store,
             lane -> lane == 0 ? withMadeUp(log.source(0)) : madeUp.get(lane - 1),
             () -> 0,
             Thread.ofPlatform().factory());
     while (lanes.obstacle().isPresent()) {
       LockSupport.parkNanos(100_000_000);
     }
+    store.flush();
     long payouts = MADE_UP * madeUp.getFirst().payouts();
     System.out.printf(
         "filled %,d in %.0f s, %.1f us of processor each%n",
@@ -153,6 +167,8 @@ final class IndexBenchmark {
         return new LanePage(
             page.startCheck(),
             page.decisions(),
+            page.lost(),
+            page.unopened(),
             page.changes(),
             page.end(),
             page.closedBeforeMs(),
@@ -167,11 +183,16 @@ final class IndexBenchmark {
     };
   }
 
-  private void timeQuestions() {
+  private void timeQuestions(String when) {
     for (String way : List.of("http", "library", "command")) {
-      report("search, " + way, way.equals("command") ? 12 : 1000, () -> search(way));
-      report("totals, " + way, 8, () -> totals(way));
+      System.out.printf(
+          "%s, %s: search %s; totals %s%n",
+          when,
+          way,
+          figures(way.equals("command") ? 8 : 400, () -> search(way)),
+          figures(5, () -> totals(way)));
     }
+    System.out.printf("%s: until at most %d ms old%n", when, mostLagMs.getAndSet(0));
   }
 
   /** The first page must have the payout, unless it is full of newer ones. */
@@ -198,8 +219,8 @@ final class IndexBenchmark {
     long began = System.nanoTime();
     List<PayoutEvent> found =
         switch (way) {
-          case "http" -> SearchPage.read(get("/v1/payouts", terms)).payouts();
-          case "library" -> library.search(search, Optional.empty()).payouts();
+          case "http" -> payoutsOf(SearchPage.read(get("/v1/payouts", terms)));
+          case "library" -> payoutsOf(library.search(search, Optional.empty()));
           default -> run("search", terms).stream().map(PayoutEvent::read).toList();
         };
     long took = System.nanoTime() - began;
@@ -241,10 +262,10 @@ final class IndexBenchmark {
     return took;
   }
 
-  /** Of the busy day, all at once. */
-  private void timeExports(List<String> formats) {
+  /** Of the start of the busy day, one after another. */
+  private void timeExports(Duration period, List<String> formats) {
     long fromMs = startMs + 29 * MadeUpLane.DAY_MS;
-    long toMs = fromMs + MadeUpLane.DAY_MS;
+    long toMs = fromMs + period.toMillis();
     long expected =
         madeUp.stream()
             .mapToLong(
@@ -252,19 +273,13 @@ final class IndexBenchmark {
                     between(lane, lane::loggedAtMs, fromMs, toMs).count()
                         + between(lane, lane::paidAtMs, fromMs, toMs).count())
             .sum();
-    try (ExecutorService together = Executors.newCachedThreadPool()) {
-      formats.forEach(
-          format ->
-              together.execute(
-                  () -> {
-                    long began = System.nanoTime();
-                    Halt.check(
-                        export(format, fromMs, toMs) == expected, "an export has the wrong count");
-                    System.out.printf(
-                        "export, %s: %,d rows in %.1f s%n",
-                        format, expected, (System.nanoTime() - began) / 1e9);
-                  }));
+    var line = new StringJoiner(", ", "export of %,d rows: ".formatted(expected), "");
+    for (String format : formats) {
+      long began = System.nanoTime();
+      Halt.check(export(format, fromMs, toMs) == expected, "an export has the wrong count");
+      line.add("%s %.2f s".formatted(format, (System.nanoTime() - began) / 1e9));
     }
+    System.out.println(line);
   }
 
   private long export(String format, long fromMs, long toMs) {
@@ -319,13 +334,13 @@ final class IndexBenchmark {
     try {
       Stream<String> given =
           options.entrySet().stream().map(each -> "--" + each.getKey() + "=" + each.getValue());
-      Halt.check(
-          start(output, Stream.concat(Stream.of(command, "--json"), given).toArray(String[]::new))
-                  .onExit()
-                  .join()
-                  .exitValue()
-              == 0,
-          command + " failed: " + Files.readString(scratch.resolve(output + ".err")));
+      if (start(output, Stream.concat(Stream.of(command, "--json"), given).toArray(String[]::new))
+              .onExit()
+              .join()
+              .exitValue()
+          != 0) {
+        throw Problem.unavailable(Files.readString(scratch.resolve(output + ".err")));
+      }
       return Files.readAllLines(scratch.resolve(output)).stream()
           .map(line -> Json.parse(line.getBytes(UTF_8)))
           .toList();
@@ -342,10 +357,19 @@ final class IndexBenchmark {
         .start();
   }
 
-  private static void report(String what, int times, LongSupplier nanos) {
-    long[] took = LongStream.generate(nanos).limit(times).sorted().toArray();
-    System.out.printf(
-        "%s: p50 %.1f ms, p99 %.1f ms, of %d%n",
-        what, took[times / 2] / 1e6, took[times * 99 / 100] / 1e6, times);
+  private List<PayoutEvent> payoutsOf(SearchPage page) {
+    mostLagMs.accumulateAndGet(System.currentTimeMillis() - page.until().toEpochMilli(), Math::max);
+    return page.payouts();
+  }
+
+  /** An index that falls behind refuses, which is a result too. */
+  private static String figures(int times, LongSupplier nanos) {
+    try {
+      long[] took = LongStream.generate(nanos).limit(times).sorted().toArray();
+      return "p50 %.0f ms, p99 %.0f ms"
+          .formatted(took[times / 2] / 1e6, took[times * 99 / 100] / 1e6);
+    } catch (Problem refused) {
+      return "refused with " + refused.status();
+    }
   }
 }

@@ -75,6 +75,8 @@ record MadeUpLane(int lane, int lanes, long payouts, long startMs, long seed)
     return new LanePage(
         Hash.ZERO,
         LongStream.range(from.events(), end).mapToObj(this::payout).toList(),
+        List.of(),
+        LanePage.Unopened.NONE,
         LongStream.range(from.events(), end)
             .map(number -> number - number % MIXED + 37 * number % MIXED)
             .mapToObj(

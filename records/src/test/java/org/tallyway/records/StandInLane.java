@@ -1,8 +1,10 @@
 package org.tallyway.records;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import org.tallyway.client.payout.Remarks;
@@ -21,7 +23,12 @@ import org.tallyway.runtime.http.Problem;
 final class StandInLane implements LaneSource {
   final List<LoggedDecision> decisions = new ArrayList<>();
   final List<LanePage.Change> changes = new ArrayList<>();
+  final Set<LoggedDecision> lost = new HashSet<>();
+  volatile LanePage.Unopened unopened = LanePage.Unopened.NONE;
   volatile boolean down;
+
+  /** For a question that is asked in the middle of a made-up history. */
+  volatile boolean clockStopped;
 
   private final SplittableRandom dice;
   private final IntSupplier lanes;
@@ -49,7 +56,7 @@ final class StandInLane implements LaneSource {
 
   @Override
   public synchronized LanePage page(LanePage.Place from, boolean advance) {
-    timeMs = advance ? Math.max(timeMs, System.currentTimeMillis()) : timeMs;
+    timeMs = advance && !clockStopped ? Math.max(timeMs, System.currentTimeMillis()) : timeMs;
     int limit = dice.nextInt(1, 300);
     List<LoggedDecision> found = from(from.slot(), limit);
     long next = found.isEmpty() ? from.slot() : found.getLast().slot() + 1;
@@ -62,7 +69,12 @@ final class StandInLane implements LaneSource {
     long events = from.events() + news.size();
     return new LanePage(
         check(from.slot(), from.events()),
-        found,
+        found.stream().filter(logged -> !lost.contains(logged)).toList(),
+        found.stream()
+            .filter(lost::contains)
+            .map(logged -> new LanePage.Lost(logged.slot(), logged.loggedAtMs()))
+            .toList(),
+        unopened,
         news,
         new LanePage.Place(next, events, check(next, events)),
         Optional.of(timeMs).filter(_ -> found.size() < limit && news.size() < limit),
@@ -72,7 +84,7 @@ final class StandInLane implements LaneSource {
 
   @Override
   public synchronized List<LoggedDecision> decisions(long slot) {
-    return from(slot, 3);
+    return from(slot, 3).stream().filter(logged -> !lost.contains(logged)).toList();
   }
 
   private List<LoggedDecision> from(long slot, int limit) {

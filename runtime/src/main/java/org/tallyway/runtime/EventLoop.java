@@ -118,6 +118,12 @@ public final class EventLoop implements Loop {
   }
 
   @Override
+  public long busyNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos()
+        / Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
   public long utcMillis() {
     return System.currentTimeMillis();
   }

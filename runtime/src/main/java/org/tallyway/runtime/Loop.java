@@ -23,6 +23,14 @@ public interface Loop extends Executor {
   long utcMillis();
 
   /**
+   * The processor time that this whole process has used, divided by its processors. So it keeps
+   * pace with {@link #nanoTime} while all of them are busy. It stands still where it is not known.
+   */
+  default long busyNanos() {
+    return 0;
+  }
+
+  /**
    * Queues a task, from any thread. Tasks run in order and never inside this call. One queued while
    * input is being read runs after all the input that has arrived, which makes it the place to send
    * off a batch.

@@ -1,5 +1,5 @@
 /**
  * The rules by which a receipt is paid at most once, with no I/O and no clock. The ledger and the
- * gateways carry them out, and {@code docs/at-most-once.md} gives the argument.
+ * gateways carry them out, and {@code spend/README.md} gives the argument.
  */
 package org.tallyway.spend;

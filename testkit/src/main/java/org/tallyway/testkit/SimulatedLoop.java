@@ -3,6 +3,7 @@ package org.tallyway.testkit;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
@@ -13,6 +14,8 @@ public final class SimulatedLoop implements Loop {
 
   private final SimulatedClock clock;
   private final Queue<Runnable> held = new ArrayDeque<>();
+  private long busyBefore;
+  private OptionalLong busySince = OptionalLong.empty();
   private long utcSkewMillis;
   private long originNanos;
   private boolean paused;
@@ -55,6 +58,17 @@ public final class SimulatedLoop implements Loop {
   @Override
   public long nanoTime() {
     return originNanos + clock.nanoTime();
+  }
+
+  /** From now on, its process seems to keep all of its processors busy, or none. */
+  public void setBusy(boolean busy) {
+    busyBefore = busyNanos();
+    busySince = busy ? OptionalLong.of(nanoTime()) : OptionalLong.empty();
+  }
+
+  @Override
+  public long busyNanos() {
+    return busyBefore + (busySince.isPresent() ? nanoTime() - busySince.getAsLong() : 0);
   }
 
   @Override

@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -36,6 +38,7 @@ public final class SimulatedStore implements ObjectStore {
   private final String name;
   private final Loop loop;
   private final Map<String, byte[]> objects = new TreeMap<>();
+  private final Set<String> unreadable = new HashSet<>();
   private Condition condition = Condition.WELL;
   private Duration delay = Duration.ofMillis(5);
   private long gets;
@@ -70,7 +73,13 @@ public final class SimulatedStore implements ObjectStore {
     objects.put(id.key(), bytes.clone());
   }
 
+  /** Until the object is lost. */
+  public void failReadsOf(String key) {
+    unreadable.add(key);
+  }
+
   public void lose(String key) {
+    unreadable.remove(key);
     objects.remove(key);
   }
 
@@ -111,6 +120,9 @@ public final class SimulatedStore implements ObjectStore {
     byte[] bytes = objects.get(id.key());
     if (bytes == null) {
       return new ObjectRead.Missing<>();
+    }
+    if (unreadable.contains(id.key())) {
+      return new ObjectRead.Unavailable<>("internal error");
     }
     return offset + length > bytes.length
         ? new ObjectRead.Damaged<>("the object is cut short")

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tallyway.archive.Answerer;
+import org.tallyway.archive.board.AnswerTurns;
 import org.tallyway.archive.board.DemandResponder;
 import org.tallyway.archive.board.RecordFollower;
 import org.tallyway.archive.journal.JournalCopy;
@@ -336,7 +337,10 @@ public final class Watch {
     if (open.demand() instanceof Demand.Inclusion(PublicPart receipt)) {
       lane(receipt.lane()).ifPresent(lane -> lane.shown(receipt));
     }
-    return lane(open.demand().lane())
+    long demandMs = world.genesis().timing().demandMs();
+    return boardStatus()
+        .filter(status -> new AnswerTurns(demandMs, status).hasComeToWatch(open))
+        .flatMap(_ -> lane(open.demand().lane()))
         .flatMap(lane -> lane.read(archive -> new Answerer(archive).answer(open)))
         .flatMap(answer -> answer);
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,6 +128,23 @@ class MirrorTest {
     rig.runHonestly(2);
 
     assertInstanceOf(Progress.Answered.class, rig.board.file(filing));
+  }
+
+  @Test
+  void theWatchLeavesAFloodToTheOperatorForAWhileAndThenAnswersIt() {
+    var rig = new Rig(1);
+    rig.log.answering = false;
+    List<Filing> flood =
+        Stream.generate(() -> Filing.ofReceipt(rig.log.receipt(rig.log.decide(1).leaf())))
+            .limit(900)
+            .toList();
+    rig.runHonestly(2);
+    flood.forEach(rig.board::file);
+    rig.runHonestly(1);
+    assertInstanceOf(Progress.Open.class, rig.board.file(flood.getLast()));
+
+    rig.runHonestly(4);
+    assertInstanceOf(Progress.Answered.class, rig.board.file(flood.getLast()));
   }
 
   @Test

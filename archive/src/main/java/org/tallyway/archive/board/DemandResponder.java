@@ -14,6 +14,7 @@ import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.DemandAnswer;
 import org.tallyway.client.board.OpenDemands;
+import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.OpenDemand;
@@ -42,6 +43,7 @@ public final class DemandResponder {
   private final Loop loop;
   private final Executor worker;
   private final Function<OpenDemand, Optional<Answer>> answerer;
+  private final QueuedAnswers queued = new QueuedAnswers();
   private long cursor;
   private long rescanAtNanos;
   private boolean busy;
@@ -72,6 +74,7 @@ public final class DemandResponder {
     }
     if (loop.nanoTime() - rescanAtNanos >= 0) {
       cursor = 0;
+      queued.beginPass(open);
       rescanAtNanos =
           loop.nanoTime() + RESCAN_PERIOD.plus(RESCAN_PER_DEMAND.multipliedBy(open)).toNanos();
     }
@@ -83,7 +86,8 @@ public final class DemandResponder {
     var _ =
         board
             .openDemands(cursor, BoardApi.MAX_ITEMS)
-            .thenCompose(reply -> answerFrom(reply.value().demands()).thenApply(_ -> reply.value()))
+            .thenComposeAsync(
+                reply -> answerFrom(reply.value().demands()).thenApply(_ -> reply.value()), loop)
             .whenComplete((page, _) -> loop.execute(() -> pageDone(page)));
   }
 
@@ -98,7 +102,9 @@ public final class DemandResponder {
   }
 
   private CompletableFuture<?> answerFrom(List<OpenDemand> demands) {
-    return answerFrom(demands, completedFuture(null));
+    return answerFrom(
+        demands.stream().filter(open -> !queued.skips(open.demand().id())).toList(),
+        completedFuture(null));
   }
 
   /** A page's calls are all built at once, so that their fetches overlap, and are sent in turn. */
@@ -115,11 +121,21 @@ public final class DemandResponder {
     var built = new CompletableFuture<List<DemandAnswer>>();
     // Not supplyAsync, which would turn a bug in the answerer into demands that go unanswered.
     worker.execute(() -> build(now, built));
-    return answerFrom(
-        rest,
-        sent.thenCompose(_ -> built)
-            .thenCompose(
-                answers -> answers.isEmpty() ? completedFuture(null) : board.answer(answers)));
+    return answerFrom(rest, sent.thenCompose(_ -> built).thenCompose(this::send));
+  }
+
+  private CompletableFuture<Void> send(List<DemandAnswer> answers) {
+    return answers.isEmpty()
+        ? completedFuture(null)
+        : board.answer(answers).thenAcceptAsync(reply -> noteQueued(answers, reply.value()), loop);
+  }
+
+  private void noteQueued(List<DemandAnswer> answers, List<Progress> results) {
+    for (int i = 0; i < results.size(); i++) {
+      if (results.get(i) instanceof Progress.Queued) {
+        queued.sent(answers.get(i).demandId());
+      }
+    }
   }
 
   private void build(List<OpenDemand> demands, CompletableFuture<List<DemandAnswer>> built) {

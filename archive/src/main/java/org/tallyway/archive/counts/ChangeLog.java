@@ -82,7 +82,7 @@ final class ChangeLog {
           Math.clamp((position - first) >> 21, 1, Runtime.getRuntime().availableProcessors());
       int pagesInShare = (int) (position - first) / USUAL_CHANGE_BYTES / shares;
       var _ =
-          Reads.each(
+          Reads.URGENT.each(
               shares,
               pagesInShare,
               share -> {

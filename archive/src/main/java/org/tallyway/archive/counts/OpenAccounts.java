@@ -95,7 +95,7 @@ public final class OpenAccounts {
     List<Hash> absent = absent(tags);
     if (!absent.isEmpty()) {
       var _ =
-          Reads.each(
+          Reads.URGENT.each(
               absent.size(),
               1,
               i -> {

@@ -10,9 +10,15 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Works on many pages at once, so that their waits for the disk overlap. */
-final class Reads {
-  /** Enough to keep a solid-state disk busy. Idle threads end by themselves. */
-  private static final ForkJoinPool THREADS = new ForkJoinPool(16);
+enum Reads {
+  /** What a decision or a start waits for. It has the threads to keep a solid-state disk busy. */
+  URGENT(16),
+
+  /**
+   * Seals and the sweep, which in a large map hash and copy for long. Their buckets were mostly
+   * read a moment ago, so more threads would only take the processors from payments.
+   */
+  BACKGROUND(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 16));
 
   /** So many pages are worth sharing out even if none waits. */
   private static final int ALWAYS_ON_THREADS = 1 << 14;
@@ -25,14 +31,20 @@ final class Reads {
 
   private static final long QUICK_PAGE_NANOS = 20_000;
 
-  private Reads() {}
+  /** Idle ones end by themselves. */
+  @SuppressWarnings("ImmutableEnumChecker")
+  final ForkJoinPool threads;
+
+  Reads(int threads) {
+    this.threads = new ForkJoinPool(threads);
+  }
 
   /**
    * The results in order, which are the same on any number of threads.
    *
    * @throws MissingPages with all that any step lacked, once every step has run
    */
-  static <T> List<T> each(int count, int pagesInStep, IntFunction<T> step) {
+  <T> List<T> each(int count, int pagesInStep, IntFunction<T> step) {
     Set<Page> missing = new ConcurrentSkipListSet<>();
     IntFunction<Optional<T>> attempt =
         i -> {
@@ -53,7 +65,7 @@ final class Reads {
     }
     if (results.size() < count) {
       IntStream rest = IntStream.range(results.size(), count).parallel();
-      results.addAll(THREADS.submit(() -> rest.mapToObj(attempt).toList()).join());
+      results.addAll(threads.submit(() -> rest.mapToObj(attempt).toList()).join());
     }
     if (!missing.isEmpty()) {
       throw new MissingPages(List.copyOf(missing), null);

@@ -69,7 +69,7 @@ final class Sealing {
     long weight =
         Math.max(1, store.tree.rootPlace().rows() / CountsTree.BUCKETS / ROWS_IN_USUAL_PAGE);
     undone =
-        Reads.each(
+        Reads.BACKGROUND.each(
             groups.size(),
             (int) Math.ceilDiv(count * weight, Math.max(1, groups.size())),
             this::hashGroup);

@@ -67,16 +67,31 @@ final class Sweep {
     owedBytes = 0;
     hurriedTiles -= tiles;
     int period = roundsForEachBase();
+    boolean due = period == 1;
+    if (!due) {
+      renewOldestBases((double) tiles / Page.LOWEST_TILES / period);
+    }
     var drafts = new ArrayList<Supplier<Draft>>();
     for (long next = log.sweptTiles(); next < log.sweptTiles() + tiles; ) {
       int index = (int) (next % Page.LOWEST_TILES);
-      boolean due = (next / Page.LOWEST_TILES + index) % period == 0;
       next +=
           tree.visit(
               index, tile -> drafts.add(() -> draft(tile, due || isMostlyNew(tile.rows()), -1)));
     }
     store(drafts);
     log.noteSwept(tiles);
+  }
+
+  /**
+   * Writes whole the tiles in the first part of the stream, which frees as much as it takes. The
+   * log keeps their changes until the sweep passes, and reading those back changes nothing.
+   */
+  private void renewOldestBases(double part) {
+    long oldest = Math.min(tree.rootPlace().oldestBase(), bases.size());
+    long end = oldest + (long) Math.ceil(part * (double) (bases.size() - oldest));
+    var drafts = new ArrayList<Supplier<Draft>>();
+    tree.visitWithBaseBefore(end, Page.ROOT, tile -> drafts.add(() -> draft(tile, true, -1)));
+    store(drafts);
   }
 
   /** Stores the changed buckets of some tiles at once. The log must have no change to them. */
@@ -180,7 +195,7 @@ final class Sweep {
   private void store(List<Supplier<Draft>> all) {
     for (int from = 0; from < all.size(); from += TILES_AT_ONCE) {
       List<Supplier<Draft>> some = all.subList(from, Math.min(all.size(), from + TILES_AT_ONCE));
-      List<Draft> drafts = Reads.each(some.size(), Tile.WIDTH, i -> some.get(i).get());
+      List<Draft> drafts = Reads.BACKGROUND.each(some.size(), Tile.WIDTH, i -> some.get(i).get());
       long[] positions = new long[drafts.size() * Tile.WIDTH];
       try (var toBases = new Appender(bases);
           var toPatches = new Appender(patches)) {

@@ -178,6 +178,20 @@ final class TileTree {
     return 1;
   }
 
+  /** Gives each readable lowest tile, at or below this one, with a base before a position. */
+  void visitWithBaseBefore(long position, Page tile, Consumer<Branch> visitor) {
+    if (place(tile).oldestBase() >= position || ifReadable(tile).isEmpty()) {
+      return;
+    }
+    if (tile.level() == 1) {
+      visitor.accept(branch(tile));
+      return;
+    }
+    for (int slot = 0; slot < Tile.WIDTH; slot++) {
+      visitWithBaseBefore(position, tile.child(slot), visitor);
+    }
+  }
+
   /** Has tiles of one level saved again, with all above them, since their children have moved. */
   void moved(List<Branch> tiles) {
     var parents = new LinkedHashSet<Branch>();

@@ -23,7 +23,7 @@ import org.tallyway.protocol.wire.Decoder;
 
 /**
  * Up to 128 neighbouring slots of one window, with the hashes that join them to its root. So one
- * request to a store gives an entry and its proof. docs/archive.md has the layout.
+ * request to a store gives an entry and its proof. archive/README.md has the layout.
  *
  * <p>Only the tiles that are asked for are decoded and hashed. Any thread may use it.
  */

@@ -99,4 +99,9 @@ public final class NotFetched extends RuntimeException {
   public CompletableFuture<Boolean> fetchObject() {
     return fetcher.objects.fetch(wants.getFirst().place().object());
   }
+
+  /** Whether it lacks only entries that were given up, so that no fetch can help. */
+  public boolean isForGood() {
+    return wants.isEmpty();
+  }
 }

@@ -39,7 +39,7 @@ public record SealedWindow(int used, Hash root, Hash countsRoot, long tilesAt) {
   }
 
   /** What a window of so many leaves takes in the stream of tiles. */
-  static long tilesBytes(int used) {
+  public static long tilesBytes(int used) {
     return new SealedWindow(used, Hash.ZERO, Hash.ZERO, 0).tileAt(tiers(used), 0);
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -105,6 +106,38 @@ class CountsMapTest {
     assertThat(bytesOf("counts-tiles")).isLessThan(4 * map.subjects() * 256);
     map = open(save());
     assertThat(map.scrub(Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void aLargeMapThatWasLoadedInOrderNeedsLittleMoreDiskWhileItIsRewritten() {
+    segmentBytes = 16 << 10;
+    map = open(CountsMark.EMPTY);
+    var random = new SplittableRandom(8);
+    List<Hash> tags =
+        Stream.generate(() -> new Hash(random.nextLong() & ~(0xfffL << 44), 0, 0, 0))
+            .limit(25_000)
+            .toList();
+    tags.stream()
+        .sorted()
+        .gather(Gatherers.windowFixed(200))
+        .forEach(
+            some ->
+                map.fill(
+                    some.stream().collect(Collectors.toMap(tag -> tag, _ -> new Latest(1, 1)))));
+    countsAfter.add(tags.stream().collect(Collectors.toMap(tag -> tag, _ -> 1L)));
+    roots.add(map.root());
+    long loaded = bytesOf("counts-rows");
+
+    for (long count = 2; save().root().oldestBase() < loaded; count++) {
+      assertThat(count).isLessThan(1000);
+      assertThat(bytesOf("counts-rows")).isLessThan(loaded * 6 / 5);
+      countsAfter.subList(0, countsAfter.size() - 1).replaceAll(_ -> Map.of());
+      seal(Map.of(tags.get(random.nextInt(tags.size())), count));
+    }
+
+    map = open(save());
+    assertThat(countsAfter.getLast())
+        .allSatisfy((tag, count) -> assertThat(map.latest(tag).count()).isEqualTo(count));
   }
 
   /** Records of every stream are damaged while it runs, and it crashes in the midst of repairs. */

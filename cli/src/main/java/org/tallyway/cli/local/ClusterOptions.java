@@ -27,6 +27,10 @@ public final class ClusterOptions extends Directory {
     return new LocalCluster(dir(), Installation.launcher(), crooked, host);
   }
 
+  public LocalCluster openAllMachines() {
+    return LocalCluster.ofAllMachines(dir(), Installation.launcher());
+  }
+
   /**
    * The cluster's trust file. Refuses a machine that has no node, unless it is about to get one.
    */

@@ -1,6 +1,7 @@
 package org.tallyway.cli.pay;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +111,25 @@ public final class BenchCommand extends Subcommand {
           "Drop the payments that fall due while the log pushes back, to measure overload.")
   boolean sheds;
 
+  // It ends a run on time whatever the cluster carries. It is off because it hides the waits of
+  // what it drops.
+  // Turn it on for a file that only takes what cash-outs leave. See journal/real-day.md.
+  @Option(
+      names = "--shed-at-end",
+      order = 12,
+      description = "Drop the payments that are still unsent when the time is up.")
+  boolean shedsAtEnd;
+
+  @Option(names = "--accounts", order = 13, paramLabel = "N", description = "Default: 9000000")
+  int accounts = 9_000_000;
+
+  @Option(
+      names = "--start-at",
+      order = 14,
+      paramLabel = "UNIX_SECONDS",
+      description = "When the timed part begins, so that several generators run together.")
+  @Nullable Long startAt;
+
   @Mixin Target target;
 
   @Override
@@ -148,6 +168,11 @@ public final class BenchCommand extends Subcommand {
     require(warmupSeconds >= 0 && warmupSeconds <= MAX_SECONDS, "--warmup", "0 seconds to 7 days");
     require(timeoutSeconds >= 1, "--timeout", "1 second or more");
     require(batch >= 1 && batch <= ListRequest.MAX_ITEMS, "--batch", "1 to 10000");
+    require(accounts >= 1, "--accounts", "1 or more");
+    require(
+        startAt == null || Math.abs(startAt - Instant.now().getEpochSecond()) <= MAX_SECONDS,
+        "--start-at",
+        "a time within 7 days");
     require(concurrency >= 0, "--concurrency", "1 or more");
     require(!sheds || !rate.equals("max"), "--rate", "a number with --shed");
     return new Plan(
@@ -157,10 +182,12 @@ public final class BenchCommand extends Subcommand {
         batch,
         concurrency > 0 ? concurrency : Plan.concurrencyFor(batch),
         seed,
+        accounts,
         twoCalls,
         twoCalls || !noReceipts,
         Duration.ofSeconds(timeoutSeconds),
-        sheds);
+        sheds ? Plan.Shedding.AT_ONCE : shedsAtEnd ? Plan.Shedding.AT_END : Plan.Shedding.NONE,
+        Optional.ofNullable(startAt).map(Instant::ofEpochSecond));
   }
 
   private Optional<Delays> delays() {

@@ -60,13 +60,7 @@ public final class ProfileCommand extends Subcommand {
       description = "A CSV file as the bank exports it, or - for standard input.")
   @Nullable String file;
 
-  @Option(
-      names = "--bank",
-      required = true,
-      order = 0,
-      paramLabel = "B",
-      description = "The bank's name.")
-  String bank;
+  @Mixin StatementOptions options;
 
   @Option(names = "--confirm", order = 1, description = "Save the profile as it is shown.")
   boolean confirm;
@@ -98,13 +92,6 @@ public final class ProfileCommand extends Subcommand {
   @Nullable String dateOrder;
 
   @Option(
-      names = "--currency",
-      order = 2,
-      paramLabel = "CODE",
-      description = "For a table that names none.")
-  String currency = "";
-
-  @Option(
       names = "--encoding",
       order = 3,
       paramLabel = "NAME",
@@ -133,13 +120,6 @@ public final class ProfileCommand extends Subcommand {
           "The largest fee that the bank books under a payment's reference, such as 0.50.")
   @Nullable BigDecimal maxFee;
 
-  @Option(
-      names = "--statements",
-      order = 4,
-      paramLabel = "DIR",
-      description = StatementFolder.OPTION_HELP)
-  @Nullable Path statements;
-
   @Mixin DecimalMarkOption decimalMark;
   @Mixin Target target;
 
@@ -150,7 +130,7 @@ public final class ProfileCommand extends Subcommand {
 
   @Override
   protected Exit run() throws IOException {
-    Path path = StatementFolder.of(bank, target, statements);
+    Path path = options.folder(target);
     try (var folder = StatementFolder.lock(path, err())) {
       Profile profile = withOptions(StatementFolder.profileIn(path), BigDecimal.ZERO);
       if (file != null) {
@@ -263,7 +243,7 @@ public final class ProfileCommand extends Subcommand {
         pairs(columns, TableLayout.Role.values()),
         pairs(words, TableLayout.Meaning.values()),
         debits == null ? null : choice(debits, TableLayout.Debits.values()),
-        currency,
+        options.currency,
         decimalMark.given().orElse(null),
         dateOrder == null ? null : choice(dateOrder, DateOrder.values()));
   }

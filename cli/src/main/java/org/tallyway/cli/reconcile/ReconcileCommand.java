@@ -72,13 +72,7 @@ public final class ReconcileCommand extends Subcommand {
       description = "A CSV file, a camt.052, .053 or .054, or - for standard input.")
   String file;
 
-  @Option(
-      names = "--bank",
-      required = true,
-      order = 0,
-      paramLabel = "B",
-      description = "The bank's name.")
-  String bank;
+  @Mixin StatementOptions options;
 
   @Option(
       names = "--from",
@@ -94,13 +88,6 @@ public final class ReconcileCommand extends Subcommand {
       paramLabel = "WHEN",
       description = "The period's last date, or its end.")
   @Nullable String to;
-
-  @Option(
-      names = "--currency",
-      order = 2,
-      paramLabel = "CODE",
-      description = "For a CSV file that names none.")
-  String currency = "";
 
   // Off by default, since an engine pays anew what reads as returned. It saves a person one command
   // for each return that the bank has coded as one. Turn it on for a bank whose camt files have
@@ -124,13 +111,6 @@ public final class ReconcileCommand extends Subcommand {
   @Option(names = "--check", order = 3, description = "Do not remember the statement.")
   boolean check;
 
-  @Option(
-      names = "--statements",
-      order = 4,
-      paramLabel = "DIR",
-      description = StatementFolder.OPTION_HELP)
-  @Nullable Path statements;
-
   @Mixin DecimalMarkOption decimalMark;
   @Mixin Target target;
 
@@ -150,11 +130,12 @@ public final class ReconcileCommand extends Subcommand {
     }
     var _ = forPeriod(() -> Period.ALWAYS.between(start(), end()));
     Trust trust = target.canvass().trust();
-    Path folder = StatementFolder.of(bank, target, statements);
+    Path folder = options.folder(target);
     Profile profile = StatementFolder.profileIn(folder);
     try (var input = new InputFile(file);
         var statement =
-            BankStatement.open(input.path(), profile, Answers.of(currency, decimalMark.given()));
+            BankStatement.open(
+                input.path(), profile, Answers.of(options.currency, decimalMark.given()));
         var network = new Network(() -> trust)) {
       boolean guessed = !statement.guesses().isEmpty();
       if (guessed && !profile.tables().isEmpty()) {
@@ -193,7 +174,7 @@ public final class ReconcileCommand extends Subcommand {
       BankStatement statement, Profile profile, Path folder, Network network) throws IOException {
     boolean confirmed = statement.guesses().isEmpty();
     var otherBanks = new HashSet<>(target.trust().bankNames());
-    otherBanks.remove(bank);
+    otherBanks.remove(options.bank);
     Path scratch = Files.createTempDirectory("tallyway");
     try (var locked = StatementFolder.lock(folder, err());
         KeyValue memory = locked.openMemory();
@@ -202,8 +183,8 @@ public final class ReconcileCommand extends Subcommand {
       var reconciliation =
           new Reconciliation(
               target.trust().genesis(),
-              target.bankKey(bank),
-              LiveBooks.at(target, network, bank, keys),
+              target.bankKey(options.bank),
+              LiveBooks.at(target, network, options.bank, keys),
               profile,
               new StatementMemory(memory, confirmed && !check),
               sorted,
@@ -247,7 +228,7 @@ public final class ReconcileCommand extends Subcommand {
 
   private String confirmingCommand() {
     return "`tallyway profile --bank %s %s`, with --confirm once it looks right."
-        .formatted(bank, file);
+        .formatted(options.bank, file);
   }
 
   private void offer(Return back) {

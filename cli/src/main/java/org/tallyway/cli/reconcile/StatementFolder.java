@@ -28,9 +28,6 @@ import org.tallyway.runtime.text.Terminal;
 
 /** Where a bank's profile and the memory of its statements are kept. One run has it at a time. */
 final class StatementFolder implements AutoCloseable {
-  static final String OPTION_HELP =
-      "Where each bank's profile and earlier statements are kept. Default: `statements` in the directory that has the bank's key.";
-
   private static final String PROFILE = "profile.json";
   private static final ObjectMapper JSON =
       JsonMapper.builder()

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,6 +66,15 @@ final class FloodCommand extends ScenarioCommand {
       description = "Picks the entries. Give a new one for each flood. Default: 0")
   private long seed;
 
+  @Option(names = "--statements", description = "Read old accounts' statements meanwhile.")
+  private boolean statements;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "UNIX_SECONDS",
+      description = "Sign the receipts now, and file none before this time.")
+  private long startAt;
+
   /** A flood, and the payments made during it. */
   record Both(Flood.Report flood, @JsonRawValue String payments, Map<String, Long> faults)
       implements Findings {}
@@ -81,7 +91,9 @@ final class FloodCommand extends ScenarioCommand {
     var flood =
         new Flood(
             site,
-            new Flood.Plan(demands, Duration.ofSeconds(overSeconds), giveUp, seed, cold, kill));
+            new Flood.Plan(
+                demands, Duration.ofSeconds(overSeconds), giveUp, seed, cold, kill, statements));
+    Thread.sleep(Duration.ofSeconds(startAt - Instant.now().getEpochSecond()));
     return rate == 0 ? flood.run() : whilePaying(flood);
   }
 

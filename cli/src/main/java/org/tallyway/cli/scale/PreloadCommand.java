@@ -1,6 +1,8 @@
 package org.tallyway.cli.scale;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ceremony.Terms;
@@ -16,6 +18,7 @@ import org.tallyway.sandbox.cluster.LocalCluster;
 import org.tallyway.sandbox.cluster.Shape;
 import org.tallyway.sandbox.scale.preload.History;
 import org.tallyway.sandbox.scale.preload.Preload;
+import org.tallyway.sandbox.scale.preload.SeededStore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,18 +51,37 @@ final class PreloadCommand extends Subcommand {
           "Leave the objects in the nodes' folders, at 230 bytes a decision, and set no stores.")
   private boolean keepObjects;
 
+  @Option(
+      names = "--store-hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "The two machines that will run `scale stores`. Default: this one")
+  private List<String> storeHosts = List.of("127.0.0.1", "127.0.0.1");
+
+  @Option(
+      names = "--tables-in",
+      paramLabel = "DIR",
+      description = "For passing tables, of 8 bytes a decision and 32 an account. Default: --dir")
+  private @Nullable Path tablesIn;
+
   @Mixin private ShapeOptions shape = new ShapeOptions();
   @Mixin private ClusterOptions where = new ClusterOptions();
 
   @Override
   protected Exit run() throws IOException {
     History history = history();
+    if (storeHosts.size() != SeededStore.NUMBERS.size()) {
+      throw new Failure(Exit.USAGE, "there are two test stores", "Give --store-hosts two hosts.");
+    }
     if (!LocalCluster.exists(where.dir())) {
       LocalCluster.create(
           where.dir(), shape.over(Shape.DEFAULT), Hosts.LOOPBACK, Terms.standard(Timing.DEFAULT));
     }
+    var plan =
+        new Preload.Plan(
+            history, keepObjects, storeHosts, Objects.requireNonNullElse(tablesIn, where.dir()));
     Preload.Built built =
-        new Preload(where.open(false), history, keepObjects, err()::println).run(where.dir());
+        new Preload(where.openAllMachines(), plan, err()::println).run(where.dir());
     report(
         built,
         built.text()

@@ -23,7 +23,7 @@ abstract class ScenarioCommand extends Subcommand {
 
   @Override
   protected final Exit run() throws IOException, InterruptedException {
-    try (var site = new Site(dir(), where.open(false))) {
+    try (var site = new Site(dir(), where.openAllMachines())) {
       Findings findings = runOn(site);
       printFields(findings);
       return findings.faults().isEmpty() ? Exit.DONE : Exit.REFUSED;

@@ -34,6 +34,12 @@ final class SeededStoresCommand extends Subcommand {
   @Option(names = "--only", paramLabel = "1|2", description = "Leave the other store down.")
   private @Nullable Integer only;
 
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST",
+      description = "The stores check no credentials, so keep this private. Default: 127.0.0.1")
+  private String listen = "127.0.0.1";
+
   @Mixin private ClusterOptions where = new ClusterOptions();
 
   @Override
@@ -42,9 +48,10 @@ final class SeededStoresCommand extends Subcommand {
     if (delayMs < 0 || !SeededStore.NUMBERS.containsAll(numbers)) {
       throw new Failure(Exit.USAGE, "an option is out of range", "See `tallyway scale stores -h`.");
     }
-    LocalCluster cluster = where.open(false);
+    LocalCluster cluster = where.openAllMachines();
     NodeConfig operator = cluster.config(cluster.trust().nodes(Role.LOG).getFirst());
-    try (var _ = new SeededStore(where.dir(), operator, numbers, Duration.ofMillis(delayMs))) {
+    try (var _ =
+        new SeededStore(where.dir(), operator, listen, numbers, Duration.ofMillis(delayMs))) {
       err().println("Serving stores " + numbers + ".");
       new CountDownLatch(1).await();
     }

@@ -71,4 +71,9 @@ public record ReceiptProof(String receipt, CertifiedLeaves sealed) {
     out.writeStringField("receipt", receipt);
     out.writeStringField("proof", Bytes.wrap(sealed.toBytes()).base64());
   }
+
+  @Override
+  public String toString() {
+    return "ReceiptProof[receipt=%s, sealed=%s]".formatted(Receipt.forDisplay(receipt), sealed);
+  }
 }

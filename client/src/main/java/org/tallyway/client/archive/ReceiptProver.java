@@ -35,7 +35,12 @@ public final class ReceiptProver {
   /** {@code prove} has 24 calls under way, and a server lets 256 requests wait. */
   private static final int WINDOWS_AT_ONCE = 8;
 
-  private record Wanted(int position, String receipt, PublicPart part) {}
+  private record Wanted(int position, String receipt, PublicPart part) {
+    @Override
+    public String toString() {
+      return "Wanted[position=%s, part=%s]".formatted(position, part);
+    }
+  }
 
   private record Place(int lane, long window) {}
 

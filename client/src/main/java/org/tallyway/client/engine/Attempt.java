@@ -86,9 +86,10 @@ final class Attempt<T, R> {
     }
 
     void part(Response part) {
-      learn(part);
       answer.part(part);
       catchUp();
+      // Last, since news of another leader can end this very request.
+      learn(part);
     }
 
     void ended(HttpResult result) {
@@ -123,6 +124,9 @@ final class Attempt<T, R> {
       Delivery.Item<T, R> item = requireNonNull(items.get(index));
       Outcome<R> outcome = new Outcome.Answered<>(read.result());
       Optional<ListApi.Again> again = api.judge(item.value, read.result(), server);
+      // First, or a caller that throws would hear of this item again when the request ends.
+      items.set(index, null);
+      told.add(item.delivery);
       if (again.isEmpty()) {
         item.delivery.end(item, outcome);
         anyEnded = true;
@@ -131,8 +135,6 @@ final class Attempt<T, R> {
         item.value = api.again(item.value, read.json());
         anyEnded |= !item.delivery.keep(item, again.get(), outcome);
       }
-      items.set(index, null);
-      told.add(item.delivery);
     }
 
     @Override

@@ -45,4 +45,9 @@ record OutcomesApi(String path, Route gateways, String token)
         ? Optional.of(new Again(outcome.code(), PAUSE_MILLIS, false))
         : Optional.empty();
   }
+
+  @Override
+  public String toString() {
+    return "OutcomesApi[path=%s]".formatted(path);
+  }
 }

@@ -82,7 +82,7 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
         // It may be the one that is cut off.
         from.avoid();
       } else if (retry.reason() == PaymentResult.Delay.OVERLOADED) {
-        from.fellBehind();
+        from.turnedWorkAway();
       }
       return Optional.of(new Again(Codes.of(retry.reason()), retry.afterMillis(), false));
     }

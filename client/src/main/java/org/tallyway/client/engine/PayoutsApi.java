@@ -72,4 +72,9 @@ record PayoutsApi(
   public void learn(Route route, Response response) {
     lanes.learn(route, response);
   }
+
+  @Override
+  public String toString() {
+    return "PayoutsApi[priority=%s, batch=%s]".formatted(priority, batch);
+  }
 }

@@ -4,12 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes that can take some items: the leader if one is known and works, or else each near one
- * in turn.
+ * The nodes that can take some items: the leader if one is known and works, or else each of a few
+ * near ones in turn.
  */
 final class Route {
   /** A node loses its turn if it has this many more requests out than the next. */
@@ -18,12 +17,19 @@ final class Route {
   /** A gateway with this many payments to work on leaves the next frame to another. */
   private static final int BUSY = 128;
 
+  /**
+   * The nodes that share the work. Hundreds of gateways would each run cold code, and make claims
+   * so small that their number buries the ledger (journal/bugs/many-gateways-bury-the-ledger.md).
+   */
+  private static final int AT_WORK = 7;
+
   private static final long SPREADING_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final List<Server> servers;
   private final Nearness nearness;
   private final UntakenFrames untaken = new UntakenFrames();
   private @Nullable Server leader;
+  private int first;
   private int turn;
   private OptionalLong spreadUntil = OptionalLong.empty();
 
@@ -52,18 +58,20 @@ final class Route {
     if (servers.stream().noneMatch(this::isNearAndKeepsUp)) {
       nearness.findNearest();
     }
-    Predicate<Server> usable = server -> server.isUp() && nearness.isNear(server);
-    Predicate<Server> prompt = usable.and(server -> !server.isShunned());
-    Predicate<Server> wanted = servers.stream().anyMatch(prompt) ? prompt : usable;
-    for (int tried = 0; tried < servers.size(); tried++) {
-      Server server = next();
+    List<Server> working = working();
+    List<Server> prompt = working.stream().filter(server -> !server.isShunned()).toList();
+    List<Server> wanted = prompt.isEmpty() ? working : prompt;
+    for (int tried = 0; tried < wanted.size(); tried++) {
+      turn = turnAfter(wanted);
+      Server server = servers.get(turn);
       // A node that has just started is slow, and an equal share would bury it.
-      if (wanted.test(server)
-          && server.requestsOut() <= following(wanted).requestsOut() + TOLERATED_LEAD) {
+      if (server.requestsOut() <= servers.get(turnAfter(wanted)).requestsOut() + TOLERATED_LEAD) {
         return server;
       }
     }
-    return next();
+
+    turn = turnAfter(servers);
+    return servers.get(turn);
   }
 
   /**
@@ -74,15 +82,16 @@ final class Route {
     long now = servers.getFirst().nanoTime();
     untaken.review(now);
     nearness.review(now);
-    if (now - spreadUntil.orElse(now) >= 0
-        && servers.stream().noneMatch(server -> server.isUp() && server.isStalled())) {
-      for (int i = 0; i < servers.size(); i++) {
-        Server server = servers.get((first + i) % servers.size());
-        if (isNearAndKeepsUp(server) && server.untaken() < BUSY) {
+    this.first = first;
+    List<Server> working = working();
+    if (now - spreadUntil.orElse(now) >= 0 && working.stream().noneMatch(Server::isStalled)) {
+      for (Server server : working) {
+        if (server.keepsUp() && server.untaken() < BUSY) {
           return server;
         }
       }
     }
+
     return pick();
   }
 
@@ -112,17 +121,33 @@ final class Route {
     }
   }
 
-  /** The first node after this turn's that is wanted, which may be this turn's own. */
-  private Server following(Predicate<Server> wanted) {
+  /**
+   * The first few near nodes that are up. Another joins them for each that is stalled or full, but
+   * not for one that is only late, since the ledger is as likely to be the cause.
+   */
+  private List<Server> working() {
+    List<Server> working = new ArrayList<>();
+    int able = 0;
+    for (int i = 0; i < servers.size() && able < AT_WORK; i++) {
+      Server server = servers.get((first + i) % servers.size());
+      if (server.isUp() && nearness.isNear(server)) {
+        boolean isAble = !server.isStalled() && !server.isFull();
+        if (isAble || working.size() - able < AT_WORK) {
+          working.add(server);
+          able += isAble ? 1 : 0;
+        }
+      }
+    }
+
+    return working;
+  }
+
+  /** The turn is a place among all nodes, so that it holds while the wanted ones change. */
+  private int turnAfter(List<Server> wanted) {
     int at = turn;
     do {
       at = (at + 1) % servers.size();
-    } while (at != turn && !wanted.test(servers.get(at)));
-    return servers.get(at);
-  }
-
-  private Server next() {
-    turn = (turn + 1) % servers.size();
-    return servers.get(turn);
+    } while (!wanted.contains(servers.get(at)));
+    return at;
   }
 }

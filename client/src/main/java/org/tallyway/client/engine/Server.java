@@ -85,6 +85,7 @@ final class Server {
   private int doublings;
   private long gaveUpAt;
   private long behindUntil;
+  private long fullUntil;
   private boolean up = true;
   private boolean leftWhenUnready;
   private boolean watching;
@@ -102,6 +103,7 @@ final class Server {
     this.requests = requests;
     this.probes = probes;
     behindUntil = loop.nanoTime();
+    fullUntil = behindUntil;
     shunning = new Shunning(behindUntil);
   }
 
@@ -218,6 +220,15 @@ final class Server {
 
   boolean isShunned() {
     return shunning.lasts(loop.nanoTime());
+  }
+
+  void turnedWorkAway() {
+    fellBehind();
+    fullUntil = behindUntil;
+  }
+
+  boolean isFull() {
+    return loop.nanoTime() - fullUntil < 0;
   }
 
   void fellBehind() {
@@ -343,7 +354,7 @@ final class Server {
       avoid();
     }
     if (response.status() == 429) {
-      fellBehind();
+      turnedWorkAway();
     }
     heard = true;
     heardAt = loop.nanoTime();

@@ -50,4 +50,9 @@ public record Presented(String receipt, OptionalLong attempt) {
       out.writeEndObject();
     }
   }
+
+  @Override
+  public String toString() {
+    return "Presented[receipt=%s, attempt=%s]".formatted(Receipt.forDisplay(receipt), attempt);
+  }
 }

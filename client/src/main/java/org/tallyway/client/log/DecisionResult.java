@@ -3,12 +3,19 @@ package org.tallyway.client.log;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
+import org.tallyway.protocol.receipt.Receipt;
 
 /** What the log says about one decision. */
 public sealed interface DecisionResult {
   /** The decision has its slot for ever. Sending it again returns the same receipt. */
   record Issued(String id, int lane, long slot, long window, String receipt)
-      implements DecisionResult {}
+      implements DecisionResult {
+    @Override
+    public String toString() {
+      return "Issued[id=%s, lane=%s, slot=%s, window=%s, receipt=%s]"
+          .formatted(id, lane, slot, window, Receipt.forDisplay(receipt));
+    }
+  }
 
   /**
    * The decision has its slot for ever, and is not cleared to be paid. Once it is, sending it again

@@ -20,6 +20,7 @@ import org.tallyway.runtime.json.JsonValue;
  *     payout, or if it is a payout with a {@code ref} that is not sent yet
  * @param asked whether the log was asked to pay it. If not, only its receipt's holder can.
  * @param expectedAt when it should leave, if it waits its turn at a bank that is taking others
+ * @param delayedBy present if it is unsent, and its bank can be given nothing now
  */
 public record Payout(
     String id,
@@ -31,7 +32,8 @@ public record Payout(
     boolean asked,
     Remarks remarks,
     Particulars particulars,
-    Optional<Instant> expectedAt) {
+    Optional<Instant> expectedAt,
+    Optional<BankDelay> delayedBy) {
 
   public Payout(
       String id,
@@ -52,6 +54,7 @@ public record Payout(
         asked,
         remarks,
         Particulars.NONE,
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -68,6 +71,9 @@ public record Payout(
         Particulars.read(json),
         json.has("expected_at_ms")
             ? Optional.of(Instant.ofEpochMilli(json.number("expected_at_ms")))
+            : Optional.empty(),
+        json.has("delayed_by")
+            ? Optional.of(Codes.read(json, "delayed_by", BankDelay.values()))
             : Optional.empty());
   }
 
@@ -84,6 +90,9 @@ public record Payout(
     remarks.writeFields(out);
     if (expectedAt.isPresent()) {
       out.writeNumberField("expected_at_ms", expectedAt.get().toEpochMilli());
+    }
+    if (delayedBy.isPresent()) {
+      out.writeStringField("delayed_by", Codes.of(delayedBy.get()));
     }
     out.writeStringField("reference", reference);
     out.writeNumberField("lane", lane);
@@ -132,7 +141,8 @@ public record Payout(
         asked,
         remarks,
         particulars,
-        expectedAt);
+        expectedAt,
+        delayedBy);
   }
 
   /** As the answer to a request to pay it. */
@@ -157,5 +167,22 @@ public record Payout(
         outcome,
         remarks,
         refusal);
+  }
+
+  @Override
+  public String toString() {
+    return "Payout[id=%s, lane=%s, slot=%s, reference=%s, receipt=%s, outcome=%s, asked=%s, remarks=%s, particulars=%s, expectedAt=%s, delayedBy=%s]"
+        .formatted(
+            id,
+            lane,
+            slot,
+            reference,
+            Receipt.forDisplay(receipt),
+            outcome,
+            asked,
+            remarks,
+            particulars,
+            expectedAt,
+            delayedBy);
   }
 }

@@ -35,9 +35,9 @@ public record DatedOutcome(PaymentOutcome outcome, Remarks remarks, long atMs) i
    * A limit stops a payout as it is logged, when the lane's time may still be that of its last
    * news.
    */
-  public DatedOutcome of(LoggedDecision logged) {
-    return outcome == PaymentOutcome.NOT_SENT && atMs < logged.loggedAtMs()
-        ? new DatedOutcome(outcome, remarks, logged.loggedAtMs())
+  public DatedOutcome ofDecisionAt(long loggedAtMs) {
+    return outcome == PaymentOutcome.NOT_SENT && atMs < loggedAtMs
+        ? new DatedOutcome(outcome, remarks, loggedAtMs)
         : this;
   }
 

@@ -13,6 +13,8 @@ import org.tallyway.protocol.wire.Wire;
  *
  * @param startCheck sums up the last decision and the last event before this page. It differs from
  *     the earlier page's {@code end} only if the lane's history has changed.
+ * @param lost the slots among those decisions whose entries are lost for good
+ * @param unopened what release 0.1.0 left without rows
  * @param changes the next events, none of which is ahead of its decision
  * @param closedBeforeMs present if the page reaches the lane's end. Nothing that follows has an
  *     earlier time.
@@ -21,6 +23,8 @@ import org.tallyway.protocol.wire.Wire;
 public record LanePage(
     Hash startCheck,
     List<LoggedDecision> decisions,
+    List<Lost> lost,
+    Unopened unopened,
     List<Change> changes,
     Place end,
     Optional<Long> closedBeforeMs,
@@ -43,6 +47,29 @@ public record LanePage(
     }
   }
 
+  public record Lost(long slot, long loggedAtMs) implements Wire {
+    @Override
+    public void encode(Encoder out) {
+      out.number(slot).number(loggedAtMs);
+    }
+  }
+
+  /**
+   * The log cannot open the decisions of release 0.1.0.
+   *
+   * @param loggedBeforeMs all were logged before this time. It is 0 if there are none, and on any
+   *     page that does not begin at slot 0.
+   * @param newsAtMs when one ended or came back, at least since the last event before this page
+   */
+  public record Unopened(long loggedBeforeMs, List<Long> newsAtMs) implements Wire {
+    public static final Unopened NONE = new Unopened(0, List.of());
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(loggedBeforeMs).list(newsAtMs, Encoder::number);
+    }
+  }
+
   public record Change(long slot, DatedOutcome after) implements Wire {
     @Override
     public void encode(Encoder out) {
@@ -54,6 +81,8 @@ public record LanePage(
     return new LanePage(
         Hash.decode(in),
         in.list(in.remaining(), LoggedDecision::decode),
+        in.list(in.remaining(), from -> new Lost(from.number(), from.number())),
+        new Unopened(in.number(), in.list(in.remaining(), Decoder::number)),
         in.list(in.remaining(), from -> new Change(from.number(), DatedOutcome.decode(from))),
         Place.decode(in),
         in.optional(Decoder::number),
@@ -63,13 +92,13 @@ public record LanePage(
 
   @Override
   public void encode(Encoder out) {
-    out.put(startCheck).list(decisions).list(changes).put(end);
+    out.put(startCheck).list(decisions).list(lost).put(unopened).list(changes).put(end);
     out.optional(closedBeforeMs.<Wire>map(time -> to -> to.number(time)))
         .number(lanes)
         .bool(fromLeader);
   }
 
   public boolean isEmpty() {
-    return decisions.isEmpty() && changes.isEmpty();
+    return decisions.isEmpty() && lost.isEmpty() && changes.isEmpty();
   }
 }

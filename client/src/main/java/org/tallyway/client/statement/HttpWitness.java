@@ -85,4 +85,9 @@ public record HttpWitness(HttpClient http, URI url, Hash lookupToken) implements
               }
             });
   }
+
+  @Override
+  public String toString() {
+    return "HttpWitness[url=%s]".formatted(url);
+  }
 }

@@ -36,7 +36,12 @@ public record StatementEntry(
           .thenComparingLong(entry -> entry.leaf().slot());
 
   /** A decision, and the key that opens it and no other. */
-  public record Opened(Hash key, Decision decision) {}
+  public record Opened(Hash key, Decision decision) {
+    @Override
+    public String toString() {
+      return "Opened[decision=%s]".formatted(decision);
+    }
+  }
 
   StatementEntry with(WatchWord<Outcomes> told) {
     return new StatementEntry(

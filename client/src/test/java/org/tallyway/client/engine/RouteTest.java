@@ -49,6 +49,13 @@ class RouteTest {
   }
 
   @Test
+  void aNodeThatItsWorkSlowsALittleKeepsItsShare() {
+    roundTrips.put("a", 18);
+    pickedOver(3000, () -> {});
+    assertThat(pickedOver(1000, () -> {})).containsExactly("a", "b");
+  }
+
+  @Test
   void aDistantNodeHelpsOnlyWhileEveryNearOneIsBehind() {
     assertThat(pickedOver(500, servers.get(0)::fellBehind)).doesNotContain("far");
     assertThat(pickedOver(500, () -> servers.subList(0, 2).forEach(Server::fellBehind)))

@@ -125,10 +125,16 @@ public final class Book {
     timeUtcMs = Math.max(timeUtcMs, utcMs);
   }
 
-  /** Takes the decisions of one signed batch. */
+  /** As the next, where the lane's clocks agree. */
   public void add(long firstSlot, List<Handling> handlings, long utcMs) {
+    add(firstSlot, handlings, Stamp.at(utcMs));
+  }
+
+  /** Takes the decisions of one signed batch. */
+  public void add(long firstSlot, List<Handling> handlings, Stamp stamp) {
     StoredHandlings.put(
-        unwritten, StoredHandlings.Span.ofBatch(firstSlot, handlings, loggedAt(firstSlot, utcMs)));
+        unwritten,
+        StoredHandlings.Span.ofBatch(firstSlot, handlings, loggedAt(firstSlot, stamp.reachedMs())));
 
     // Older releases called no decision plain.
     if (firstSlot < reservingFrom && handlings.stream().anyMatch(Handling::plain)) {
@@ -139,7 +145,7 @@ public final class Book {
     for (int i = 0; i < handlings.size(); i++) {
       long slot = firstSlot + i;
       page = page.number() == Page.numberOf(slot) ? page : toChange(slot);
-      page.add(slot, handlings.get(i), utcMs);
+      page.add(slot, handlings.get(i), stamp.utcMs());
     }
     limitMemory();
   }
@@ -252,6 +258,9 @@ public final class Book {
               });
       return;
     }
+    if (!toChange(first).hasAll(fact.offsets())) {
+      noteUnopened();
+    }
     BitSet ended = toChange(first).end(fact, report.outcome(), remarks, this::noteOverturned);
     if (!ended.isEmpty()) {
       announce(fact.run().number(), ended, report.outcome(), remarks);
@@ -295,6 +304,7 @@ public final class Book {
     if (page.get(change.slot()).isEmpty()) {
       // Release 0.1.0 logged it, and it may yet be asked for.
       page.keepEarly(change);
+      noteUnopened();
       return;
     }
     // Only a payment that was executed can come back, and the feed says so first.
@@ -311,6 +321,13 @@ public final class Book {
                 announce(news);
                 noteOverturned(news);
               });
+    }
+  }
+
+  /** Such news gets no event, so no total of this moment can be whole. */
+  private void noteUnopened() {
+    if (timeUtcMs > 0) {
+      unwritten.put(Keys.UNOPENED_NEWS.of(timeUtcMs), NOTHING);
     }
   }
 

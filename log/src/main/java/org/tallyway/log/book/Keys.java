@@ -26,6 +26,8 @@ enum Keys {
   CHANGES('e'),
   /** By page number, and the number in the key of a record of changes to that page. Empty. */
   CHANGES_OF_PAGE('t'),
+  /** By the book's time. Empty, and present if news then came of a decision of release 0.1.0. */
+  UNOPENED_NEWS('U'),
   /** By slot. Empty, and present if news of its return came after format version 2. */
   FOLLOWED_RETURN('r'),
   /** By their own key: {@link StoredReservations}. */

@@ -177,6 +177,15 @@ final class Page implements Wire {
     return states[index(slot)] == 0 ? Optional.empty() : Optional.of(tracked(index(slot)));
   }
 
+  boolean hasAll(BitSet offsets) {
+    for (int at = offsets.nextSetBit(0); at >= 0; at = offsets.nextSetBit(at + 1)) {
+      if (states[at] == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   BitSet unfinished() {
     var found = new BitSet(used);
     for (int at = 0; at < used; at++) {

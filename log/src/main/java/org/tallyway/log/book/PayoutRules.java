@@ -64,7 +64,11 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
 
   /** Whether a queue that has moved on to this payout should be given another {@link Turn}. */
   public boolean needsTurn(Tracked payout) {
-    return clock.millis() - ageFrom(payout) >= maxAge.toMillis() / TURNS_IN_AGE_LIMIT;
+    return clock.millis() - ageFrom(payout) >= betweenTurns().toMillis();
+  }
+
+  public Duration betweenTurns() {
+    return maxAge.dividedBy(TURNS_IN_AGE_LIMIT);
   }
 
   public boolean isTooOld(Tracked payout) {

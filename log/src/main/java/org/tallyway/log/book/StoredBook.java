@@ -156,6 +156,13 @@ public final class StoredBook {
     return position().utcMs();
   }
 
+  /** The moments, from one on, at which news came of a decision that the book does not have. */
+  public List<Long> unopenedNewsFrom(long utcMs) {
+    List<Long> found = new ArrayList<>();
+    Keys.UNOPENED_NEWS.scan(store, utcMs, (key, _) -> found.add(Keys.numberIn(key)));
+    return found;
+  }
+
   /** The last event of each of these slots, unless it has none or an earlier release entered it. */
   public Map<Long, DatedChange> lastChanges(List<Long> slots) {
     Set<Long> records = new TreeSet<>();

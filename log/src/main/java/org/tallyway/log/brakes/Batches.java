@@ -235,7 +235,7 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
           case APPROVED -> BatchReport.State.APPROVED;
           case CANCELLED -> BatchReport.State.CANCELLED;
         },
-        parts.stream().map(part -> part.batch().sums()).reduce(BatchSums.NONE, BatchSums::plus),
+        parts.stream().map(Part::sums).reduce(BatchSums.NONE, BatchSums::plus),
         Stream.of(PaymentOutcome.values())
             .collect(Collectors.toMap(outcome -> outcome, counts::of)),
         counts.of(BatchCounts.Unsent.AWAITING) + counts.overLimit(),

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.log.book.BatchCounts;
 import org.tallyway.log.book.BatchIndex;
 import org.tallyway.log.book.BatchRecord;
@@ -57,9 +58,14 @@ public final class LaneBatches {
    *
    * @param cededBelow how many lanes it knows to take ids
    */
-  record Part(BatchRecord batch, BatchCounts counts, int cededBelow) implements Wire {
+  record Part(BatchRecord batch, BatchSums sums, BatchCounts counts, int cededBelow)
+      implements Wire {
     static Part decode(Decoder in) {
-      return new Part(BatchRecord.decode(in), BatchCounts.decode(in), in.number(Genesis.MAX_LANES));
+      return new Part(
+          BatchRecord.decode(in),
+          BatchSums.decode(in),
+          BatchCounts.decode(in),
+          in.number(Genesis.MAX_LANES));
     }
 
     BatchStanding standing() {
@@ -68,7 +74,7 @@ public final class LaneBatches {
 
     @Override
     public void encode(Encoder out) {
-      out.put(batch).put(counts).number(cededBelow);
+      out.put(batch).put(sums).put(counts).number(cededBelow);
     }
   }
 
@@ -248,14 +254,13 @@ public final class LaneBatches {
               BatchRecord live = state.batch(name);
               long turns = state.turns();
               int open = state.standings().size();
-              return stored ->
-                  new Seen(
-                      new Part(
-                          stored.ended(name).orElse(live),
-                          stored.counts(name),
-                          lane.cession().below()),
-                      turns,
-                      open);
+              return stored -> {
+                BatchRecord batch = stored.ended(name).orElse(live);
+                var part =
+                    new Part(
+                        batch, state.sumsOf(batch), stored.counts(name), lane.cession().below());
+                return new Seen(part, turns, open);
+              };
             })
         .thenCompose(
             rest ->

@@ -77,8 +77,7 @@ public record LimitShares(CurrentClearing clearing, WorkingLanes working, Leader
     int now = Math.min(minutes.size(), MINUTES_IN_COMMAND);
     return now == 0
         ? completedFuture(true)
-        : clearing
-            .submit(ClearingCommand.Result.of(new Counts(0, minutes.subList(0, now))))
+        : raiseTo(new Counts(0, minutes.subList(0, now)))
             .thenCompose(
                 applied ->
                     applied ? take(minutes.subList(now, minutes.size())) : completedFuture(false));
@@ -89,9 +88,11 @@ public record LimitShares(CurrentClearing clearing, WorkingLanes working, Leader
         .read(_ -> lanes)
         .thenCompose(
             whole ->
-                whole.isEmpty()
-                    ? completedFuture(false)
-                    : clearing.submit(ClearingCommand.Result.of(new Counts(lanes, List.of()))));
+                whole.isEmpty() ? completedFuture(false) : raiseTo(new Counts(lanes, List.of())));
+  }
+
+  private CompletableFuture<Boolean> raiseTo(Counts counts) {
+    return clearing.submit(ClearingCommand.Result.of(counts, clearing.lane().amountCipher()));
   }
 
   /** Its own review makes the room, as soon as it hears of the added lane. */

@@ -6,8 +6,8 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 
 /**
- * What a decision counts for in its limits and its batch. A command carries it unencrypted, since
- * there is no key that every replica must have.
+ * What a decision counts for in its limits and its batch. It is stored only through {@link
+ * AmountCipher}, and has a fixed width, so that no length tells of its size.
  */
 public record Amount(String currency, long minor) implements Wire {
   static final int CURRENCY_BYTES = 3;
@@ -20,11 +20,11 @@ public record Amount(String currency, long minor) implements Wire {
   }
 
   public static Amount decode(Decoder in) {
-    return new Amount(in.text(CURRENCY_BYTES), in.number());
+    return new Amount(in.text(CURRENCY_BYTES), in.i64());
   }
 
   @Override
   public void encode(Encoder out) {
-    out.text(currency).number(minor);
+    out.text(currency).i64(minor);
   }
 }

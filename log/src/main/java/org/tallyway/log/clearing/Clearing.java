@@ -27,7 +27,6 @@ import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.store.Settings;
 
@@ -37,7 +36,7 @@ import org.tallyway.runtime.store.Settings;
  * decides alike. It holds the hourly counts and the sums of the open batches, and leaves rows and
  * ended batches to the book. Used on the replica's loop.
  */
-public final class Clearing implements Wire {
+public final class Clearing {
   /** The name of the setting that holds the limits, as JSON. */
   public static final String LIMITS = "limits";
 
@@ -45,7 +44,7 @@ public final class Clearing implements Wire {
   public static final Bytes NEW = Bytes.wrap(new byte[0]);
 
   /** A batch that has not ended. */
-  private static final class Tally {
+  private final class Tally {
     final String name;
     final BatchStanding standing;
     final Map<String, Long> totals;
@@ -56,16 +55,18 @@ public final class Clearing implements Wire {
     Tally(BatchRecord from) {
       name = from.name();
       standing = from.standing();
-      totals = new HashMap<>(from.sums().totals());
+      totals = new HashMap<>(sumsOf(from).totals());
       senders = new LinkedHashSet<>(from.senders());
-      count = from.sums().count();
+      count = from.count();
     }
 
     BatchRecord toRecord() {
-      return new BatchRecord(name, standing, new BatchSums(count, totals), List.copyOf(senders));
+      Bytes sums = cipher.encrypt(out -> out.text(name).put(new BatchSums(count, totals)));
+      return new BatchRecord(name, standing, count, sums, List.copyOf(senders));
     }
   }
 
+  private final AmountCipher cipher;
   private final Consumer<Result> results;
   private final HourlySpend spend = new HourlySpend();
   private final Map<String, Tally> live = new ConcurrentSkipListMap<>();
@@ -76,15 +77,16 @@ public final class Clearing implements Wire {
   private long releases;
 
   /**
-   * @param saved what {@link #toBytes} gave, or {@link #NEW}
+   * @param saved what {@link #save} gave, or {@link #NEW}
    * @param foundingLanes how many the deployment was founded with, or 0 in a lane that was added
    * @param results enters each in the journal and the book
    */
-  public Clearing(Bytes saved, int foundingLanes, Consumer<Result> results) {
+  public Clearing(Bytes saved, int foundingLanes, AmountCipher cipher, Consumer<Result> results) {
+    this.cipher = cipher;
     this.results = results;
     spend.raiseTo(new HourlySpend.Counts(foundingLanes, List.of()));
     if (!saved.equals(NEW)) {
-      var _ = Decoder.parse(saved.array(), this::load);
+      var _ = cipher.decrypt(saved, this::load);
     }
   }
 
@@ -131,6 +133,18 @@ public final class Clearing implements Wire {
   public BatchRecord batch(String name) {
     Tally tally = live.get(name);
     return tally == null ? BatchRecord.none(name) : tally.toRecord();
+  }
+
+  /** Any thread. */
+  public BatchSums sumsOf(BatchRecord batch) {
+    return batch.count() == 0
+        ? BatchSums.NONE
+        : cipher.decrypt(
+            batch.sums(),
+            in -> {
+              var _ = in.text(Origin.MAX_BATCH_BYTES);
+              return BatchSums.decode(in);
+            });
   }
 
   /** How often a batch has changed its standing. Any thread. */
@@ -216,7 +230,7 @@ public final class Clearing implements Wire {
   private void release(Release release, ReservedWindow window) {
     releases++;
 
-    for (Release.Row row : release.rows()) {
+    for (Release.Row row : release.readRows(cipher)) {
       if (canJudge(row.amount())) {
         Finding cleared = row.inHand() ? Finding.SEND : Finding.QUEUE;
         Verdicts.add(
@@ -235,7 +249,7 @@ public final class Clearing implements Wire {
       result.batches().forEach(batch -> keep(batch(batch.name()).orLater(batch)));
     }
     releases = Math.max(releases, result.releases());
-    spend.raiseTo(result.spend());
+    spend.raiseTo(cipher.decrypt(result.spend(), HourlySpend.Counts::decode));
     results.accept(result);
   }
 
@@ -278,7 +292,7 @@ public final class Clearing implements Wire {
             turns,
             releases,
             batches,
-            spend.takeChanges(),
+            cipher.encrypt(spend.takeChanges()),
             new Verdicts(sinceUtcMs, List.copyOf(verdicts))));
     verdicts.clear();
   }
@@ -295,8 +309,12 @@ public final class Clearing implements Wire {
     return this;
   }
 
-  @Override
-  public void encode(Encoder out) {
+  /** The whole state, encrypted. */
+  public Bytes save() {
+    return cipher.encrypt(this::encode);
+  }
+
+  private void encode(Encoder out) {
     out.number(turns)
         .number(releases)
         .put(spend)

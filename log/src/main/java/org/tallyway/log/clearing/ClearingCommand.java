@@ -6,6 +6,7 @@ import org.tallyway.log.book.BatchStanding;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.Verdicts;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
@@ -17,14 +18,13 @@ public sealed interface ClearingCommand extends Wire {
     return switch (in.u8()) {
       case Turn.KIND ->
           new Turn(in.number(), in.text(Origin.MAX_BATCH_BYTES), BatchStanding.decode(in));
-      case Release.KIND ->
-          new Release(in.number(), in.number(), in.list(in.remaining(), Release.Row::decode));
+      case Release.KIND -> new Release(in.number(), in.number(), in.bytes(in.remaining()));
       case Result.KIND ->
           new Result(
               in.number(),
               in.number(),
               in.list(in.remaining(), BatchRecord::decode),
-              HourlySpend.Counts.decode(in),
+              in.bytes(in.remaining()),
               Verdicts.decode(in));
       default -> throw new InvalidException("a clearing command's kind is unknown");
     };
@@ -49,9 +49,18 @@ public sealed interface ClearingCommand extends Wire {
    *
    * @param stepsSeen it counts only if nothing was released or has turned since the leader looked
    * @param sinceUtcMs from when their age counts
+   * @param rows encrypted
    */
-  record Release(long stepsSeen, long sinceUtcMs, List<Row> rows) implements ClearingCommand {
+  record Release(long stepsSeen, long sinceUtcMs, Bytes rows) implements ClearingCommand {
     private static final int KIND = 1;
+
+    public static Release of(long stepsSeen, long sinceUtcMs, List<Row> rows, AmountCipher cipher) {
+      return new Release(stepsSeen, sinceUtcMs, cipher.encrypt(out -> out.list(rows)));
+    }
+
+    List<Row> readRows(AmountCipher cipher) {
+      return cipher.decrypt(rows, in -> in.list(in.remaining(), Row::decode));
+    }
 
     /** {@code inHand} unless the leader leaves it to the backlog. */
     public record Row(long slot, String bank, Amount amount, boolean inHand) implements Wire {
@@ -67,30 +76,28 @@ public sealed interface ClearingCommand extends Wire {
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).number(stepsSeen).number(sinceUtcMs).list(rows);
+      out.u8(KIND).number(stepsSeen).number(sinceUtcMs).bytes(rows);
     }
   }
 
   /**
    * What other commands have led to, as the journal keeps it. It holds sums and no decision's
    * amount. As a command it only raises the state, which is how a restored or added lane gets that.
+   *
+   * @param spend encrypted {@link HourlySpend.Counts}
    */
   record Result(
-      long turns,
-      long releases,
-      List<BatchRecord> batches,
-      HourlySpend.Counts spend,
-      Verdicts verdicts)
+      long turns, long releases, List<BatchRecord> batches, Bytes spend, Verdicts verdicts)
       implements ClearingCommand {
     private static final int KIND = 2;
 
-    public static Result of(HourlySpend.Counts spend) {
-      return new Result(0, 0, List.of(), spend, Verdicts.NONE);
+    public static Result of(HourlySpend.Counts spend, AmountCipher cipher) {
+      return new Result(0, 0, List.of(), cipher.encrypt(spend), Verdicts.NONE);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).number(turns).number(releases).list(batches).put(spend).put(verdicts);
+      out.u8(KIND).number(turns).number(releases).list(batches).bytes(spend).put(verdicts);
     }
   }
 }

@@ -33,6 +33,14 @@ public final class BulkAllowance {
   /** A wait is late if it is over twice the shortest of late, and this much more. */
   private static final long SLACK_NANOS = Pace.BEAT.toNanos();
 
+  /**
+   * Bulk work that has lasted lengthens the shortest wait too. So a wait is also late if it is over
+   * this, beyond the round trips between sites (journal/bugs/file-outlasts-the-shortest-wait.md).
+   */
+  private static final long LONGEST_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final int ROUND_TRIPS = 2;
+
   private static final long INSTANT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long SHORTEST_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -69,8 +77,11 @@ public final class BulkAllowance {
     if (!isBesideInstant()) {
       return ALONE;
     }
-    long onTheWay = IN_MILLISECOND_OF_DISTANCE * quorumDistance.get().toMillis();
-    return (int) Math.min(besideInstant + onTheWay, ALONE);
+    return Math.clamp(besideInstant + onTheWay(), LEAST, ALONE);
+  }
+
+  private long onTheWay() {
+    return IN_MILLISECOND_OF_DISTANCE * quorumDistance.get().toMillis();
   }
 
   /** Takes how long a round of cash-outs took from the door until it left for its banks. */
@@ -82,11 +93,17 @@ public final class BulkAllowance {
       shortestInSpan = Long.MAX_VALUE;
     }
     shortestInSpan = Math.min(shortestInSpan, nanos);
-    if (nanos <= 2 * Math.min(shortestInSpan, shortestBefore) + SLACK_NANOS) {
+    boolean veryLate = nanos > LONGEST_NANOS + ROUND_TRIPS * quorumDistance.get().toNanos();
+    if (!veryLate && nanos <= 2 * Math.min(shortestInSpan, shortestBefore) + SLACK_NANOS) {
       besideInstant = Math.min(besideInstant + GAIN, ALONE);
     } else if (now - cutAt >= BETWEEN_CUTS_NANOS) {
       cutAt = now;
-      besideInstant = Math.max(besideInstant - besideInstant / PARTS_IN_CUT, LEAST);
+      long least = veryLate ? LEAST - onTheWay() : Math.min(besideInstant, LEAST);
+      besideInstant =
+          (int)
+              Math.max(
+                  besideInstant - (veryLate ? room() : Math.max(0, besideInstant)) / PARTS_IN_CUT,
+                  least);
     }
   }
 }

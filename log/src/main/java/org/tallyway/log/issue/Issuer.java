@@ -18,6 +18,7 @@ import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.PayoutRules;
+import org.tallyway.log.book.Stamp;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Cession;
 import org.tallyway.log.state.Command;
@@ -30,6 +31,7 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.windows.Obstacle;
 import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.Batcher;
 import org.tallyway.replication.Outcome;
@@ -411,7 +413,7 @@ public final class Issuer {
     public byte[] encode(List<Submission> submissions) {
       List<Command.IssueTracked.Part> parts = new ArrayList<>(submissions.size());
       long absentBelow = Decoder.MAX_NUMBER;
-      boolean limited = lane.machine().filter(its -> its.clearing().hasLimits()).isPresent();
+      boolean needsAmounts = lane.machine().filter(its -> its.clearing().hasLimits()).isPresent();
       for (Submission submission : submissions) {
         if (lane.machine()
             .filter(its -> !its.store().ids().isFresh(submission.absentBelow()))
@@ -420,12 +422,18 @@ public final class Issuer {
           continue;
         }
         absentBelow = Math.min(absentBelow, submission.absentBelow());
-        parts.add(submission.rows().asPart(limited));
+        parts.add(submission.rows().asPart());
+        needsAmounts |= submission.rows().anyInBatch();
       }
       // A replica without a machine does not lead, so its command goes nowhere.
       long usableFrom =
           lane.machine().map(machine -> keeper.usableFrom(machine.schedule())).orElse(0L);
-      return Command.IssueTracked.join(usableFrom, absentBelow, rules.clock().millis(), parts);
+      Bytes amounts =
+          needsAmounts
+              ? Command.IssueTracked.encryptAmounts(parts, lane.amountCipher())
+              : Command.IssueTracked.NO_AMOUNTS;
+      return Command.IssueTracked.join(
+          usableFrom, absentBelow, Stamp.now(rules.clock()), parts, amounts);
     }
 
     @Override

@@ -26,6 +26,7 @@ final class Rows {
   private @Nullable Origin origin;
 
   private boolean inBatch;
+  private Hash lastCommitment = Hash.ZERO;
 
   Rows(int expected) {
     drafts = new Encoder(expected * USUAL_DRAFT_BYTES);
@@ -47,6 +48,7 @@ final class Rows {
     inBatch |= !origin.batch().isEmpty();
     amount.encode(amounts);
     tags.add(draft.tag());
+    lastCommitment = draft.commitment();
   }
 
   int size() {
@@ -61,17 +63,11 @@ final class Rows {
     return tags;
   }
 
-  /** A command reaches the disk, so it has the amounts only if the lane needs them. */
-  Command.IssueTracked.Part asPart(boolean limited) {
-    return new Command.IssueTracked.Part(
-        size(), drafts, handlings, limited || inBatch ? amounts : unstated());
+  boolean anyInBatch() {
+    return inBatch;
   }
 
-  private Encoder unstated() {
-    var out = new Encoder(amounts.size());
-    for (int row = 0; row < size(); row++) {
-      Amount.UNSTATED.encode(out);
-    }
-    return out;
+  Command.IssueTracked.Part asPart() {
+    return new Command.IssueTracked.Part(size(), drafts, handlings, amounts, lastCommitment);
   }
 }

@@ -13,6 +13,8 @@ import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.book.Stamp;
+import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.LeafBatch;
@@ -24,6 +26,7 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.MadeUpDecision;
@@ -41,6 +44,7 @@ public final class WarmUp {
   private final SplittableRandom random = new SplittableRandom(0);
   private final BankKey bank = new BankKey(Hash.random(random));
   private final Operator operator;
+  private final AmountCipher cipher;
   private final ReservedWindow window;
   private final Consumer<byte[]> commands;
 
@@ -49,6 +53,7 @@ public final class WarmUp {
     this.commands = commands;
     SigningKey key = SigningKey.generate(random);
     operator = new Operator(genesis, List.of(key), Map.of());
+    cipher = new AmountCipher(key);
     window = new ReservedWindow(0, 0, Hash.ZERO, key.publicKey(), 1, 0, 0);
   }
 
@@ -104,8 +109,12 @@ public final class WarmUp {
                     Origin.OPERATOR,
                     answers,
                     tickets.size())));
-    byte[] command =
-        Command.IssueTracked.join(0, 0, 0, List.of(Rows.of(tickets).asPart(random.nextBoolean())));
+    List<Command.IssueTracked.Part> parts = List.of(Rows.of(tickets).asPart());
+    Bytes amounts =
+        random.nextBoolean()
+            ? Command.IssueTracked.encryptAmounts(parts, cipher)
+            : Command.IssueTracked.NO_AMOUNTS;
+    byte[] command = Command.IssueTracked.join(0, 0, Stamp.at(0), parts, amounts);
     commands.accept(command);
     List<Leaf> leaves = new ArrayList<>();
     for (Draft draft :

@@ -2,6 +2,7 @@ package org.tallyway.log.journal;
 
 import java.util.List;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Stamp;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.BatchHeader;
@@ -68,7 +69,7 @@ public sealed interface Event extends Wire {
    * @param check ties them to the batch's leaves; see {@link #checkOf}
    * @param handlings one for each id, or none if the lane kept no book
    */
-  record Placed(long firstSlot, long utcMs, long check, List<IdKey> ids, List<Handling> handlings)
+  record Placed(long firstSlot, Stamp stamp, long check, List<IdKey> ids, List<Handling> handlings)
       implements Event {
     private static final int KIND = 2;
 
@@ -89,20 +90,15 @@ public sealed interface Event extends Wire {
 
     private static Placed decode(Decoder in) {
       long firstSlot = in.number();
-      long utcMs = in.number();
+      Stamp stamp = Stamp.decode(in);
       long check = in.i64();
       List<IdKey> ids = in.list(BatchHeader.MAX_COUNT, IdKey::decode);
-      return new Placed(firstSlot, utcMs, check, ids, Handling.decodeAll(in));
+      return new Placed(firstSlot, stamp, check, ids, Handling.decodeAll(in));
     }
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND)
-          .number(firstSlot)
-          .number(utcMs)
-          .i64(check)
-          .list(ids)
-          .put(Handling.all(handlings));
+      out.u8(KIND).number(firstSlot).put(stamp).i64(check).list(ids).put(Handling.all(handlings));
     }
   }
 

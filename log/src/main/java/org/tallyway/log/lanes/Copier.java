@@ -24,6 +24,7 @@ public final class Copier {
   private final Lane lane;
   private final WorkingLanes working;
   private final Leaders leaders;
+  private final LaneTime time;
   private final Loop loop;
   private final Executor writer;
 
@@ -31,6 +32,7 @@ public final class Copier {
     this.lane = lane;
     this.working = working;
     this.leaders = leaders;
+    time = new LaneTime(leaders, lane.number());
     loop = leaders.loop();
     this.writer = writer;
   }
@@ -67,10 +69,12 @@ public final class Copier {
         Donor.PAGE,
         new Donor.Question(lane.number(), List.of(at.from())).toBytes(),
         (result, _) ->
-            Donor.read(result, lane)
-                .ifPresentOrElse(
-                    page -> writer.execute(() -> keep(store, page, began)),
-                    () -> loop.schedule(IDLE_PAUSE, this::step)));
+            Donor.read(result, lane, time)
+                .thenAccept(
+                    answer ->
+                        answer.ifPresentOrElse(
+                            page -> writer.execute(() -> keep(store, page, began)),
+                            () -> loop.schedule(IDLE_PAUSE, this::step))));
   }
 
   private void keep(LaneStore store, Donor.Held page, long began) {

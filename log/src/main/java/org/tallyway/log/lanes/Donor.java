@@ -5,17 +5,21 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
+import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdPage;
 import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.InheritedIds.Bookmark;
 import org.tallyway.log.ids.StoredIds;
+import org.tallyway.log.state.Cession;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
@@ -58,16 +62,20 @@ public final class Donor {
    *
    * @param next where a copy goes on
    * @param terms those on which this lane may have refused the others
+   * @param cededAtMs a period that was closed without the heir ends no later
    */
-  record Held(List<IdKey> ids, Bookmark next, Terms terms) implements Wire {
+  record Held(List<IdKey> ids, Bookmark next, Terms terms, long cededAtMs) implements Wire {
     static Held decode(Decoder in) {
       return new Held(
-          in.list(Integer.MAX_VALUE, IdKey::decode), Bookmark.decode(in), Terms.decode(in));
+          in.list(Integer.MAX_VALUE, IdKey::decode),
+          Bookmark.decode(in),
+          Terms.decode(in),
+          in.number());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.list(ids).put(next).put(terms);
+      out.list(ids).put(next).put(terms).number(cededAtMs);
     }
   }
 
@@ -79,6 +87,7 @@ public final class Donor {
   private final WindowKeeper keeper;
   private final Loop loop;
   private final Executor readers;
+  private final Map<Cession, Long> timesMs = new ConcurrentHashMap<>();
 
   /**
    * @param loop the replica's
@@ -99,9 +108,16 @@ public final class Donor {
   /**
    * Reads an answer. It is empty if the lane has not ceded or gave none, and until the heir has its
    * terms: the heir could otherwise issue what that lane has refused. It must be known to whoever
-   * sets limits, too.
+   * sets limits, too. And its time must have reached that lane's, or clocks that lag would date its
+   * rows in a closed period.
    */
-  static Optional<Held> read(RpcResult result, Lane heir) {
+  static CompletableFuture<Optional<Held>> read(RpcResult result, Lane heir, LaneTime time) {
+    Optional<Held> answer = onItsTerms(result, heir);
+    return time.reach(answer.map(Held::cededAtMs).orElse(0L))
+        .thenApply(reached -> answer.filter(_ -> reached));
+  }
+
+  private static Optional<Held> onItsTerms(RpcResult result, Lane heir) {
     return result instanceof RpcResult.Reply(byte[] answer)
         ? Decoder.parse(answer, in -> in.optional(Held::decode))
             .filter(
@@ -120,10 +136,11 @@ public final class Donor {
     onceCeded(
         request,
         question.heir(),
-        machine -> reply(request, machine, () -> held(machine, question)));
+        machine -> reply(request, machine, atMs -> held(machine, question, atMs)));
   }
 
-  private CompletableFuture<Optional<Held>> held(LaneMachine machine, Question question) {
+  private CompletableFuture<Optional<Held>> held(
+      LaneMachine machine, Question question, long cededAtMs) {
     StoredIds stored = machine.store().ids();
     Function<Iterator<IdState>, Held> answer =
         states ->
@@ -132,7 +149,8 @@ public final class Donor {
                     .filter(_ -> states.next() != IdState.Unplaced.FREE)
                     .toList(),
                 Bookmark.startOf(lane.number()),
-                machine.terms());
+                machine.terms(),
+                cededAtMs);
     return stored
         .statesOf(question.ids(), stored.completeBelow())
         .thenApply(found -> found.map(List::iterator).map(answer));
@@ -145,10 +163,11 @@ public final class Donor {
     onceCeded(
         request,
         question.heir(),
-        machine -> reply(request, machine, () -> page(machine, question)));
+        machine -> reply(request, machine, atMs -> page(machine, question, atMs)));
   }
 
-  private CompletableFuture<Optional<Held>> page(LaneMachine machine, Question question) {
+  private CompletableFuture<Optional<Held>> page(
+      LaneMachine machine, Question question, long cededAtMs) {
     Function<IdPage, Held> answer =
         page ->
             new Held(
@@ -156,7 +175,8 @@ public final class Donor {
                 page.next()
                     .map(next -> new Bookmark(lane.number(), next))
                     .orElse(Bookmark.startOf(lane.number() + 1)),
-                machine.terms());
+                machine.terms(),
+                cededAtMs);
     return machine
         .store()
         .ids()
@@ -192,13 +212,16 @@ public final class Donor {
   }
 
   private void reply(
-      RpcRequest request, LaneMachine machine, Supplier<CompletableFuture<Optional<Held>>> reader) {
+      RpcRequest request,
+      LaneMachine machine,
+      LongFunction<CompletableFuture<Optional<Held>>> reader) {
     var _ =
         machine
             .store()
             .whenFindable(machine.cession().slot())
+            .thenCombine(timeSince(machine.cession()), (ready, time) -> time.filter(_ -> ready))
             .thenComposeAsync(
-                ready -> ready ? reader.get() : completedFuture(Optional.empty()), readers)
+                time -> time.map(reader::apply).orElse(completedFuture(Optional.empty())), readers)
             .thenAccept(
                 found ->
                     found
@@ -206,5 +229,16 @@ public final class Donor {
                         .ifPresentOrElse(
                             answer -> request.reply(answer.toBytes()),
                             () -> request.decline("this replica cannot read its ids now")));
+  }
+
+  /** The book's time at any moment since a cession. It is read once, since payouts wait for it. */
+  private CompletableFuture<Optional<Long>> timeSince(Cession cession) {
+    Long known = timesMs.get(cession);
+    return known != null
+        ? completedFuture(Optional.of(known))
+        : lane.readBook(
+            StoredBook::timeUtcMs,
+            (_, utcMs) -> timesMs.computeIfAbsent(cession, _ -> utcMs),
+            readers);
   }
 }

@@ -25,12 +25,14 @@ public final class EarlierLanes {
   private final Genesis genesis;
   private final Lane lane;
   private final Leaders leaders;
+  private final LaneTime time;
   private final Counter asked;
 
   public EarlierLanes(Genesis genesis, Lane lane, Leaders leaders, Metrics metrics) {
     this.genesis = genesis;
     this.lane = lane;
     this.leaders = leaders;
+    time = new LaneTime(leaders, lane.number());
     asked =
         metrics.counter(
             "tallyway_log_earlier_lane_calls_total",
@@ -118,11 +120,14 @@ public final class EarlierLanes {
         Donor.HELD,
         new Donor.Question(lane.number(), ids.stream().map(IdKey::of).toList()).toBytes(),
         (result, _) ->
-            word.complete(
-                new Word(
-                    earlier,
-                    Set.copyOf(ids),
-                    Donor.read(result, lane).map(held -> Set.copyOf(held.ids())))));
+            Donor.read(result, lane, time)
+                .thenAccept(
+                    answer ->
+                        word.complete(
+                            new Word(
+                                earlier,
+                                Set.copyOf(ids),
+                                answer.map(held -> Set.copyOf(held.ids()))))));
     return word;
   }
 }

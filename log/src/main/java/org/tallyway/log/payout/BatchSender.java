@@ -143,7 +143,12 @@ final class BatchSender {
     long since = stoodMs >= rules.maxAge().toMillis() ? batch.movedUtcMs() : now;
     List<Long> slots = rows.stream().map(row -> row.release.slot()).toList();
     return clearing
-        .submit(new Release(before.steps, since, rows.stream().map(Row::release).toList()))
+        .submit(
+            Release.of(
+                before.steps,
+                since,
+                rows.stream().map(Row::release).toList(),
+                clearing.lane().amountCipher()))
         .thenCompose(
             _ ->
                 clearing

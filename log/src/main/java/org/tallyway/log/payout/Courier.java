@@ -82,6 +82,9 @@ final class Courier {
     /** A gateway turned it away for now, or does not know its outcome yet. */
     default void delayed(int index, PaymentOutcome soFar) {}
 
+    /** After each try that did not settle it: whether that was only for want of room. */
+    default void tried(int index, boolean foundNoRoom) {}
+
     /** A gateway has done its own work on the loads, and they only wait for their banks. */
     default void taken() {}
   }
@@ -415,6 +418,7 @@ final class Courier {
 
       @Override
       public boolean keepsTrying(int place, String reason) {
+        listener.tried(indexOf.applyAsInt(place), reason.equals(OVERLOADED));
         boolean again =
             urgency != Urgency.REMINDER
                 && !reason.equals(BANK_DOWN)

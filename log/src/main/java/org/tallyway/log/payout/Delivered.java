@@ -16,17 +16,17 @@ import org.tallyway.protocol.decision.PaymentReport;
  * @param outcome {@code UNKNOWN} if none answered
  * @param remarks a receipt that is refused and unspent needs a person
  * @param refusal a gateway's refusal, if that is how it ended
- * @param awaitsAudit whether it was put off for its own window's sake, and not its bank's
+ * @param delay why a gateway put it off, if one did
  */
 record Delivered(
     PaymentOutcome outcome,
     Remarks remarks,
     Optional<PaymentResult.Refused> refusal,
-    boolean awaitsAudit) {
+    Optional<PaymentResult.Delay> delay) {
   static final Delivered NOT_SENT = new Delivered(PaymentOutcome.NOT_SENT);
 
   Delivered(PaymentOutcome outcome) {
-    this(outcome, Remarks.NONE, Optional.empty(), false);
+    this(outcome, Remarks.NONE, Optional.empty(), Optional.empty());
   }
 
   static Delivered of(Outcome<PaymentReply> ending) {
@@ -43,12 +43,14 @@ record Delivered(
       case PaymentResult.InDoubt _ ->
           new Delivered(reply.atBank() ? PaymentOutcome.AT_BANK : PaymentOutcome.IN_DOUBT);
       case PaymentResult.Cancelled _ -> new Delivered(PaymentOutcome.CANCELLED);
-      case PaymentResult.Retry retry when retry.reason() == PaymentResult.Delay.AWAITING_AUDIT ->
-          new Delivered(PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.empty(), true);
-      case PaymentResult.Retry _, PaymentResult.Barred _ -> NOT_SENT;
+      case PaymentResult.Retry retry ->
+          new Delivered(
+              PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.empty(), Optional.of(retry.reason()));
+      case PaymentResult.Barred _ -> NOT_SENT;
       // It keeps the reason for which it was listed.
       case PaymentResult.Refused refused when refused.reason() == PaymentResult.Refusal.PARKED ->
-          new Delivered(PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.of(refused), false);
+          new Delivered(
+              PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.of(refused), Optional.empty());
       case PaymentResult.Refused refused ->
           new Delivered(
               outcomeOf(refused),
@@ -56,7 +58,7 @@ record Delivered(
                   ? Remarks.waiting(WaitReason.of(refused.reason()))
                   : Remarks.ofBank(reply.bankCode(), 0),
               Optional.of(refused),
-              false);
+              Optional.empty());
     };
   }
 
@@ -64,9 +66,14 @@ record Delivered(
   static Delivered ofSpent(PaymentReport report) {
     return switch (report.outcome()) {
       case PAID, RETURNED, RECORDED, UNKNOWN ->
-          new Delivered(report.outcome(), Remarks.of(report), Optional.empty(), false);
+          new Delivered(report.outcome(), Remarks.of(report), Optional.empty(), Optional.empty());
       default -> new Delivered(PaymentOutcome.PAID);
     };
+  }
+
+  /** Whether it was put off for its own window's sake, and not its bank's. */
+  boolean awaitsAudit() {
+    return delay.equals(Optional.of(PaymentResult.Delay.AWAITING_AUDIT));
   }
 
   /** Whether a gateway has dealt with it, so that sending it again would add nothing. */

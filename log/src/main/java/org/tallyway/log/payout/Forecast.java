@@ -44,6 +44,10 @@ final class Forecast implements Errand {
         .map(at -> Math.max(at, world.rules().clock().millis()));
   }
 
+  boolean isBankDown() {
+    return sending.isBankDown();
+  }
+
   @Override
   public CompletableFuture<Step> step() {
     var now = new Count(world.rules().clock().millis(), sending.taken());

@@ -2,7 +2,6 @@ package org.tallyway.log.payout;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -99,7 +98,7 @@ final class LaneAnswers {
   private final Barring barring;
   private final AwaitedFacts awaited;
   private final Loop replicaLoop;
-  private final Function<Tracked, Optional<Instant>> expectedAt;
+  private final Reconciler reconciler;
 
   LaneAnswers(
       PayoutWorld world,
@@ -107,8 +106,8 @@ final class LaneAnswers {
       EarlierLanes earlier,
       Barring barring,
       AwaitedFacts awaited,
-      Function<Tracked, Optional<Instant>> expectedAt) {
-    this.expectedAt = expectedAt;
+      Reconciler reconciler) {
+    this.reconciler = reconciler;
     this.awaited = awaited;
     this.barring = barring;
     keeper = barring.keeper();
@@ -463,6 +462,7 @@ final class LaneAnswers {
             .filter(Tracked::needsPerson)
             .map(Tracked::remarks)
             .orElse(Remarks.of(report));
+    Optional<Tracked> unsent = tracked.filter(_ -> outcome == PaymentOutcome.NOT_SENT);
     return new Payout(
         stored.id(),
         lane.number(),
@@ -477,7 +477,8 @@ final class LaneAnswers {
         tracked.filter(Tracked::asked).isPresent(),
         remarks,
         dated(stored, report),
-        tracked.filter(_ -> outcome == PaymentOutcome.NOT_SENT).flatMap(expectedAt));
+        unsent.flatMap(reconciler::expectedAt),
+        unsent.flatMap(reconciler::delayOf));
   }
 
   /** An outcome that the ledger has and the book has yet to record is dated now. */

@@ -28,6 +28,10 @@ import org.tallyway.runtime.rpc.RpcResult;
 public final class LaneCalendar implements Calendar {
   private static final RpcMethod READ = RpcMethod.of("log.calendar", Role.LOG);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** Far shorter than an election, so that a leader has a time for its first rows. */
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
+
   private static final Duration EARLY_PAUSE = Duration.ofMillis(250);
   private static final Duration PAUSE = Duration.ofSeconds(10);
   private static final long AGREEMENT_MS = 5_000;
@@ -103,7 +107,8 @@ public final class LaneCalendar implements Calendar {
                 }
               });
     }
-    loop.schedule(settled ? PAUSE : EARLY_PAUSE, this::ask);
+    loop.schedule(
+        majorityAheadMs.isEmpty() ? FIRST_PAUSE : settled ? PAUSE : EARLY_PAUSE, this::ask);
   }
 
   private void vote() {

@@ -6,8 +6,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.tallyway.archive.Archive;
 import org.tallyway.archive.pack.BeingFetched;
 import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.archive.store.Bisection;
+import org.tallyway.archive.window.SealedWindow;
 import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.LanePage;
 import org.tallyway.client.records.LoggedDecision;
@@ -17,20 +21,18 @@ import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.StoredHandlings.Span;
 import org.tallyway.log.lanes.Barring;
+import org.tallyway.log.lanes.LaneTime;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.Sha256;
-import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.rpc.RpcMethod;
-import org.tallyway.runtime.rpc.RpcResult;
 import org.tallyway.runtime.store.DamagedException;
 
 /**
@@ -38,8 +40,6 @@ import org.tallyway.runtime.store.DamagedException;
  * leader need not. Any thread may ask. An answer is empty if this replica cannot give it now.
  */
 public final class LanePages {
-  private static final RpcMethod ADVANCE = RpcMethod.of("log.time.advance", Role.LOG);
-
   /** About 25 ms of a reader's time. */
   private static final int DECISIONS_IN_PAGE = 8192;
 
@@ -47,22 +47,30 @@ public final class LanePages {
   private static final int FEW = 64;
 
   /** {@code events} begins with the last that the reader has, if it has any. */
-  private record Feed(long timeUtcMs, List<DatedChange> events) {}
+  private record Feed(long timeUtcMs, List<DatedChange> events, List<Long> unopenedNews) {
+    static Feed read(StoredBook book, long seen) {
+      // The time comes first, so that all that is missed has that time or a later one.
+      long timeUtcMs = book.timeUtcMs();
+      List<DatedChange> events =
+          book.changes(Math.max(0, seen - 1), CHANGES_IN_PAGE).orElse(List.of());
+      return new Feed(
+          timeUtcMs,
+          events,
+          book.unopenedNewsFrom(seen == 0 || events.isEmpty() ? 0 : events.getFirst().utcMs()));
+    }
+  }
 
   private final PayoutWorld world;
   private final Lane lane;
-  private final Leaders leaders;
+  private final LaneTime time;
   private final Barring barring;
 
   LanePages(PayoutWorld world, Lane lane, Leaders leaders, Barring barring, Notes notes) {
     this.world = world;
     this.lane = lane;
-    this.leaders = leaders;
+    time = new LaneTime(leaders, lane.number());
     this.barring = barring;
-    leaders.serve(
-        ADVANCE,
-        request ->
-            notes.enter(List.of()).thenAccept(entered -> request.reply(new byte[entered ? 1 : 0])));
+    LaneTime.serve(leaders, notes::advanceTime);
   }
 
   /**
@@ -71,20 +79,18 @@ public final class LanePages {
    * @param advance whether the leader should first move the book's time on to the present
    */
   public CompletableFuture<Optional<LanePage>> page(long slot, long events, boolean advance) {
-    return (advance ? advance() : CompletableFuture.completedFuture(true))
+    // Read before the book is written out, which then has all that it ever will below this slot.
+    long bookedBelow = lane.newestArchive().map(Archive::nextSlot).orElse(0L);
+    return (advance ? time.advance() : CompletableFuture.completedFuture(true))
         .thenCompose(
             advanced ->
                 !advanced
                     ? CompletableFuture.completedFuture(Optional.empty())
                     : whenWhole(
-                        // The time comes first, so that all that is missed has that time or a later
-                        // one.
-                        book ->
-                            new Feed(
-                                book.timeUtcMs(),
-                                book.changes(Math.max(0, events - 1), CHANGES_IN_PAGE)
-                                    .orElse(List.of())),
-                        (store, feed) -> page(store, feed, slot, events)));
+                        book -> Feed.read(book, events),
+                        (store, feed) ->
+                            (slot == 0 ? unopenedBeforeMs(store, bookedBelow) : Optional.of(0L))
+                                .flatMap(beforeMs -> page(store, feed, slot, events, beforeMs))));
   }
 
   /** The first few decisions from a slot on. */
@@ -97,17 +103,6 @@ public final class LanePages {
           store.handlings().around(slot).ifPresentOrElse(reading::take, reading::takeAll);
           return Optional.of(reading.found).filter(found -> !reading.stuck || !found.isEmpty());
         });
-  }
-
-  private CompletableFuture<Boolean> advance() {
-    var done = new CompletableFuture<Boolean>();
-    leaders.call(
-        lane.number(),
-        ADVANCE,
-        new byte[0],
-        (result, _) ->
-            done.complete(result instanceof RpcResult.Reply(byte[] body) && body.length > 0));
-    return done;
   }
 
   private <T, U> CompletableFuture<Optional<U>> whenWhole(
@@ -123,12 +118,41 @@ public final class LanePages {
         .thenApply(found -> found.flatMap(inner -> inner));
   }
 
-  private Optional<LanePage> page(LaneStore store, Feed feed, long slot, long seen) {
+  /**
+   * Just after the seal of release 0.1.0's last decision, or 0 if it logged none. Empty until that
+   * seal's time is known.
+   */
+  private static Optional<Long> unopenedBeforeMs(LaneStore store, long bookedBelow) {
+    Archive archive = store.archive();
+    long end =
+        store.handlings().from(0, 1).stream()
+            .findFirst()
+            .map(span -> span.first().slot())
+            .orElse(bookedBelow);
+    long window = Windows.windowOf(end);
+    if (Windows.indexOf(end) == 0) {
+      long sealed = Math.min(window, archive.sealedWindows());
+      long bytes = sealed == 0 ? 0 : tilesEnd(archive.sealed(sealed - 1));
+      if (bytes == 0) {
+        return Optional.of(0L);
+      }
+      window = Bisection.first(sealed, each -> tilesEnd(archive.sealed(each)) == bytes);
+    }
+    return archive.record(window).map(seal -> seal.sealedUtcMs() + 1);
+  }
+
+  /** It rises with each window that holds a decision. */
+  private static long tilesEnd(SealedWindow window) {
+    return window.tilesAt() + SealedWindow.tilesBytes(window.used());
+  }
+
+  private Optional<LanePage> page(
+      LaneStore store, Feed feed, long slot, long seen, long unopenedBeforeMs) {
     Optional<DatedChange> lastSeen = feed.events().stream().limit(Math.min(seen, 1)).findFirst();
     Hash startCheck = check(handlingBefore(store, slot), lastSeen);
     var reading = new Reading(store, slot, DECISIONS_IN_PAGE);
     reading.takeAll();
-    if (reading.stuck && reading.found.isEmpty()) {
+    if (reading.stuck && reading.size() == 0) {
       return Optional.empty();
     }
     List<DatedChange> events =
@@ -144,6 +168,8 @@ public final class LanePages {
         new LanePage(
             startCheck,
             reading.found,
+            reading.lost,
+            new LanePage.Unopened(unopenedBeforeMs, feed.unopenedNews()),
             events.stream().map(LanePages::asChange).toList(),
             new LanePage.Place(reading.next, seen + events.size(), endCheck),
             Optional.of(feed.timeUtcMs())
@@ -178,6 +204,7 @@ public final class LanePages {
     final int limit;
     final long endSlot;
     final List<LoggedDecision> found = new ArrayList<>();
+    final List<LanePage.Lost> lost = new ArrayList<>();
     Optional<Handling> last = Optional.empty();
     long next;
     boolean ended;
@@ -195,7 +222,7 @@ public final class LanePages {
     void takeAll() {
       try {
         while (goesOn()) {
-          List<Span> spans = store.handlings().from(next, limit - found.size());
+          List<Span> spans = store.handlings().from(next, limit - size());
           ended = spans.isEmpty();
           for (int i = 0; i < spans.size() && goesOn(); i++) {
             take(spans.get(i));
@@ -203,14 +230,18 @@ public final class LanePages {
         }
       } catch (NotFetched | BeingFetched cold) {
         // A read that waits for a store starts again from its beginning.
-        if (found.isEmpty()) {
+        if (size() == 0) {
           throw cold;
         }
       }
     }
 
     boolean goesOn() {
-      return !ended && !stuck && found.size() < limit;
+      return !ended && !stuck && size() < limit;
+    }
+
+    int size() {
+      return found.size() + lost.size();
     }
 
     void take(Span span) {
@@ -221,34 +252,59 @@ public final class LanePages {
         return;
       }
       long loggedAtMs = StoredReceipts.loggedAtMs(store, slot, span.loggedAtMs());
-      List<RawEntry> entries = store.archive().entries(slot, (int) (end - slot));
+      List<Optional<RawEntry>> entries = entries(slot, end);
       if (entries.size() != end - slot) {
         throw new DamagedException("The archive lacks the batch at slot " + slot + ".");
       }
-      for (RawEntry entry : entries) {
+      for (Optional<RawEntry> entry : entries) {
         Handling handling = span.handling(slot);
-        Optional<BankKey> key = world.operator().bankKey(handling.bank());
-        stuck = key.isEmpty() || loggedAtMs == 0 || entry.body().isEmpty();
+        Optional<Decision> decision =
+            entry.flatMap(RawEntry::body).flatMap(body -> open(body, handling));
+        stuck = loggedAtMs == 0 || (entry.isPresent() && decision.isEmpty());
         if (stuck) {
           return;
         }
-        try {
-          Body body = entry.body().orElseThrow();
-          Decision decision =
-              body.with(key.orElseThrow().lock(handling.lockedKey(), body.commitment())).decrypt();
+        if (decision.isPresent()) {
           found.add(
               new LoggedDecision(
                   slot,
-                  decision,
+                  decision.get(),
                   handling.origin().caller(),
                   handling.origin().batch(),
                   loggedAtMs));
-        } catch (InvalidException wrongKey) {
-          stuck = true;
-          return;
+        } else {
+          lost.add(new LanePage.Lost(slot, loggedAtMs));
         }
         last = Optional.of(handling);
         next = ++slot;
+      }
+    }
+
+    /** One is empty only if the operator has given it up. Damage that may be mended is thrown. */
+    List<Optional<RawEntry>> entries(long from, long to) {
+      try {
+        return store.archive().entries(from, (int) (to - from)).stream().map(Optional::of).toList();
+      } catch (NotFetched lacked) {
+        if (!lacked.isForGood()) {
+          throw lacked;
+        }
+        return to - from == 1
+            ? List.of(Optional.empty())
+            : LongStream.range(from, to)
+                .boxed()
+                .flatMap(slot -> entries(slot, slot + 1).stream())
+                .toList();
+      }
+    }
+
+    Optional<Decision> open(Body body, Handling handling) {
+      try {
+        return world
+            .operator()
+            .bankKey(handling.bank())
+            .map(key -> body.with(key.lock(handling.lockedKey(), body.commitment())).decrypt());
+      } catch (InvalidException wrongKey) {
+        return Optional.empty();
       }
     }
   }

@@ -87,8 +87,17 @@ final class Notes {
     return submit(new Command.TakeNotes(clock.millis(), notes));
   }
 
+  /** Moves the book's time on to the present, or to that time if it is later. */
+  CompletableFuture<Boolean> advanceTime(long leastUtcMs) {
+    return submit(new Command.TakeNotes(clock.millis(), List.of()), leastUtcMs);
+  }
+
   CompletableFuture<Boolean> submit(Command.ForBook news) {
-    byte[] bytes = new Command.Dated(clock.reachedMillis(), news).toBytes();
+    return submit(news, 0);
+  }
+
+  private CompletableFuture<Boolean> submit(Command.ForBook news, long leastUtcMs) {
+    byte[] bytes = new Command.Dated(Math.max(leastUtcMs, clock.reachedMillis()), news).toBytes();
     return CompletableFuture.supplyAsync(() -> lane.replica().submit(bytes), replicaLoop)
         .thenCompose(ending -> ending)
         .thenApply(outcome -> outcome instanceof Outcome.Applied);

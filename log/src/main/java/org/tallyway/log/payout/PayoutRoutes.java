@@ -162,7 +162,8 @@ public final class PayoutRoutes {
     call.after(
         body.has("ids")
             ? acts.record(call.caller(), "resume_payouts", reason, ids)
-                .thenComposeAsync(_ -> payouts.resuming().ids(ids), call.loop())
+                .thenComposeAsync(
+                    _ -> payouts.resuming().ids(call.caller().name(), ids), call.loop())
             : acts.record(
                     call.caller(),
                     "resume_payouts",
@@ -171,7 +172,9 @@ public final class PayoutRoutes {
                       out.writeStringField("bank", bank);
                       out.writeBooleanField("over_limit", overLimit);
                     })
-                .thenComposeAsync(_ -> payouts.resuming().bank(bank, overLimit), call.loop()),
+                .thenComposeAsync(
+                    _ -> payouts.resuming().bank(call.caller().name(), bank, overLimit),
+                    call.loop()),
         resumed -> call.respond(Response.json(resumed::writeFields)));
   }
 

@@ -123,7 +123,7 @@ public final class Payouts {
             () -> plain.map(path -> path.allowance().room()).orElse(Intake.PIECE))
         .start();
     new BatchCanceller(world, clearing, courier).start();
-    var answers = new LaneAnswers(world, lane, earlier, barring, awaited, reconciler::expectedAt);
+    var answers = new LaneAnswers(world, lane, earlier, barring, awaited, reconciler);
     answers.serveOn(leaders);
     pages = new LanePages(world, lane, leaders, barring, notes);
     new ReservationDesk(world, barring, notes, answers, leaders.loop()).serveOn(leaders);

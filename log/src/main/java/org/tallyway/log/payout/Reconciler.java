@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import org.tallyway.client.payout.BankDelay;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Group;
 import org.tallyway.log.book.Stage;
@@ -85,14 +86,25 @@ final class Reconciler {
 
   /** When a payout that waits its turn should leave, if its bank is taking any. */
   Optional<Instant> expectedAt(Tracked payout) {
+    return queueOf(payout)
+        .flatMap(forecast -> forecast.leavesAtUtcMs(payout.slot()))
+        .map(Instant::ofEpochMilli);
+  }
+
+  /** What stops the bank of a payout that is not sent. */
+  Optional<BankDelay> delayOf(Tracked payout) {
+    return world.rules().clock().isFrozen(payout.bank())
+        ? Optional.of(BankDelay.BANK_FROZEN)
+        : queueOf(payout).filter(Forecast::isBankDown).map(_ -> BankDelay.BANK_DOWN);
+  }
+
+  private Optional<Forecast> queueOf(Tracked payout) {
     var queue =
         new Group(
             payout.bank(), payout.urgent() ? Stage.TO_HURRY : Stage.TO_CARRY, Optional.empty());
     return Optional.ofNullable(tours.get(queue))
         .filter(_ -> payout.asked() && !payout.awaitsRef() && !world.rules().isBarred(payout))
-        .flatMap(tour -> tour.forecast)
-        .flatMap(forecast -> forecast.leavesAtUtcMs(payout.slot()))
-        .map(Instant::ofEpochMilli);
+        .flatMap(tour -> tour.forecast);
   }
 
   /** The one back-off, in beats. A round that is under way is never left for long. */

@@ -1,6 +1,7 @@
 package org.tallyway.log.payout;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,7 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.Resumed;
 import org.tallyway.log.book.Note;
@@ -18,11 +18,13 @@ import org.tallyway.log.book.Tracked;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
+import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.Caller;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
@@ -31,21 +33,25 @@ import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
  * Gives payouts that wait for a person, and were never sent, back to their lanes' reconcilers. A
- * finished one leaves the list in the same way, but only by its id. It answers once that is
- * replicated. Any thread may ask, and a future fails only with a {@link Problem}.
+ * finished one leaves the list in the same way, but only by its id. One that is over a limit needs
+ * another caller than its sender. It answers once that is replicated. Any thread may ask, and a
+ * future fails only with a {@link Problem}.
  */
 final class Resuming {
   private static final RpcMethod SLOTS = RpcMethod.of("log.payouts.resume", Role.LOG);
   private static final RpcMethod BANK = RpcMethod.of("log.payouts.resume_bank", Role.LOG);
   private static final int IN_COMMAND = 4096;
 
-  private record Choice(String name, boolean overLimit) {
+  private record Choice(String caller, String name, boolean overLimit) {
     boolean takes(Tracked payout) {
       return payout.isResumable()
           && payout.bank().equals(name)
           && payout.isOverLimit() == overLimit;
     }
   }
+
+  /** {@code own} counts those that were left out because the caller sent them. */
+  private record Chosen(List<Long> slots, int own, OptionalLong next) {}
 
   private final PayoutWorld world;
   private final Parking parking;
@@ -61,42 +67,48 @@ final class Resuming {
     this.working = working;
   }
 
-  CompletableFuture<Resumed> ids(List<String> ids) {
+  CompletableFuture<Resumed> ids(String caller, List<String> ids) {
     return questions
         .find(ids)
-        .thenCompose(found -> resume(found).thenApply(slots -> answer(ids, found, slots)));
+        .thenCompose(found -> resume(caller, found).thenApply(slots -> answer(ids, found, slots)));
   }
 
   /**
    * Those that are over a limit are resumed apart, so that the end of a bank's outage clears none.
    */
-  CompletableFuture<Resumed> bank(String bank, boolean overLimit) {
-    return bank(new Choice(bank, overLimit), 0, 0, 0);
+  CompletableFuture<Resumed> bank(String caller, String bank, boolean overLimit) {
+    return bank(new Choice(caller, bank, overLimit), 0, 0, 0, false);
   }
 
-  private CompletableFuture<Resumed> bank(Choice bank, int inLane, long from, long count) {
+  private CompletableFuture<Resumed> bank(
+      Choice bank, int inLane, long from, long count, boolean ownBefore) {
     if (inLane >= working.count()) {
+      refuseIfOnlyOwn(count, ownBefore);
       return CompletableFuture.completedFuture(new Resumed(count, List.of()));
     }
     return questions
-        .ask(inLane, BANK, out -> out.text(bank.name).bool(bank.overLimit).number(from))
+        .ask(
+            inLane,
+            BANK,
+            out -> out.text(bank.caller).text(bank.name).bool(bank.overLimit).number(from))
         .thenCompose(
             reply -> {
               long sum = count + slotsIn(reply).size();
+              boolean own = ownBefore || leavesOwn(reply);
               return reply.has("next")
-                  ? bank(bank, inLane, reply.number("next"), sum)
-                  : bank(bank, inLane + 1, 0, sum);
+                  ? bank(bank, inLane, reply.number("next"), sum, own)
+                  : bank(bank, inLane + 1, 0, sum, own);
             });
   }
 
-  private CompletableFuture<Set<SlotId>> resume(Map<String, Payout> found) {
+  private CompletableFuture<Set<SlotId>> resume(String caller, Map<String, Payout> found) {
     Map<Integer, List<Long>> byLane = new TreeMap<>();
     for (Payout payout : found.values()) {
       if (payout.needsPerson()) {
         byLane.computeIfAbsent(payout.lane(), _ -> new ArrayList<>()).add(payout.slot());
       }
     }
-    List<CompletableFuture<List<SlotId>>> replies = new ArrayList<>();
+    List<CompletableFuture<Map.Entry<Integer, JsonValue>>> replies = new ArrayList<>();
     byLane.forEach(
         (inLane, slots) ->
             replies.add(
@@ -104,14 +116,34 @@ final class Resuming {
                     .ask(
                         inLane,
                         SLOTS,
-                        out -> out.list(slots.stream().sorted().toList(), Encoder::number))
-                    .thenApply(
-                        reply ->
-                            slotsIn(reply).stream()
-                                .map(slot -> new SlotId(inLane, slot))
-                                .toList())));
+                        out ->
+                            out.list(slots.stream().sorted().toList(), Encoder::number)
+                                .text(caller))
+                    .thenApply(reply -> Map.entry(inLane, reply))));
     return Questions.all(replies)
-        .thenApply(lists -> lists.stream().flatMap(List::stream).collect(Collectors.toSet()));
+        .thenApply(
+            all -> {
+              Set<SlotId> resumed = new HashSet<>();
+              for (var each : all) {
+                slotsIn(each.getValue())
+                    .forEach(slot -> resumed.add(new SlotId(each.getKey(), slot)));
+              }
+              refuseIfOnlyOwn(
+                  resumed.size(), all.stream().anyMatch(each -> leavesOwn(each.getValue())));
+              return resumed;
+            });
+  }
+
+  private static boolean leavesOwn(JsonValue reply) {
+    return reply.number("own") > 0;
+  }
+
+  /** A refusal must mean that nothing was done. */
+  private static void refuseIfOnlyOwn(long resumed, boolean anyOwn) {
+    if (resumed == 0 && anyOwn) {
+      throw new Problem(
+          403, "own_payout", "This caller sent what is over a limit, so another must resume it.");
+    }
   }
 
   private static List<Long> slotsIn(JsonValue reply) {
@@ -139,9 +171,15 @@ final class Resuming {
         BoundedReads.ofList(
             leaders.loop(),
             request -> {
-              List<Long> slots =
-                  Decoder.parse(request.body(), in -> in.list(Integer.MAX_VALUE, Decoder::number));
-              serve(request, answers, book -> resumable(book.get(slots)));
+              Map.Entry<List<Long>, String> asked =
+                  Decoder.parse(
+                      request.body(),
+                      in ->
+                          Map.entry(
+                              in.list(Integer.MAX_VALUE, Decoder::number),
+                              in.text(Caller.MAX_NAME_BYTES)));
+              serve(
+                  request, answers, asked.getValue(), book -> resumable(book.get(asked.getKey())));
             }));
     leaders.serve(
         BANK,
@@ -154,10 +192,15 @@ final class Resuming {
                       request.body(),
                       in ->
                           Map.entry(
-                              new Choice(in.text(Genesis.MAX_NAME_BYTES), in.bool()), in.number()));
+                              new Choice(
+                                  in.text(Caller.MAX_NAME_BYTES),
+                                  in.text(Genesis.MAX_NAME_BYTES),
+                                  in.bool()),
+                              in.number()));
               serve(
                   request,
                   answers,
+                  from.getKey().caller,
                   book -> book.needingPerson(from.getValue(), from.getKey()::takes, IN_COMMAND));
             }));
   }
@@ -171,6 +214,17 @@ final class Resuming {
         OptionalLong.empty());
   }
 
+  private Chosen choose(LaneStore store, StoredBook.Found found, String caller) {
+    var stored = new StoredReceipts(store, world.operator());
+    List<Long> slots =
+        found.items().stream()
+            .filter(
+                each -> !each.isOverLimit() || !stored.origin(each.slot()).caller().equals(caller))
+            .map(Tracked::slot)
+            .toList();
+    return new Chosen(slots, found.items().size() - slots.size(), found.next());
+  }
+
   private CompletableFuture<Boolean> unparkAndEnter(List<Long> slots, List<Note> news) {
     return CompletableFuture.supplyAsync(() -> parking.unpark(slots), world.loop())
         .thenCompose(Function.identity())
@@ -178,17 +232,21 @@ final class Resuming {
   }
 
   private void serve(
-      RpcRequest request, LaneAnswers answers, Function<StoredBook, StoredBook.Found> search) {
+      RpcRequest request,
+      LaneAnswers answers,
+      String caller,
+      Function<StoredBook, StoredBook.Found> search) {
     answers.whenCurrent(
         request,
         search,
-        (_, found) -> found,
+        (store, found) -> choose(store, found, caller),
         (found, _) -> {
-          List<Long> slots = found.items().stream().map(Tracked::slot).toList();
+          List<Long> slots = found.slots();
           List<Note> news = slots.stream().map(slot -> new Note(slot, Note.Next.RESUME)).toList();
           Json.Fields reply =
               out -> {
                 Json.writeList(out, "slots", slots, (list, slot) -> list.writeNumber(slot));
+                out.writeNumberField("own", found.own());
                 if (found.next().isPresent()) {
                   out.writeNumberField("next", found.next().getAsLong());
                 }

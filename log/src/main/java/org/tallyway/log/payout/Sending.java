@@ -9,9 +9,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.log.book.Group;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stage;
@@ -60,11 +63,15 @@ final class Sending implements Errand {
   /** By slot, when each left. The book has them as unsent until their news reaches it. */
   private final SequencedMap<Long, Long> justTaken = new LinkedHashMap<>();
 
+  /** By slot, those on the way whose last try found no room. Later ones may overtake them. */
+  private final SortedMap<Long, Tracked> turnedAway = new TreeMap<>();
+
   private CompletableFuture<Boolean> roomMade = new CompletableFuture<>();
   private int allowed = LEAST_ON_THE_WAY;
   private long nextSlot;
   private long nextPassedSlot;
   private long lookedBackAt;
+  private long enteredTurnAt;
   private long taken;
 
   /** The lowest slot that the bank has taken since the last step. */
@@ -72,6 +79,7 @@ final class Sending implements Errand {
 
   private CompletableFuture<?> enteringTurn = CompletableFuture.completedFuture(null);
   private boolean failed;
+  private boolean bankDown;
 
   /** That rests only the next round, since the payouts further on may need no audit. */
   private boolean awaitsAudit;
@@ -91,6 +99,7 @@ final class Sending implements Errand {
     this.courier = courier;
     this.notes = notes;
     lookedBackAt = world.loop().nanoTime();
+    enteredTurnAt = lookedBackAt;
     this.group = group;
   }
 
@@ -99,9 +108,16 @@ final class Sending implements Errand {
     return taken;
   }
 
+  /** By the last answer that it had. */
+  boolean isBankDown() {
+    return bankDown;
+  }
+
   @Override
   public CompletableFuture<Step> step() {
     if (world.rules().clock().isFrozen(group.bank())) {
+      // A gateway says of a frozen bank, too, that it is down.
+      bankDown = false;
       return FROZEN;
     }
     boolean back = nextSlot > 0 && world.loop().nanoTime() - lookedBackAt >= LOOK_BACK_NANOS;
@@ -209,11 +225,25 @@ final class Sending implements Errand {
         .filter(payout -> enteringTurn.isDone() && world.rules().needsTurn(payout))
         .findFirst()
         .ifPresent(
-            next -> enteringTurn = notes.enter(List.of(new Note(next.slot(), Note.Next.TURN))));
+            next -> enterTurnAt(Math.min(next.slot(), firstTurnedAway().orElse(next.slot()))));
+  }
+
+  private void enterTurnAt(long slot) {
+    enteredTurnAt = world.loop().nanoTime();
+    enteringTurn = notes.enter(List.of(new Note(slot, Note.Next.TURN)));
+  }
+
+  /** It still heads the queue, unless it became overdue while this process stood still. */
+  private Optional<Long> firstTurnedAway() {
+    return turnedAway.values().stream()
+        .filter(payout -> !world.rules().isBarred(payout))
+        .findFirst()
+        .map(Tracked::slot);
   }
 
   private void carry(List<Due> due, boolean back) {
-    List<Long> slots = due.stream().map(each -> each.payout().slot()).toList();
+    List<Tracked> payouts = due.stream().map(Due::payout).toList();
+    List<Long> slots = payouts.stream().map(Tracked::slot).toList();
     if (!slots.isEmpty()) {
       onTheWay.addAll(slots);
       courier.carry(
@@ -227,6 +257,16 @@ final class Sending implements Errand {
               Sending.this.ended(slots.get(index), delivered, back);
             }
 
+            @Override
+            public void tried(int index, boolean foundNoRoom) {
+              Tracked payout = payouts.get(index);
+              if (foundNoRoom && !payout.hasGoneOut()) {
+                turnedAway.put(payout.slot(), payout);
+              } else {
+                turnedAway.remove(payout.slot());
+              }
+            }
+
             // So a backed-up bank's gateways turn away about one for each that they take.
             @Override
             public void delayed(int index, PaymentOutcome soFar) {
@@ -238,14 +278,21 @@ final class Sending implements Errand {
 
   private void ended(long slot, Delivered delivered, boolean back) {
     onTheWay.remove(slot);
+    turnedAway.remove(slot);
     boolean moved = delivered.isTaken() && delivered.outcome() != PaymentOutcome.IN_DOUBT;
     allowed = Math.clamp(allowed + (moved ? 1 : -1), LEAST_ON_THE_WAY, MOST_ON_THE_WAY);
     failed |= !moved && !delivered.awaitsAudit();
     awaitsAudit |= delivered.awaitsAudit();
+    bankDown = delivered.delay().equals(Optional.of(PaymentResult.Delay.BANK_DOWN));
     if (moved) {
       taken++;
       justTaken.putLast(slot, world.loop().nanoTime());
       takenSlot = Math.min(takenSlot, slot);
+      if (!turnedAway.isEmpty()
+          && enteringTurn.isDone()
+          && world.loop().nanoTime() - enteredTurnAt >= world.rules().betweenTurns().toNanos()) {
+        firstTurnedAway().ifPresent(this::enterTurnAt);
+      }
     } else if (back) {
       lookedBackAt = world.loop().nanoTime();
     }

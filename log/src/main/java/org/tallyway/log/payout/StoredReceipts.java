@@ -63,8 +63,12 @@ final class StoredReceipts {
     return batches.holding(store, at).publicPart(at.position(), operator);
   }
 
+  Origin origin(long slot) {
+    return span(slot).map(span -> span.handling(slot).origin()).orElse(Origin.NONE);
+  }
+
   Particulars particulars(long slot, long outcomeAtMs) {
-    Origin origin = span(slot).map(span -> span.handling(slot).origin()).orElse(Origin.NONE);
+    Origin origin = origin(slot);
     long ownTime = span(slot).map(StoredHandlings.Span::loggedAtMs).orElse(0L);
     return new Particulars(
         body(slot).map(KeyedBody::decrypt),

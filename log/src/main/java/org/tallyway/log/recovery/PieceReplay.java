@@ -149,7 +149,7 @@ record PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers hel
     Uncovered.unless(
         Event.Placed.checkOf(leaves) == batch.check(),
         "the copy's ids are not those of the sealed decisions");
-    return new Command.Restore.Run(batch.firstSlot(), batch.utcMs(), drafts, batch.handlings());
+    return new Command.Restore.Run(batch.firstSlot(), batch.stamp(), drafts, batch.handlings());
   }
 
   private CompletableFuture<List<RawEntry>> fetch(

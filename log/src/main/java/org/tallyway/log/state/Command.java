@@ -1,13 +1,16 @@
 package org.tallyway.log.state;
 
+import java.util.Collections;
 import java.util.List;
 import org.tallyway.log.book.Ask;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Change;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.book.Stamp;
 import org.tallyway.log.book.StoredReservations;
 import org.tallyway.log.clearing.Amount;
+import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.clearing.ClearingCommand;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.board.LaneStatus;
@@ -16,6 +19,7 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Tenure;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
@@ -183,38 +187,64 @@ public sealed interface Command extends Wire {
   /**
    * Issues, and enters each new decision in the book.
    *
-   * @param utcMs the lane's calendar time, from which a payout's age counts
    * @param handlings one for each draft
-   * @param amounts the same, or none in the commands of older releases
+   * @param amounts encrypted, or no bytes if no limit or batch needs them
    */
-  record IssueTracked(Issue issue, long utcMs, List<Handling> handlings, List<Amount> amounts)
+  record IssueTracked(Issue issue, Stamp stamp, List<Handling> handlings, Bytes amounts)
       implements Command {
     private static final int KIND = 27;
 
     /** Older releases wrote no amounts. */
     private static final int OLD_KIND = 9;
 
-    private static final int HEAD_BYTES = 48;
+    private static final int HEAD_BYTES = 64;
 
-    /** Drafts, their handlings and their amounts, each encoded one after another. */
-    public record Part(int count, Encoder drafts, Encoder handlings, Encoder amounts) {}
+    public static final Bytes NO_AMOUNTS = Bytes.wrap(new byte[0]);
+
+    /**
+     * Drafts, their handlings and their amounts, each encoded one after another.
+     *
+     * @param salt the commitment of one of the drafts, so that equal amounts do not look alike
+     */
+    public record Part(int count, Encoder drafts, Encoder handlings, Encoder amounts, Hash salt) {}
+
+    public static Bytes encryptAmounts(List<Part> parts, AmountCipher cipher) {
+      return parts.isEmpty()
+          ? NO_AMOUNTS
+          : cipher.encrypt(
+              out -> {
+                out.put(parts.getFirst().salt()).number(parts.stream().mapToInt(Part::count).sum());
+                parts.forEach(part -> out.raw(part.amounts()));
+              });
+    }
+
+    /** One for each handling. */
+    List<Amount> readAmounts(AmountCipher cipher) {
+      return amounts.equals(NO_AMOUNTS)
+          ? Collections.nCopies(handlings.size(), Amount.UNSTATED)
+          : cipher.decrypt(
+              amounts,
+              in -> {
+                in.skip(Hash.BYTES);
+                return in.list(handlings.size(), Amount::decode);
+              });
+    }
 
     /** The bytes of such a command, made by copying alone. */
-    public static byte[] join(long usableFrom, long absentBelow, long utcMs, List<Part> parts) {
+    public static byte[] join(
+        long usableFrom, long absentBelow, Stamp stamp, List<Part> parts, Bytes amounts) {
       int count = 0;
-      int bytes = HEAD_BYTES;
+      int bytes = HEAD_BYTES + amounts.length();
       for (Part part : parts) {
         count += part.count();
-        bytes += part.drafts().size() + part.handlings().size() + part.amounts().size();
+        bytes += part.drafts().size() + part.handlings().size();
       }
       var out = new Encoder(bytes).u8(VERSION).u8(KIND).u8(Issue.KIND);
       out.number(usableFrom).number(absentBelow).number(count);
       parts.forEach(part -> out.raw(part.drafts()));
-      out.number(utcMs).number(count);
+      out.put(stamp).number(count);
       parts.forEach(part -> out.raw(part.handlings()));
-      out.number(count);
-      parts.forEach(part -> out.raw(part.amounts()));
-      return out.toArray();
+      return out.bytes(amounts).toArray();
     }
 
     private static IssueTracked decode(Decoder in, boolean hasAmounts) {
@@ -223,14 +253,14 @@ public sealed interface Command extends Wire {
       }
       return new IssueTracked(
           issue,
-          in.number(),
+          Stamp.decode(in),
           Handling.decodeList(in, issue.drafts().size()),
-          hasAmounts ? in.list(issue.drafts().size(), Amount::decode) : List.of());
+          hasAmounts ? in.bytes(in.remaining()) : NO_AMOUNTS);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).put(issue).number(utcMs).put(Handling.list(handlings)).list(amounts);
+      out.u8(KIND).put(issue).put(stamp).put(Handling.list(handlings)).bytes(amounts);
     }
   }
 
@@ -242,19 +272,19 @@ public sealed interface Command extends Wire {
     private static final int KIND = 16;
 
     /** One batch, as it was signed. {@code handlings} has one for each draft, or none. */
-    public record Run(long firstSlot, long utcMs, List<Draft> drafts, List<Handling> handlings)
+    public record Run(long firstSlot, Stamp stamp, List<Draft> drafts, List<Handling> handlings)
         implements Wire {
       private static Run decode(Decoder in) {
         return new Run(
             in.number(),
-            in.number(),
+            Stamp.decode(in),
             in.list(BatchHeader.MAX_COUNT, Draft::decode),
             Handling.decodeList(in, BatchHeader.MAX_COUNT));
       }
 
       @Override
       public void encode(Encoder out) {
-        out.number(firstSlot).number(utcMs).list(drafts).put(Handling.list(handlings));
+        out.number(firstSlot).put(stamp).list(drafts).put(Handling.list(handlings));
       }
     }
 

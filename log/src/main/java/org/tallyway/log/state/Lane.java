@@ -14,6 +14,7 @@ import org.tallyway.archive.Archive;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
@@ -27,6 +28,7 @@ public final class Lane {
 
   private final int number;
   private final Loop loop;
+  private final AmountCipher cipher;
   private final Replica<List<Fate>> replica;
   private volatile @Nullable LaneMachine newest;
   private volatile Cession formerCession = Cession.NONE;
@@ -35,13 +37,15 @@ public final class Lane {
   /** {@code recentIds}, a power of two, is how many of the newest ids are kept in memory. */
   public Lane(
       int number,
-      int foundingLanes,
+      Operator operator,
       Loop loop,
       Replication replication,
       Function<Path, LaneStore> stores,
       int recentIds) {
     this.number = number;
     this.loop = loop;
+    cipher = new AmountCipher(operator.firstKey());
+    int foundingLanes = operator.genesis().lanes();
     replica =
         replication.open(
             directory -> {
@@ -49,7 +53,8 @@ public final class Lane {
               store.listen(
                   () -> loop.execute(() -> onSeal.run()), this::reportDamage, this::reportFlaw);
               var machine =
-                  new LaneMachine(store, recentIds, number < foundingLanes ? foundingLanes : 0);
+                  new LaneMachine(
+                      store, recentIds, number < foundingLanes ? foundingLanes : 0, cipher);
               formerCession = cession();
               newest = machine;
               loop.execute(() -> reportOpening(store));
@@ -75,6 +80,10 @@ public final class Lane {
 
   public int number() {
     return number;
+  }
+
+  public AmountCipher amountCipher() {
+    return cipher;
   }
 
   public Replica<List<Fate>> replica() {

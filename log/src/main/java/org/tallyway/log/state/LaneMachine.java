@@ -10,7 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Stamp;
 import org.tallyway.log.clearing.Amount;
+import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.clearing.Clearing;
 import org.tallyway.log.clearing.ClearingCommand;
 import org.tallyway.log.ids.IdIndex;
@@ -112,6 +114,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   private final LaneStore store;
   private final IdIndex ids;
+  private final AmountCipher cipher;
   private final Clearing clearing;
   private final AtomicLong bookEntries = new AtomicLong();
   private long appliedIndex;
@@ -125,8 +128,9 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private long tenureOwed;
   private @Nullable Parsed lastParsed;
 
-  LaneMachine(LaneStore store, int recentIds, int foundingLanes) {
+  LaneMachine(LaneStore store, int recentIds, int foundingLanes, AmountCipher cipher) {
     this.store = store;
+    this.cipher = cipher;
     Marker marker =
         store
             .marker()
@@ -142,7 +146,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     tenureOwed = marker.tenureOwed();
     nextSlot = store.archive().nextSlot();
     ids = new IdIndex(store.ids(), recentIds, marker.recent().orElse(RecentIds.none(nextSlot)));
-    clearing = new Clearing(marker.clearing(), foundingLanes, this::enter);
+    clearing = new Clearing(marker.clearing(), foundingLanes, cipher, this::enter);
     clearing.follow(terms);
     store.requireBarrings(barrings);
   }
@@ -239,7 +243,9 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     appliedIndex = index;
     switch (parse(bytes)) {
       case Command.Issue issue -> {
-        return issue(new Command.IssueTracked(issue, 0, List.of(), List.of()));
+        return issue(
+            new Command.IssueTracked(
+                issue, Stamp.at(0), List.of(), Command.IssueTracked.NO_AMOUNTS));
       }
       case Command.IssueTracked tracked -> {
         bookEntries.incrementAndGet();
@@ -320,7 +326,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     var run =
         new Run(
             schedule.inHand().getFirst(),
-            lost.utcMs(),
+            lost.stamp(),
             lost.drafts().size(),
             row -> lost.drafts().get(row).body());
     run.handlings().addAll(lost.handlings());
@@ -351,9 +357,10 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     closeBelow(command.usableFrom());
     Drafts drafts = Drafts.of(command.drafts());
     ids.expect(drafts.ids());
+    List<Amount> amounts = tracked.readAmounts(cipher);
     List<Fate> fates = new ArrayList<>(drafts.size());
     while (fates.size() < drafts.size() && !schedule.paused() && !schedule.inHand().isEmpty()) {
-      fillBatch(tracked, fates);
+      fillBatch(tracked, amounts, fates);
     }
     clearing.endCommand();
     fates.addAll(Collections.nCopies(drafts.size() - fates.size(), Fate.Passed.OVER));
@@ -361,11 +368,9 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   }
 
   /** Settles the next drafts, until they run out or the batch or its window is full. */
-  private void fillBatch(Command.IssueTracked tracked, List<Fate> fates) {
+  private void fillBatch(Command.IssueTracked tracked, List<Amount> amounts, List<Fate> fates) {
     Command.Issue command = tracked.issue();
     List<Handling> handlings = tracked.handlings();
-    List<Amount> amounts = tracked.amounts();
-    long utcMs = tracked.utcMs();
     ReservedWindow window = schedule.inHand().getFirst();
     long windowEnd = Windows.firstSlot(window.window() + 1);
     long batchEnd = Math.min(windowEnd, nextSlot + BatchHeader.MAX_COUNT);
@@ -373,7 +378,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     var run =
         new Run(
             window,
-            utcMs,
+            tracked.stamp(),
             Math.min(drafts.size() - fates.size(), BatchHeader.MAX_COUNT),
             drafts::body);
     var batch = new LeafBatch(window, run.leaves());
@@ -384,12 +389,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           && (amounts.isEmpty() || clearing.admits(handlings.get(row), amounts.get(row)))
           && ids.claim(id, nextSlot, command.absentBelow())) {
         if (!handlings.isEmpty()) {
-          Handling handling = handlings.get(row);
           run.handlings()
-              .add(
-                  amounts.isEmpty()
-                      ? handling
-                      : clearing.judge(nextSlot, handling, amounts.get(row), window));
+              .add(clearing.judge(nextSlot, handlings.get(row), amounts.get(row), window));
         }
         fates.add(
             handlings.isEmpty() || run.handlings().getLast().isCleared()
@@ -438,7 +439,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
             barrings,
             tenureOwed,
             Optional.of(ids.recent(nextSlot)),
-            Bytes.wrap(clearing.toBytes()))
+            clearing.save())
         .toBytes();
   }
 

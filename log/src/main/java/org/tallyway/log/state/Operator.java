@@ -18,6 +18,7 @@ import org.tallyway.runtime.store.Settings;
 /** The operator's secrets, as this node has them. Any thread may use it. */
 public final class Operator {
   private final Genesis genesis;
+  private final Optional<SigningKey> firstKey;
   private final Set<PublicKey> missed = ConcurrentHashMap.newKeySet();
   private volatile Map<PublicKey, SigningKey> signingKeys = Map.of();
   private volatile Settings firstSettings = Settings.NONE;
@@ -26,6 +27,15 @@ public final class Operator {
   public Operator(Genesis genesis, List<SigningKey> signingKeys, Map<String, BankKey> bankKeys) {
     this.genesis = genesis;
     update(signingKeys, bankKeys);
+    firstKey = signingKey(genesis.operator().signingKey());
+  }
+
+  /**
+   * The signing key that the genesis names: the one secret that every log node is sure to share.
+   * None starts without it, and it is kept here even if its file goes.
+   */
+  public SigningKey firstKey() {
+    return firstKey.orElseThrow();
   }
 
   /** Takes in a rotation. Old signing keys are needed to repeat old receipts. */

@@ -146,10 +146,10 @@ record IndexRebuild(
     void apply(Event event) {
       switch (event) {
         case Event.Opened(ReservedWindow window) -> index.write(IndexKeys.reservation(window));
-        case Event.Placed(long firstSlot, long utcMs, _, var placed, var handlings) -> {
+        case Event.Placed(long firstSlot, var stamp, _, var placed, var handlings) -> {
           ids.add(firstSlot, placed, skip(placed));
           if (!handlings.isEmpty()) {
-            book.add(firstSlot, handlings, utcMs);
+            book.add(firstSlot, handlings, stamp);
           }
         }
         case Event.Barred(long barring, var barred) ->

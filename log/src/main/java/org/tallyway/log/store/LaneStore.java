@@ -562,7 +562,7 @@ public final class LaneStore {
       journalling.add(run.toEvent());
       ids.add(run.firstSlot(), run.ids());
       if (!run.handlings().isEmpty()) {
-        book.orElseThrow().add(run.firstSlot(), run.handlings(), run.utcMs());
+        book.orElseThrow().add(run.firstSlot(), run.handlings(), run.stamp());
       }
     }
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Stamp;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.journal.Event;
 import org.tallyway.protocol.archive.RawEntry;
@@ -22,16 +23,16 @@ import org.tallyway.protocol.window.ReservedWindow;
  */
 public record Run(
     ReservedWindow window,
-    long utcMs,
+    Stamp stamp,
     List<IdKey> ids,
     List<Leaf> leaves,
     BitSet rows,
     IntFunction<Body> bodies,
     List<Handling> handlings) {
-  public Run(ReservedWindow window, long utcMs, int most, IntFunction<Body> bodies) {
+  public Run(ReservedWindow window, Stamp stamp, int most, IntFunction<Body> bodies) {
     this(
         window,
-        utcMs,
+        stamp,
         new ArrayList<>(most),
         new ArrayList<>(most),
         new BitSet(),
@@ -58,7 +59,7 @@ public record Run(
   }
 
   Event.Placed toEvent() {
-    return new Event.Placed(firstSlot(), utcMs, Event.Placed.checkOf(leaves), ids, handlings);
+    return new Event.Placed(firstSlot(), stamp, Event.Placed.checkOf(leaves), ids, handlings);
   }
 
   long firstSlot() {

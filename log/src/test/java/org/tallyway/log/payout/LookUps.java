@@ -12,6 +12,7 @@ import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.PayoutPage;
 import org.tallyway.client.payout.Resumed;
+import org.tallyway.log.book.Origin;
 import org.tallyway.runtime.Loop;
 
 /** A node's look-ups, for tests outside this package. */
@@ -33,15 +34,19 @@ public record LookUps(Payouts payouts) {
   }
 
   public CompletableFuture<Resumed> resume(List<String> ids) {
-    return payouts.resuming().ids(ids);
+    return resume(Origin.OPERATOR.caller(), ids);
+  }
+
+  public CompletableFuture<Resumed> resume(String caller, List<String> ids) {
+    return payouts.resuming().ids(caller, ids);
   }
 
   public CompletableFuture<Resumed> resumeBank(String bank) {
-    return payouts.resuming().bank(bank, false);
+    return payouts.resuming().bank(Origin.OPERATOR.caller(), bank, false);
   }
 
-  public CompletableFuture<Resumed> resumeOverLimit(String bank) {
-    return payouts.resuming().bank(bank, true);
+  public CompletableFuture<Resumed> resumeOverLimit(String caller, String bank) {
+    return payouts.resuming().bank(caller, bank, true);
   }
 
   /** As {@code GET /v1/payouts?id=} does. */

@@ -10,9 +10,12 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Stamp;
 import org.tallyway.log.clearing.Amount;
+import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
@@ -21,6 +24,7 @@ import org.tallyway.protocol.wire.InvalidException;
 
 class DraftsTest {
   private final SplittableRandom random = new SplittableRandom(3);
+  private final AmountCipher cipher = new AmountCipher(SigningKey.generate(random));
   private final List<Draft> drafts = new ArrayList<>();
   private final List<Handling> handlings = new ArrayList<>();
   private final List<Amount> amounts = new ArrayList<>();
@@ -32,7 +36,9 @@ class DraftsTest {
   }
 
   private Command.IssueTracked.Part part(int count) {
-    var part = new Command.IssueTracked.Part(count, new Encoder(), new Encoder(), new Encoder());
+    var part =
+        new Command.IssueTracked.Part(
+            count, new Encoder(), new Encoder(), new Encoder(), Hash.random(random));
     for (int i = 0; i < count; i++) {
       var body =
           new Body(
@@ -52,12 +58,15 @@ class DraftsTest {
 
   @Test
   void aJoinedCommandHasTheStoredFormAndIsReadInPlace() {
-    byte[] joined = Command.IssueTracked.join(5, 6, 7, List.of(part(1), part(300), part(40)));
+    List<Command.IssueTracked.Part> parts = List.of(part(1), part(300), part(40));
+    Bytes encrypted = Command.IssueTracked.encryptAmounts(parts, cipher);
+    byte[] joined = Command.IssueTracked.join(5, 6, Stamp.at(7), parts, encrypted);
 
-    assertThat(joined)
-        .isEqualTo(
-            new Command.IssueTracked(new Command.Issue(5, 6, drafts), 7, handlings, amounts)
-                .toBytes());
+    var whole =
+        new Command.IssueTracked(
+            new Command.Issue(5, 6, drafts), Stamp.at(7), handlings, encrypted);
+    assertThat(joined).isEqualTo(whole.toBytes());
+    assertThat(whole.readAmounts(cipher)).isEqualTo(amounts);
     Drafts read =
         Drafts.of(((Command.IssueTracked) Decoder.parse(joined, Command::decode)).issue().drafts());
     assertThat(
@@ -74,7 +83,7 @@ class DraftsTest {
 
   @Test
   void aCommandThatIsCutShortIsRefused() {
-    byte[] joined = Command.IssueTracked.join(5, 6, 7, List.of(part(3)));
+    byte[] joined = Command.IssueTracked.join(5, 6, Stamp.at(7), List.of(part(3)), bytes(9));
     for (int length = 0; length < joined.length; length++) {
       byte[] cut = Arrays.copyOf(joined, length);
       assertThatThrownBy(() -> Decoder.parse(cut, Command::decode))

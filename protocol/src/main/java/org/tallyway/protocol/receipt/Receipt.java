@@ -34,6 +34,14 @@ public record Receipt(PublicPart publicPart, KeyedBody body) {
     return dot < 0 ? text : text.substring(0, dot);
   }
 
+  /**
+   * For {@code toString}, whose result ends up in logs. Whoever has a whole receipt can have it
+   * paid.
+   */
+  public static String forDisplay(String text) {
+    return withoutPrivatePart(text.substring(Math.max(0, text.indexOf(PublicPart.PREFIX))));
+  }
+
   public String format() {
     return publicPart.format() + '.' + Bytes.wrap(body.toBytes()).base64Url();
   }

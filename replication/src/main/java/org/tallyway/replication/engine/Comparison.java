@@ -157,7 +157,7 @@ final class Comparison {
         .filter(current -> isOwed() && Set.copyOf(current.digests.values()).size() > 1)
         .map(
             current ->
-                "The states of %s differ though their logs agree, and no majority of the voters has one of them. Start the absent replicas, or move aside the data directories to give up and start those nodes empty: see docs/replication.md."
+                "The states of %s differ though their logs agree, and no majority of the voters has one of them. Start the absent replicas, or move aside the data directories to give up and start those nodes empty: see docs/operating/replicas.md."
                     .formatted(String.join(", ", current.digests.keySet())));
   }
 

@@ -186,7 +186,7 @@ final class RestartRollCall {
         .map(
             what ->
                 what
-                    + " It waits for a sound disk, or for `tallyway recover --force`, which gives them up: see docs/replication.md.");
+                    + " It waits for a sound disk, or for `tallyway recover --force`, which gives them up: see docs/operating/replicas.md.");
   }
 
   /** What going on without any other disk would give up, in a sentence. */

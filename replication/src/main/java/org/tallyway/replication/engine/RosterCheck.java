@@ -176,7 +176,7 @@ final class RosterCheck {
               Halt.check(
                   !own.equals(leadingWith),
                   "the board has recorded a change of this group's members that this node's log lacks."
-                      + " Its replicas have been replaced, or their disks are old: see docs/replication.md"));
+                      + " Its replicas have been replaced, or their disks are old: see docs/operating/replicas.md"));
     } else if (own.index() == held.index()) {
       settled = true;
     } else {

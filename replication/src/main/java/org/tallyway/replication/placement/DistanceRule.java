@@ -74,6 +74,11 @@ final class DistanceRule {
     return fartherNanos >= patience.nanos(now);
   }
 
+  /** Whether a voter in another site is nearer to the callers than this node's site can be. */
+  boolean isNearerCallers(String voter, ToLongFunction<String> callers) {
+    return sureGain(voter, callers.applyAsLong(voter)) >= LEAST_GAIN_NANOS;
+  }
+
   /** Callers that are near a distant voter are far from this one, and no load can feign that. */
   private long sureGain(String best, long callersToBest) {
     RecentTimes toBest = distances.get(best);

@@ -49,6 +49,7 @@ public final class Placement {
   private final Callers callers;
   private final SlownessRule slowness;
   private final DistanceRule distance;
+  private final OwnWork ownWork;
   private final Map<String, Long> fitAt = new TreeMap<>();
   private Optional<String> roleUnfit = Optional.empty();
   private long retryAt;
@@ -70,6 +71,7 @@ public final class Placement {
     latencyProbes = new LatencyProbes(world.loop(), log, links, sounding);
     callers = new Callers(self);
     distance = new DistanceRule(self);
+    ownWork = new OwnWork(world.loop());
     reviewedAt = world.loop().nanoTime();
     retryAt = reviewedAt;
     slowness = new SlownessRule(reviewedAt);
@@ -149,6 +151,7 @@ public final class Placement {
         log.voters().stream().filter(voter -> !voter.equals(self)).toList(),
         !leading || load < SlownessRule.LEAST_LOAD);
     distance.measured(latencyProbes.trips());
+    ownWork.review(now);
     if (!leading) {
       fitAt.clear();
       callers.forget();
@@ -207,6 +210,11 @@ public final class Placement {
   }
 
   private boolean isBetter(Survey survey, String best, long now, long elapsed) {
+    if (ownWork.explains(survey.usualCommit(self) - survey.usualCommit(best))
+        && !distance.isNearerCallers(best, voter -> callers.distanceTo(voter, survey))) {
+      return false;
+    }
+
     long callersLose = callers.distanceTo(best, survey) - callers.distanceTo(self, survey);
     slowness.noteHoldUp(latencyProbes.heldUpJustNow() - survey.usualCommit(best));
     if (slowness.review(survey, self, best, callersLose, load, elapsed)) {

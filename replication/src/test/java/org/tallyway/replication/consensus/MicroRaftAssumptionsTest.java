@@ -55,7 +55,7 @@ class MicroRaftAssumptionsTest {
   @Test
   void thisIsTheVersionWhoseSourceWasRead() {
     assertThat(RaftNode.class.getProtectionDomain().getCodeSource().getLocation().getPath())
-        .as("Read a new version's source against docs/replication.md before changing this")
+        .as("Read a new version's source against replication/README.md before changing this")
         .endsWith("microraft-0.9.jar");
   }
 

@@ -147,6 +147,35 @@ class PlacementTest {
     assertThat(sites.moves()).isOne();
   }
 
+  @Test
+  void aLeaderThatIsSlowedByItsOwnWorkKeepsTheLead() {
+    var sites = new ThreeSites(21).settledIn(0);
+    String leader = sites.leader();
+    sites.rig.life(leader).loop.setBusy(true);
+    sites.run(2);
+    sites.handicaps.put(leader, () -> Duration.ofMillis(20));
+    sites.run(30);
+    assertThat(sites.moves()).isZero();
+
+    sites.rig.life(leader).loop.setBusy(false);
+    sites.run(5);
+    assertThat(sites.moves()).isOne();
+  }
+
+  @Test
+  void aBusyLeaderStillYieldsToASlowDiskAndToDistantCallers() {
+    var sites = new ThreeSites(22).settledIn(0);
+    sites.rig.listed.forEach(node -> sites.rig.life(node).loop.setBusy(true));
+    sites.run(2);
+    sites.rig.life(sites.leader()).syncTime = Duration.ofMillis(400);
+    sites.run(3);
+    assertThat(sites.moves()).isOne();
+
+    sites.callersSite = 1;
+    sites.run(6);
+    assertThat(siteOf(sites.leader())).isOne();
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "LINK")
   void theCallersDoNotDrawTheLeadStraightBackToASlowNode(Slowness slowness) {

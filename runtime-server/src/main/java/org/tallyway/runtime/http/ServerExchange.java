@@ -1,5 +1,8 @@
 package org.tallyway.runtime.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -309,7 +312,9 @@ final class ServerExchange implements Exchange {
 
   private Map<String, List<String>> query() {
     try {
-      return new QueryStringDecoder(turn.target()).parameters();
+      // The library gives a character for each byte, and would end a value at a semicolon.
+      String target = new String(turn.target().getBytes(ISO_8859_1), UTF_8);
+      return QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target).parameters();
     } catch (IllegalArgumentException badEscape) {
       throw Problem.badRequest("The query is not properly percent-encoded.");
     }

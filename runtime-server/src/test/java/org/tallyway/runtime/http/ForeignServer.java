@@ -73,7 +73,10 @@ final class ForeignServer extends SimpleChannelInboundHandler<Http2DataFrame> {
             channel
                 .pipeline()
                 .addLast(
-                    Http2FrameCodecBuilder.forServer().initialSettings(settings).build(),
+                    Http2FrameCodecBuilder.forServer()
+                        .encoderEnforceMaxRstFramesPerWindow(0, 0)
+                        .initialSettings(settings)
+                        .build(),
                     new ForeignServer(handler));
     loop.listen(
             address.host(),

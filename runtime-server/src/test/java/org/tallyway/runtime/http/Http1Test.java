@@ -64,6 +64,12 @@ class Http1Test {
         .endsWith("<a b>");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"pay;17", "Zoë"})
+  void aQueryKeepsTextThatItsSenderDidNotEscape(String word) throws IOException {
+    assertThat(ask("GET /word?is=" + word + " HTTP/1.0\r\n\r\n")).endsWith("<" + word + ">");
+  }
+
   @Test
   void aCallerThatExpectsLeaveToSendItsBodyGetsIt() throws IOException {
     send(POST + "Expect: 100-continue\r\nContent-Length: 3\r\n\r\n");

@@ -58,6 +58,22 @@ class Http2AssumptionsTest {
   }
 
   @Test
+  void manyRefusedStreamsEndNoOtherCall() throws InterruptedException {
+    serveForeign(new Http2Settings(), _ -> {});
+    CompletableFuture<HttpResult> slow = post(1);
+    ForeignServer.Arrival kept = arrived.take();
+
+    for (int i = 0; i < 300; i++) {
+      CompletableFuture<HttpResult> refused = post(1);
+      arrived.take().refuse();
+      assertThat(refused.join()).isInstanceOf(HttpResult.Unknown.class);
+    }
+    kept.answer();
+
+    assertThat(slow.join()).isInstanceOf(HttpResult.Answered.class);
+  }
+
+  @Test
   void aGoAwayEndsOnlyLaterStreamsAndNewCallsTakeAnotherConnection() throws InterruptedException {
     serveForeign(new Http2Settings(), _ -> {});
     CompletableFuture<HttpResult> earlier = post(1);

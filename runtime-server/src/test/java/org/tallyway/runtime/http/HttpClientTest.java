@@ -14,11 +14,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,11 +31,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.TestDeployment;
 import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.Authority;
 import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.IndexSettings;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.tls.NodeTrustManager;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpClientTest {
@@ -231,6 +236,34 @@ class HttpClientTest {
         .isInstanceOf(HttpResult.NotSent.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "false, true"})
+  void aRetiredCertificateServesNeitherAnOpenConnectionNorAResumedSession(
+      boolean ofIndex, boolean multiplexed, @TempDir Path directory) {
+    var deployment = new TestDeployment(directory);
+    Node log = deployment.trust().node("log-0-a").orElseThrow();
+    var authority =
+        new Authority(Credentials.read(deployment.config("log-0-a").files().authority()));
+    Credentials shown = ofIndex ? authority.issueToIndex(log.httpAddress()) : authority.issue(log);
+    serve(log.httpAddress(), shown);
+    var trust = new AtomicReference<>(deployment.trust());
+    var nodes = new NodeTrustManager(() -> Objects.requireNonNull(trust.get()));
+    var settings =
+        HttpClient.Settings.DEFAULT.trusting(ofIndex ? nodes.only(IndexSettings.NAME) : nodes);
+    HttpClient believer = open(multiplexed ? settings.multiplexed() : settings);
+    Request request = Request.get(TestDeployment.https(log), "/nothing", LONG);
+    long start = Credentials.startOf(shown.certificate());
+    assertThat(believer.send(request).join()).isInstanceOf(HttpResult.Answered.class);
+    trust.set(deployment.trust().retiring(log.party(), start));
+    assertThat(believer.send(request).join()).isInstanceOf(HttpResult.Answered.class);
+
+    trust.set(deployment.trust().retiring(log.party(), start + 1));
+
+    for (int tries = 0; tries < 3; tries++) {
+      assertThat(believer.send(request).join()).isNotInstanceOf(HttpResult.Answered.class);
+    }
+  }
+
   @Test
   void overTlsOnlyTheListedNodeIsBelieved(@TempDir Path directory) throws InterruptedException {
     var deployment = new TestDeployment(directory);
@@ -249,6 +282,28 @@ class HttpClientTest {
     arrived.take().respond(OK);
     assertThat(result.join()).isInstanceOf(HttpResult.Answered.class);
     assertThat(client.send(request).join()).isInstanceOf(HttpResult.NotSent.class);
+  }
+
+  @Test
+  void aServerThatIsNoLongerBelievedCannotResumeItsSession(@TempDir Path directory) {
+    var deployment = new TestDeployment(directory);
+    Node gateway = deployment.trust().node("gateway-0").orElseThrow();
+    var server = new HttpServer(new Metrics(), 1000, _ -> _ -> true);
+    server.routes().get("/", Routes.Access.PUBLIC, call -> call.respond(OK));
+    server.listen(
+        gateway.httpAddress(),
+        deployment.config("gateway-0").credentials(),
+        List.of(serverLoops.newLoop("server")));
+    var trust = new AtomicReference<>(deployment.trust());
+    HttpClient believer = open(HttpClient.Settings.forNodes(trust::get));
+    Request request =
+        Request.get(TestDeployment.https(gateway), "/", LONG).withHeader("connection", "close");
+    assertThat(believer.send(request).join()).isInstanceOf(HttpResult.Answered.class);
+    assertThat(believer.send(request).join()).isInstanceOf(HttpResult.Answered.class);
+
+    trust.set(new TestDeployment(directory.resolve("other")).trust());
+
+    assertThat(believer.send(request).join()).isInstanceOf(HttpResult.NotSent.class);
   }
 
   @Test

@@ -16,6 +16,11 @@ public enum Limit {
   PAYMENTS_IN_HAND(1, Integer.MAX_VALUE, Role.LOG, Role.GATEWAY),
   PAYOUT_MAX_AGE_S(1, Integer.MAX_VALUE, Role.LOG),
   DISK_RESERVE_BYTES(0, Long.MAX_VALUE, Role.LOG),
+  /**
+   * Lets history be packed past entries that no replica has. It is off by default, since no backup
+   * can then put them back. Turn it on once no backup or watch has them either. See
+   * journal/bugs/lost-entry-stops-packing.md.
+   */
   GIVE_UP_BEFORE_WINDOW(0, Long.MAX_VALUE, Role.LOG),
   STORE_CHECK_KIB_PER_S(1, Integer.MAX_VALUE, Role.LOG, Role.WATCH),
   WAITING_DEMAND_BYTES(1, Long.MAX_VALUE, Role.BOARD),

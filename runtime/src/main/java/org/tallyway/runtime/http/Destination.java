@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
 import java.nio.channels.ClosedChannelException;
+import java.security.cert.CertificateException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +23,20 @@ final class Destination {
   private final Address address;
   private final Address dialled;
   private final @Nullable SslContext tls;
+  private final ServerCertificates certificates;
 
-  Destination(EventLoop loop, URI url, Address address, Address dialled, @Nullable SslContext tls) {
+  Destination(
+      EventLoop loop,
+      URI url,
+      Address address,
+      Address dialled,
+      @Nullable SslContext tls,
+      ServerCertificates certificates) {
     this.loop = loop;
     this.address = address;
     this.dialled = dialled;
     this.tls = tls;
+    this.certificates = certificates;
     authority = url.getPort() > 0 ? address.toString() : address.host();
     pathPrefix = url.getRawPath().replaceAll("/$", "");
   }
@@ -65,13 +74,18 @@ final class Destination {
         });
   }
 
-  private static void ended(
+  private void ended(
       Channel channel,
       @Nullable Throwable failure,
       Consumer<Channel> opened,
       Consumer<Throwable> failed) {
     if (failure == null && channel.isActive()) {
-      opened.accept(channel);
+      if (certificates.admit(channel)) {
+        opened.accept(channel);
+      } else {
+        channel.close();
+        failed.accept(new CertificateException("its certificate is retired"));
+      }
       return;
     }
     if (channel.isRegistered()) {

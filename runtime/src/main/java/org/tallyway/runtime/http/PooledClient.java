@@ -36,6 +36,7 @@ final class PooledClient implements HttpClient {
   /** Made on first use, because TLS takes long to load. */
   private final Map<Boolean, SslContext> tlsByOfferOfHttp2 = new HashMap<>();
 
+  private final ServerCertificates certificates;
   private boolean closed;
 
   /** {@code route} gives the address to dial for a server's. */
@@ -53,6 +54,7 @@ final class PooledClient implements HttpClient {
     this.loop = loop;
     timeouts = new Timeouts(loop);
     this.settings = settings;
+    certificates = new ServerCertificates(settings.trust());
   }
 
   @Override
@@ -87,6 +89,7 @@ final class PooledClient implements HttpClient {
             call.fail("the client is closed");
             return;
           }
+          certificates.closeRetired();
           try {
             (settings.multiplexes() && request.isBulk() ? bulkPools : pools)
                 .computeIfAbsent(request.server(), this::openPool)
@@ -137,7 +140,12 @@ final class PooledClient implements HttpClient {
     Function<Boolean, Destination> way =
         http2 ->
             new Destination(
-                loop, url, address, route.apply(address), https ? tlsFor(url, http2) : null);
+                loop,
+                url,
+                address,
+                route.apply(address),
+                https ? tlsFor(url, http2) : null,
+                certificates);
     var serial = new ServerPool(loop, settings, way.apply(false));
     return settings.multiplexes()
         ? new StreamPool(loop, settings, way.apply(true), serial)

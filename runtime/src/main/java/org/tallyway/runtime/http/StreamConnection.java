@@ -101,6 +101,9 @@ final class StreamConnection {
     codec =
         new Http2ConnectionHandlerBuilder()
             .connection(streams)
+            // Given a connection, the builder takes a server's limit, and 200 resets would end
+            // every call.
+            .decoderEnforceMaxRstFramesPerWindow(0, 0)
             .initialSettings(
                 Http2Settings.defaultSettings()
                     .pushEnabled(false)

@@ -1,5 +1,6 @@
 package org.tallyway.runtime.tls;
 
+import io.netty.handler.ssl.ResumableX509ExtendedTrustManager;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -21,7 +22,12 @@ import org.tallyway.runtime.config.Trust;
  * Believes an HTTPS server only if it is the node that the trust file lists at that address. Every
  * party is an authority, so a valid chain alone would let one party pose as another's node.
  */
-public final class NodeTrustManager extends X509ExtendedTrustManager {
+public final class NodeTrustManager extends X509ExtendedTrustManager
+    implements ResumableX509ExtendedTrustManager {
+  private interface ChainCheck {
+    void by(X509ExtendedTrustManager authorities) throws CertificateException;
+  }
+
   private final Supplier<Trust> trust;
   private final Optional<String> meant;
 
@@ -39,23 +45,27 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
     return new NodeTrustManager(trust, Optional.of(node));
   }
 
+  /** What it goes by now. */
+  public Trust trust() {
+    return trust.get();
+  }
+
+  /** Whether a certificate that it once believed no longer counts. */
+  public boolean hasRetired(X509Certificate certificate) {
+    Trust now = trust.get();
+    return meansIndex()
+        ? now.isTooOld(now.genesis().operator().account(), certificate)
+        : now.identify(certificate).isEmpty();
+  }
+
+  private boolean meansIndex() {
+    return meant.equals(Optional.of(IndexSettings.NAME));
+  }
+
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
       throws CertificateException {
-    Trust now = trust.get();
-    if (meant.equals(Optional.of(IndexSettings.NAME))) {
-      checkIndex(now, chain, authType, engine);
-      return;
-    }
-    Tls.trusting(now.authorities()).checkServerTrusted(chain, authType, engine);
-    Identity server =
-        now.identify(chain[0])
-            .orElseThrow(() -> new CertificateException("its party may not run such a node"));
-    var dialled = new Address(engine.getPeerHost(), engine.getPeerPort());
-    List<String> listed = meant.map(List::of).orElseGet(() -> believedAt(dialled, now));
-    if (!listed.isEmpty() && !listed.contains(server.name())) {
-      throw new CertificateException(server.name() + " answered in place of " + listed.getFirst());
-    }
+    check(chain, engine, authorities -> authorities.checkServerTrusted(chain, authType, engine));
   }
 
   @Override
@@ -68,6 +78,31 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
   public void checkServerTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
     throw unsupported();
+  }
+
+  /** A certificate may have been retired since the session began. Its host is still the same. */
+  @Override
+  public void resumeServerTrusted(X509Certificate[] chain, SSLEngine engine)
+      throws CertificateException {
+    check(chain, engine, authorities -> authorities.checkServerTrusted(chain, "UNKNOWN"));
+  }
+
+  private void check(X509Certificate[] chain, SSLEngine engine, ChainCheck checkChain)
+      throws CertificateException {
+    Trust now = trust.get();
+    if (meansIndex()) {
+      checkIndex(now, chain, checkChain);
+      return;
+    }
+    checkChain.by(Tls.trusting(now.authorities()));
+    Identity server =
+        now.identify(chain[0])
+            .orElseThrow(() -> new CertificateException("its party may not run such a node"));
+    var dialled = new Address(engine.getPeerHost(), engine.getPeerPort());
+    List<String> listed = meant.map(List::of).orElseGet(() -> believedAt(dialled, now));
+    if (!listed.isEmpty() && !listed.contains(server.name())) {
+      throw new CertificateException(server.name() + " answered in place of " + listed.getFirst());
+    }
   }
 
   @Override
@@ -84,6 +119,12 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
+      throws CertificateException {
+    throw unsupported();
+  }
+
+  @Override
+  public void resumeClientTrusted(X509Certificate[] chain, SSLEngine engine)
       throws CertificateException {
     throw unsupported();
   }
@@ -113,12 +154,10 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
   /**
    * No trust file lists the operator's index, so only the operator's own authority vouches for it.
    */
-  private static void checkIndex(
-      Trust trust, X509Certificate[] chain, String authType, SSLEngine engine)
+  private static void checkIndex(Trust trust, X509Certificate[] chain, ChainCheck checkChain)
       throws CertificateException {
     Party operator = trust.party(trust.genesis().operator().account()).orElseThrow();
-    Tls.trusting(List.of(operator.authorityCertificate()))
-        .checkServerTrusted(chain, authType, engine);
+    checkChain.by(Tls.trusting(List.of(operator.authorityCertificate())));
     if (trust.isTooOld(operator.name(), chain[0])) {
       throw new CertificateException("the operator has retired it");
     }

@@ -60,7 +60,9 @@ public final class Bench {
     this.endpoints = endpoints;
     this.loops = loops;
     trust = endpoints.trust().orElseThrow();
-    workload = new Workload(plan.seed(), new SecureRandom().nextLong(), trust.openBankNames());
+    workload =
+        new Workload(
+            plan.seed(), new SecureRandom().nextLong(), plan.accounts(), trust.openBankNames());
   }
 
   /**
@@ -101,6 +103,10 @@ public final class Bench {
             .toList();
     status.firstRead().join();
     limberUp();
+    plan.start()
+        .ifPresent(
+            at ->
+                awaitClock(at.minus(plan.warmup()).minus(LEAD_TIME.multipliedBy(GREETING_ROUNDS))));
     connect(senders);
 
     Instant started;
@@ -116,6 +122,12 @@ public final class Bench {
       readBank(banks.get(i), firstTransfers.get(i), audit);
     }
     return BenchReport.of(plan, started, timings, audit.conclude());
+  }
+
+  private static void awaitClock(Instant at) {
+    while (Instant.now().isBefore(at)) {
+      LockSupport.parkUntil(at.toEpochMilli() + 1);
+    }
   }
 
   /** An engine holds its connections open and knows the leaders, so the run starts that way. */
@@ -157,10 +169,12 @@ public final class Bench {
         Math.min(plan.batch(), 100),
         LIMBERING_CONCURRENCY,
         plan.seed(),
+        plan.accounts(),
         plan.twoCalls(),
         plan.receipts(),
         length,
-        false);
+        Plan.Shedding.NONE,
+        Optional.empty());
   }
 
   private Timings drive(

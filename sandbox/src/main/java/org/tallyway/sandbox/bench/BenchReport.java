@@ -27,6 +27,8 @@ import org.tallyway.protocol.decision.Kind;
  * @param maxMsBySecond the longest added wait among the payments due in each second from then
  * @param quickMaxMsBySecond the same, of those that their banks had for 3 s at most
  * @param refusedBySecond how many payments were refused, up to the last second that had any
+ * @param countsByAddedMs for each added wait, rounded up, how many that were due in each second had
+ *     it
  */
 public record BenchReport(
     @JsonProperty("payments_per_s") double paymentsPerS,
@@ -53,7 +55,8 @@ public record BenchReport(
     long startedUtcMs,
     List<Double> maxMsBySecond,
     List<Double> quickMaxMsBySecond,
-    List<Long> refusedBySecond) {
+    List<Long> refusedBySecond,
+    Map<Long, List<Long>> countsByAddedMs) {
 
   private static final long PROMPT_MICROS = 250_000;
 
@@ -101,7 +104,8 @@ public record BenchReport(
         started.toEpochMilli(),
         timings.worstPayBySecond().mapToObj(micros -> micros / 1e3).toList(),
         timings.worstQuickPayBySecond().mapToObj(micros -> micros / 1e3).toList(),
-        timings.refusedBySecond().boxed().toList());
+        timings.refusedBySecond().boxed().toList(),
+        timings.addedBySecond().byMillis());
   }
 
   /** The report for a person. */

@@ -143,7 +143,10 @@ final class Driver {
   private void sendWhatIsDue() {
     waking = false;
     long endNanos = plan.warmup().plus(plan.length()).toNanos();
-    if (plan.sheds()) {
+    boolean sheds = plan.shedding() == Plan.Shedding.AT_ONCE;
+    if (plan.shedding() == Plan.Shedding.AT_END && now() - LONGEST_LATENESS_NANOS > endNanos) {
+      shedUntil(endNanos);
+    } else if (sheds) {
       boolean pushedBack = sender.pushedBackNanos() > LONGEST_QUEUE_NANOS;
       shedUntil(Math.min(endNanos, now() - (pushedBack ? 0 : LONGEST_LATENESS_NANOS)));
     }
@@ -154,7 +157,7 @@ final class Driver {
         finishIfIdle();
         return;
       } else if (due > now) {
-        wakeIn(Duration.ofNanos(Math.max(due - now, plan.sheds() ? HELD_BACK_PAUSE.toNanos() : 0)));
+        wakeIn(Duration.ofNanos(Math.max(due - now, sheds ? HELD_BACK_PAUSE.toNanos() : 0)));
         return;
       } else if (now - due > plan.patience().toNanos()) {
         nextPayments().forEach(payment -> finished(payment, due));

@@ -1,6 +1,8 @@
 package org.tallyway.sandbox.bench;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.OptionalDouble;
 
 /**
@@ -13,7 +15,7 @@ import java.util.OptionalDouble;
  * @param twoCalls whether to get each receipt and present it, rather than send a payout
  * @param receipts whether payouts are answered with their receipts, which are then checked
  * @param patience how long each step of a payment is retried
- * @param sheds whether a payment that could not be sent at once is dropped
+ * @param start when the timed part begins, if not as soon as it can
  */
 public record Plan(
     OptionalDouble perSecond,
@@ -22,10 +24,20 @@ public record Plan(
     int batch,
     int concurrency,
     long seed,
+    int accounts,
     boolean twoCalls,
     boolean receipts,
     Duration patience,
-    boolean sheds) {
+    Shedding shedding,
+    Optional<Instant> start) {
+  /** Which payments are dropped unsent. */
+  public enum Shedding {
+    NONE,
+    /** Those that could not be sent at once. */
+    AT_ONCE,
+    /** Those that are still unsent when the time is up. */
+    AT_END
+  }
 
   /** Enough to fill every stage: about 10,000 payments in lists, and fewer single ones. */
   public static int concurrencyFor(int batch) {

@@ -19,6 +19,7 @@ final class Timings {
   private final BySecond worstPayBySecond = new BySecond(Math::max);
   private final BySecond worstQuickPayBySecond = new BySecond(Math::max);
   private final BySecond refusedBySecond = new BySecond(Long::sum);
+  private final WaitCounts addedBySecond = new WaitCounts();
   private long accepted;
   private long shed;
   private long lastPayNanos;
@@ -39,6 +40,7 @@ final class Timings {
     if (kind == Kind.PAY) {
       long addedMicros = micros(Math.max(0, waitNanos - bankNanos));
       added.recordValue(addedMicros);
+      addedBySecond.note(dueSinceStartNanos, addedMicros);
       worstPayBySecond.note(dueSinceStartNanos, addedMicros);
       if (bankNanos <= QUICK_BANK_NANOS) {
         worstQuickPayBySecond.note(dueSinceStartNanos, addedMicros);
@@ -72,6 +74,7 @@ final class Timings {
     worstPayBySecond.add(other.worstPayBySecond);
     worstQuickPayBySecond.add(other.worstQuickPayBySecond);
     refusedBySecond.add(other.refusedBySecond);
+    addedBySecond.add(other.addedBySecond);
     shed += other.shed;
     accepted += other.accepted;
     lastPayNanos = Math.max(lastPayNanos, other.lastPayNanos);
@@ -98,6 +101,10 @@ final class Timings {
   /** The same, of those that their banks had for 3 s at most. */
   LongStream worstQuickPayBySecond() {
     return worstQuickPayBySecond.stream();
+  }
+
+  WaitCounts addedBySecond() {
+    return addedBySecond;
   }
 
   LongStream refusedBySecond() {

@@ -14,7 +14,6 @@ import org.tallyway.protocol.decision.Kind;
  * be checked without anything having been kept.
  */
 public final class Workload {
-  private static final int ACCOUNTS = 9_000_000;
 
   /** One decision in ten goes to a busy account, and the busiest gets a tenth of those. */
   private static final int BUSY_ACCOUNTS = 1000;
@@ -29,11 +28,13 @@ public final class Workload {
 
   private final long seed;
   private final long run;
+  private final int accounts;
   private final String runMark;
   private final List<String> banks;
 
   /** {@code run} is random, so that no two runs share an id whatever their seeds. */
-  Workload(long seed, long run, List<String> banks) {
+  Workload(long seed, long run, int accounts, List<String> banks) {
+    this.accounts = accounts;
     this.seed = new SplittableRandom(seed).nextLong();
     this.run = run;
     this.runMark = "-" + HEX.toHexDigits(run, NOISE_CHARS) + "-";
@@ -55,7 +56,7 @@ public final class Workload {
     int account =
         random.nextInt(100) < BUSY_PERCENT
             ? (int) Math.pow(BUSY_ACCOUNTS, random.nextDouble())
-            : random.nextInt(ACCOUNTS);
+            : random.nextInt(accounts);
     int percent = random.nextInt(100);
     Kind kind =
         percent < CLAWBACK_PERCENT

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ceremony.Card;
@@ -56,6 +57,25 @@ public final class LocalCluster {
    * @param host the machine that this is, if the deployment has several
    */
   public LocalCluster(Path directory, Path launcher, boolean crooked, @Nullable String host) {
+    this(
+        directory,
+        launcher,
+        node -> host == null || node.httpAddress().host().equals(host),
+        crooked);
+    List<String> hosts =
+        trust.nodes().stream().map(node -> node.httpAddress().host()).distinct().toList();
+    if (host == null ? hosts.size() > 1 : !hosts.contains(host)) {
+      throw new ConfigException(
+          "--host", "the deployment's machines are " + hosts, "Say which of them this is.");
+    }
+  }
+
+  /** With every machine's nodes, for a tool that starts and stops none. */
+  public static LocalCluster ofAllMachines(Path directory, Path launcher) {
+    return new LocalCluster(directory, launcher, _ -> true, false);
+  }
+
+  private LocalCluster(Path directory, Path launcher, Predicate<Node> here, boolean crooked) {
     this.directory = directory;
     this.crooked = crooked;
     index = new LocalIndex(directory, launcher);
@@ -66,15 +86,9 @@ public final class LocalCluster {
           "it is one party's directory, not a local cluster",
           "Run each node with `tallyway node NAME`.");
     }
-    List<String> hosts =
-        trust.nodes().stream().map(node -> node.httpAddress().host()).distinct().toList();
-    if (host == null ? hosts.size() > 1 : !hosts.contains(host)) {
-      throw new ConfigException(
-          "--host", "the deployment's machines are " + hosts, "Say which of them this is.");
-    }
     nodes =
         trust.nodes().stream()
-            .filter(node -> host == null || node.httpAddress().host().equals(host))
+            .filter(here)
             .map(node -> new LocalNode(directory, node, launcher, crooked))
             .toList();
   }

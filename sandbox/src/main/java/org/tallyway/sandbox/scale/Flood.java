@@ -51,6 +51,7 @@ public final class Flood {
    * @param giveUp how long to ask, if an answer within the deadline is not to be expected
    * @param cold whether to drop the archives from the page cache first
    * @param kill whether to kill three board nodes and a log replica once half the demands are filed
+   * @param statements whether to read statements meanwhile
    */
   public record Plan(
       int demands,
@@ -58,7 +59,8 @@ public final class Flood {
       Optional<Duration> giveUp,
       long seed,
       boolean cold,
-      boolean kill) {}
+      boolean kill,
+      boolean statements) {}
 
   /**
    * What came of it.
@@ -75,6 +77,7 @@ public final class Flood {
       long workerMs,
       List<String> killed,
       BoardMonitor.Seen board,
+      Statements.Read statements,
       Map<String, Long> replies,
       Map<String, Long> faults)
       implements Findings {}
@@ -82,6 +85,7 @@ public final class Flood {
   private final Site site;
   private final Plan plan;
   private final OldReceipts printer;
+  private final Statements statements;
   private final List<PublicPart> receipts;
   private final Counts replies = new Counts();
   private final Counts faults = new Counts();
@@ -98,6 +102,7 @@ public final class Flood {
   public Flood(Site site, Plan plan) throws IOException, InterruptedException {
     this.site = site;
     this.plan = plan;
+    statements = new Statements(site, faults);
     printer = new OldReceipts(site);
     receipts = printer.spread(plan.demands() + 1, plan.seed());
     int lot = Math.clamp(plan.demands() / Math.max(1, plan.over().toSeconds()), 1, LARGEST_LOT);
@@ -115,6 +120,7 @@ public final class Flood {
     BlockingTasks bystanders =
         new BlockingTasks()
             .start(1, _ -> askAsWorker())
+            .start(plan.statements() ? 1 : 0, _ -> statements.readUntil(() -> ended))
             .start(plan.kill() ? 1 : 0, _ -> kill(monitor));
     new BlockingTasks().start(lots.size(), lot -> press(lot, monitor)).finish();
     ended = true;
@@ -129,6 +135,7 @@ public final class Flood {
         workerMs.get(),
         killed,
         seen,
+        statements.times(),
         replies.byName(),
         faults.byName());
   }

@@ -10,24 +10,18 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.archive.SlotList;
 import org.tallyway.client.log.DecisionJson;
-import org.tallyway.client.statement.HistorySource;
-import org.tallyway.client.statement.StatementFetcher;
 import org.tallyway.log.node.LogRoutes;
-import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.board.Checkpoint;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.merkle.TreeHead;
 import org.tallyway.protocol.payment.SlotId;
@@ -45,7 +39,6 @@ import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.sandbox.cluster.ClusterException;
 import org.tallyway.sandbox.cluster.LocalNode;
-import org.tallyway.sandbox.scale.preload.Accounts;
 import org.tallyway.sandbox.scale.preload.History;
 import org.tallyway.sandbox.scale.preload.SeededLog;
 
@@ -206,18 +199,7 @@ public final class Proofs {
   }
 
   private Statement statement(int account, long preloaded) throws IOException {
-    Passbook passbook = Accounts.of(site.operator()).passbook(account);
-    var clock = new Stopwatch();
-    var archive = new HttpArchive(site.http(), site.genesis(), _ -> List.of(server.node().url()));
-    var sources =
-        new StatementFetcher.Sources(
-            List.of(), List.of(HistorySource.of(archive, passbook, 0)), Optional.empty());
-    var verdict =
-        new StatementFetcher(Charter.of(site.genesis()), passbook, List.of(sources), PATIENCE)
-            .fetch(site.board().status(0, false).join().certificate(), _ -> {});
-    faults.unless(
-        verdict.matchesCount() && verdict.entries() >= preloaded, "a statement is not whole");
-    return new Statement(verdict.entries(), clock.millis());
+    return new Statements(site, faults).read(List.of(server.node().url()), account, preloaded);
   }
 
   /** Linux counts each process's reads. */

@@ -42,13 +42,28 @@ class BenchTest {
   private final SimulatedClock clock = new SimulatedClock();
   private final SimulatedLoop loop = clock.newLoop();
   private final ReceiptPrinter log = new ReceiptPrinter(1);
-  private final Workload workload = new Workload(1, 2, List.of("bank-0", "bank-1"));
+  private final Workload workload = new Workload(1, 2, 9_000_000, List.of("bank-0", "bank-1"));
   private final List<JsonValue> transfers = new ArrayList<>();
   private UnaryOperator<Long> slotOf = UnaryOperator.identity();
   private UnaryOperator<List<JsonValue>> bankRecords = UnaryOperator.identity();
   private long windowOpensNanos;
   private long issued;
   private Duration bankTime = Duration.ZERO;
+
+  @Test
+  void waitsAreCountedBySecondAndNeverRoundedDown() {
+    var counts = new WaitCounts();
+    var other = new WaitCounts();
+    counts.note(0, 30_001);
+    counts.note(0, 97_000);
+    other.note(2 * SECOND.toNanos(), 100_000);
+    other.note(0, 100_001);
+
+    counts.add(other);
+
+    assertThat(counts.byMillis())
+        .isEqualTo(Map.of(31L, List.of(1L), 100L, List.of(1L, 0L, 1L), 104L, List.of(1L)));
+  }
 
   @Test
   void anHonestClusterGetsACleanReport() {
@@ -136,7 +151,20 @@ class BenchTest {
   }
 
   private BenchReport run(OptionalDouble rate) {
-    var plan = new Plan(rate, Duration.ZERO, SECOND, 2, 2, 1, true, true, SECOND, false);
+    var plan =
+        new Plan(
+            rate,
+            Duration.ZERO,
+            SECOND,
+            2,
+            2,
+            1,
+            9_000_000,
+            true,
+            true,
+            SECOND,
+            Plan.Shedding.NONE,
+            Optional.empty());
     var http =
         new ScriptedHttp(loop, request -> Optional.of(new HttpResult.Answered(serve(request))));
     var service = new Endpoints.Service(List.of(URI.create("http://127.0.0.1:1")), "token");

@@ -46,7 +46,7 @@ public final class StripeProvider implements Provider {
       new Word.Denied("has a live key, and the option test_mode is set", true);
   private static final Word INVALID_KEY = new Word.Denied("does not know the key", true);
 
-  /** Stripe gives the payer's code when the payee's balance cannot cover a reversal. */
+  /** Stripe has no code of its own for a payee whose balance cannot cover a reversal. */
   private static final String PAYEE_IS_SHORT = "payee_balance_insufficient";
 
   /** Stripe counts these in other units than ISO 4217 does. */
@@ -224,10 +224,16 @@ public final class StripeProvider implements Provider {
           word ->
               done.accept(
                   word instanceof Word.Refused(String code, String words, boolean kept)
-                          && Fault.of(code) == Fault.FUNDS
+                          && isShortage(code, words)
                       ? new Word.Rejected(PAYEE_IS_SHORT, words, kept)
                       : word));
     }
+  }
+
+  /** This refusal may come in words alone. Left to wait, ten would pause every payment. */
+  private static boolean isShortage(String code, String words) {
+    Fault fault = Fault.of(code);
+    return fault == Fault.FUNDS || (fault == Fault.UNKNOWN && words.contains("sufficient funds"));
   }
 
   @Override

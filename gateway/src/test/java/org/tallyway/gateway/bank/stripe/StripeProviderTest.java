@@ -332,6 +332,17 @@ class StripeProviderTest {
   }
 
   @Test
+  void aShortBalanceIsKnownWithoutItsCodeAndNoOtherRefusalIsTakenForOne() {
+    send();
+    stripe.refuseInWords("This account does not have sufficient funds.");
+    assertThat(clawBack(0, 250)).isInstanceOf(Word.Rejected.class);
+    assertThat(send()).isInstanceOf(Word.Refused.class);
+
+    stripe.refuseInWords("Your platform is under review.");
+    assertThat(clawBack(1, 250)).isInstanceOf(Word.Refused.class);
+  }
+
+  @Test
   void onlyAStripeAccountIsCarried() {
     assertThat(provider.obstacleTo(decision("acct_1Nv0"))).isEmpty();
     assertThat(provider.obstacleTo(decision("A1"))).isPresent();

@@ -101,6 +101,13 @@ final class StripeStandIn implements AutoCloseable {
     refusal = error(status, type, code);
   }
 
+  void refuseInWords(String message) {
+    refusal =
+        new Reply(
+            400,
+            "{'error': {'type': 'invalid_request_error', 'message': '%s'}}".formatted(message));
+  }
+
   @Override
   public void close() {
     server.stop(0);

@@ -38,7 +38,7 @@ final class IdFiller implements AutoCloseable {
   private final Arena unsorted = Arena.ofShared();
   private final OfflineIds ids;
 
-  IdFiller(Path scratch, History history) throws IOException {
+  IdFiller(Path scratch, Path tablesIn, History history) throws IOException {
     this.history = history;
     index = RocksKeyValue.open(scratch.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE);
     ids =
@@ -48,7 +48,7 @@ final class IdFiller implements AutoCloseable {
             SECRET,
             history.leaves(),
             MappedFile.scratch(
-                scratch.resolve("unsorted"), history.leaves() * Long.BYTES, unsorted));
+                tablesIn.resolve("unsorted"), history.leaves() * Long.BYTES, unsorted));
   }
 
   static byte[] volume(int number) {

@@ -58,6 +58,8 @@ public final class Preload {
   private final LocalCluster cluster;
   private final History history;
   private final boolean keepsObjects;
+  private final List<String> storeHosts;
+  private final Path tablesIn;
   private final Consumer<String> progress;
   private final NodeConfig operator;
 
@@ -89,17 +91,27 @@ public final class Preload {
     }
   }
 
-  /** Unless it {@code keepsObjects}, the nodes are set to read them from a {@link SeededStore}. */
-  public Preload(
-      LocalCluster cluster, History history, boolean keepsObjects, Consumer<String> progress) {
+  /**
+   * What to build.
+   *
+   * @param keepsObjects if not, the nodes are set to read them from a {@link SeededStore} on each
+   *     of {@code storeHosts}
+   * @param tablesIn the folder for tables that only the building needs
+   */
+  public record Plan(
+      History history, boolean keepsObjects, List<String> storeHosts, Path tablesIn) {}
+
+  public Preload(LocalCluster cluster, Plan plan, Consumer<String> progress) {
     this.cluster = cluster;
-    this.history = history;
-    this.keepsObjects = keepsObjects;
+    history = plan.history();
+    keepsObjects = plan.keepsObjects();
+    storeHosts = plan.storeHosts();
+    tablesIn = plan.tablesIn();
     this.progress = progress;
     operator = cluster.config(cluster.trust().nodes(Role.LOG).getFirst());
   }
 
-  /** Blocks until every node of this machine has its files. */
+  /** Blocks until every node has its files. */
   public Built run(Path directory) throws IOException {
     requireNew(directory);
     requireRoom(directory);
@@ -110,7 +122,7 @@ public final class Preload {
     var made =
         new MadeObjects(LocalFolder.withoutSyncs(scratch.resolve(LocalFolder.NAME)), keepsObjects);
     Built built;
-    try (var ids = new IdFiller(scratch, history);
+    try (var ids = new IdFiller(scratch, tablesIn, history);
         KeyValue boardFiles = BoardNode.ON_DISK.open(scratch)) {
       var board =
           new OfflineBoard(
@@ -152,7 +164,7 @@ public final class Preload {
       var tags =
           new Tags(
               MappedFile.scratch(
-                  scratch.resolve("tags"), (long) history.subjects() * Hash.BYTES, arena));
+                  tablesIn.resolve("tags"), (long) history.subjects() * Hash.BYTES, arena));
       var log = new SeededLog(history, accounts, AccountOrder.create(seeded, accounts, tags));
       var positions = Positions.of(history, log.window(0).getFirst());
       var counts =
@@ -176,6 +188,15 @@ public final class Preload {
   /** A mapped file that the disk cannot hold would end the program with no explanation. */
   private void requireRoom(Path directory) throws IOException {
     long needed = history.leaves() * (keepsObjects ? 240 : 20) + history.subjects() * 90L;
+    if (!Files.getFileStore(tablesIn).equals(Files.getFileStore(directory))) {
+      long tables = history.leaves() * Long.BYTES + (long) history.subjects() * Hash.BYTES;
+      requireRoom(tablesIn, tables);
+      needed -= tables;
+    }
+    requireRoom(directory, needed);
+  }
+
+  private static void requireRoom(Path directory, long needed) throws IOException {
     if (Files.getFileStore(directory).getUsableSpace() < needed) {
       throw new ConfigException(
           directory,
@@ -210,7 +231,9 @@ public final class Preload {
       BoardNode.ON_DISK.export(board, state(local));
     }
     List<StoreUrl> stores =
-        SeededStore.urls(cluster.trust(), Role.LOG).stream().map(StoreUrl::parse).toList();
+        SeededStore.urls(storeHosts, cluster.trust(), Role.LOG).stream()
+            .map(StoreUrl::parse)
+            .toList();
     Terms terms =
         keepsObjects ? Terms.NONE : Terms.NONE.with(StorePlan.NONE.changedTo(stores, true));
     for (LocalNode local : cluster.nodes(Role.LOG)) {
@@ -221,7 +244,9 @@ public final class Preload {
       made.linkInto(node.dataDir(), Set.of(Recipes.Piece.values()));
       useTestStores(node, null);
     }
-    var own = new ObjectStoreSettings(SeededStore.urls(cluster.trust(), Role.WATCH), true, null);
+    var own =
+        new ObjectStoreSettings(
+            SeededStore.urls(storeHosts, cluster.trust(), Role.WATCH), true, null);
     for (LocalNode local : cluster.nodes(Role.WATCH)) {
       if (WatchTeam.holds(local.node(), 0, cluster.trust())) {
         NodeConfig node = cluster.config(local.node());

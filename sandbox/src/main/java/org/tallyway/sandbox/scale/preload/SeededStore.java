@@ -7,7 +7,6 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -31,9 +30,9 @@ import org.tallyway.runtime.store.FileWork;
 import org.tallyway.sandbox.cluster.Shape;
 
 /**
- * A test store on loopback, with as much of the S3 API as a node uses. It has one bucket for the
- * log and one for the watches. Each holds every object of a preloaded lane, which it makes again
- * when asked, and keeps what is uploaded in files. It checks no credentials.
+ * A test store, with as much of the S3 API as a node uses. It has one bucket for the log and one
+ * for the watches. Each holds every object of a preloaded lane, which it makes again when asked,
+ * and keeps what is uploaded in files. It checks no credentials.
  */
 public final class SeededStore implements AutoCloseable {
   public static final List<Integer> NUMBERS = List.of(1, 2);
@@ -63,7 +62,8 @@ public final class SeededStore implements AutoCloseable {
   private long keptBytes;
 
   /** No answer leaves sooner than {@code delay} after its request came. */
-  public SeededStore(Path directory, NodeConfig operator, List<Integer> numbers, Duration delay)
+  public SeededStore(
+      Path directory, NodeConfig operator, String host, List<Integer> numbers, Duration delay)
       throws IOException {
     this.delay = delay;
     log = SeededLog.open(directory, operator);
@@ -75,9 +75,7 @@ public final class SeededStore implements AutoCloseable {
     System.setProperty("sun.net.httpserver.nodelay", "true");
     System.setProperty("sun.net.httpserver.maxIdleConnections", String.valueOf(BACKLOG));
     for (int number : numbers) {
-      var address =
-          new InetSocketAddress(
-              InetAddress.ofLiteral("127.0.0.1"), portOf(operator.trust(), number));
+      var address = new InetSocketAddress(host, portOf(operator.trust(), number));
       HttpServer server =
           HttpServer.create(address, BACKLOG, "/", exchange -> serve(number, exchange));
       server.setExecutor(Thread::startVirtualThread);
@@ -87,9 +85,16 @@ public final class SeededStore implements AutoCloseable {
   }
 
   /** The two stores of a role. */
-  static List<String> urls(Trust trust, Role role) {
+  static List<String> urls(List<String> hosts, Trust trust, Role role) {
     return NUMBERS.stream()
-        .map(number -> "http://127.0.0.1:" + portOf(trust, number) + "/" + role.label())
+        .map(
+            number ->
+                "http://"
+                    + hosts.get(number - 1)
+                    + ":"
+                    + portOf(trust, number)
+                    + "/"
+                    + role.label())
         .toList();
   }
 

@@ -1,0 +1,59 @@
+"""One machine's share of the day: its generators, its faults and its use of processors."""
+
+import json
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from promisecheck.record import Json
+from realday.faults import follow_timetable, sleep_until
+from realday.machine import Machine
+
+
+def _generators(machine: Machine, start: int) -> dict[str, str]:
+    plan = machine.plan
+    seed = start + plan.every_host.index(machine.host)
+    bench = f"bench --accounts={plan.accounts} --warmup={plan.warmup_s} --seconds={plan.seconds}"
+    cash_outs = plan.cash_outs_per_s // len(plan.hosts["cash_outs"])
+    file = plan.file_per_s // max(1, len(plan.hosts["file"]))
+    patiently = f"--batch=500 --timeout={plan.seconds + 300} --shed-at-end"
+    commands = {
+        "cash_outs": f"{bench} --rate={cash_outs} --timeout=120 --seed={seed}",
+        "file": f"{bench} --rate={file} {patiently} --seed={-seed}",
+        "demands": f"scale flood --statements --demands={plan.demands} --over={plan.seconds} --seed={seed}",
+    }
+    jobs = commands.keys() & plan.jobs_of(machine.host)
+    return {job: f"{commands[job]} --start-at={start} --json" for job in jobs}
+
+
+def _report_of(command: list[str]) -> Json:
+    """A generator that finds a fault exits with 1, and still reports."""
+    output = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
+    report: Json = json.loads(output or "{}")
+    return report
+
+
+def _busy_seconds() -> float:
+    user, nice, system, _, _, hard, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + hard + soft) / os.sysconf("SC_CLK_TCK")
+
+
+def _usage(machine: Machine, start: int) -> Json:
+    sleep_until(start)
+    before = _busy_seconds()
+    sleep_until(start + machine.plan.seconds)
+    return {
+        "cores": (_busy_seconds() - before) / machine.plan.seconds,
+        "free_gb": shutil.disk_usage(machine.deployment.directory).free / 1e9,
+    }
+
+
+def take_part(machine: Machine, start: int) -> Json:
+    with ThreadPoolExecutor() as threads:
+        generators = _generators(machine, start).items()
+        parts = {job: threads.submit(_report_of, machine.command(words)) for job, words in generators}
+        parts["usage"] = threads.submit(_usage, machine, start)
+        leaders = follow_timetable(machine, start)
+        return {name: part.result() for name, part in parts.items()} | {"leaders": leaders}

@@ -1,0 +1,101 @@
+"""One machine's nodes and test store."""
+
+import http.client
+import json
+import os
+import signal
+import ssl
+import subprocess
+import time
+from pathlib import Path
+
+from promisecheck.deployment import Deployment, Node
+from promisecheck.record import Json
+from realday.plan import Plan
+
+STORE_MS = 60
+BANK_DELAYS = {"mode": "up", "median_ms": 1000, "p98_ms": 3000}
+READY_WITHIN_S = 600
+
+
+class Machine:
+    def __init__(self, plan: Plan, host: str, tallyway: Path, directory: Path) -> None:
+        self.plan, self.host, self._tallyway = plan, host, tallyway
+        self.deployment = Deployment(directory)
+        self.nodes = [node for node in self.deployment.nodes if node.host == host]
+        self._tls = ssl.create_default_context(cadata=self.deployment.authorities)
+        self._store: subprocess.Popen[bytes] | None = None
+
+    def command(self, words: str) -> list[str]:
+        return [str(self._tallyway), *words.split(), f"--dir={self.deployment.directory}"]
+
+    def start_store(self) -> None:
+        if self.host in (stores := self.plan.hosts["store"]):
+            options = f"--only={stores.index(self.host) + 1} --listen={self.host} --delay-ms={STORE_MS}"
+            self._store = subprocess.Popen(self.command(f"scale stores {options}"))
+
+    def stop_store(self) -> None:
+        if self._store:
+            self._store.kill()
+            self._store.wait()
+
+    def start_nodes(self) -> None:
+        for node in self.nodes:
+            if options := self.plan.jvm_options.get(node.role):
+                (self.deployment.settings_dir(node) / "jvm.options").write_text(options + "\n")
+        if self.nodes:
+            up = self.command(f"up --no-index --host={self.host}")
+            subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
+
+    def stop_nodes(self) -> None:
+        if self.nodes:
+            subprocess.run(self.command(f"down --host={self.host}"), check=True, stdout=subprocess.DEVNULL)
+
+    def await_ready(self) -> None:
+        deadline = time.monotonic() + READY_WITHIN_S
+        for node in self.nodes:
+            while not (health := self.ask(node, "/health")).get("ready"):
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"{node.name} is not ready: {health}")
+                time.sleep(0.5)
+            for bank in self.deployment.banks if node.role == "bank" else ():
+                self.ask(node, "/v1/faults", BANK_DELAYS | {"bank": bank})
+                if self.ask(node, f"/v1/banks/{bank}").get("median_ms") != BANK_DELAYS["median_ms"]:
+                    raise ValueError(f"{bank} did not take its delays")
+
+    def lock_file(self, node: Node) -> Path:
+        return self.deployment.party_dir(node) / "run" / f"{node.name}.pid"
+
+    def send(self, nodes: list[Node], what: signal.Signals) -> None:
+        for node in nodes:
+            os.kill(int(self.lock_file(node).read_text()), what)
+
+    def launch(self, node: Node) -> None:
+        """As a service manager would: at once, and with no checks."""
+        with (self.deployment.directory / "logs" / f"{node.name}.log").open("ab") as log:
+            subprocess.Popen(self.command(f"node {node.name}"), stdout=log, stderr=log)
+
+    def log_leader(self) -> Node:
+        while True:
+            for node in self.deployment.role("log"):
+                if self.ask(node, "/health").get("leader"):
+                    return node
+            time.sleep(0.1)
+
+    def ask(self, node: Node, path: str, body: object = None) -> Json:
+        """The node's JSON answer, whatever its status code, or nothing if it gives none."""
+        connection = (
+            http.client.HTTPSConnection(node.host, node.ports[0], timeout=5, context=self._tls)
+            if node.url.startswith("https")
+            else http.client.HTTPConnection(node.host, node.ports[0], timeout=5)
+        )
+        token = self.deployment.tokens.get(node.role)
+        try:
+            method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
+            connection.request(method, path, content, {"Authorization": f"Bearer {token}"} if token else {})
+            answer: Json = json.loads(connection.getresponse().read())
+            return answer
+        except (OSError, ValueError, http.client.HTTPException):
+            return {}
+        finally:
+            connection.close()

@@ -1,0 +1,52 @@
+"""What a day is: its machines, its sizes and its timetable."""
+
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+
+FAULTS = ("frozen leader", "site cut off", "lane's power cut", "store stopped")
+NODE_ROLES = ("log", "ledger", "board", "watch", "gateway", "bank")
+
+
+@dataclass(frozen=True)
+class Plan:
+    hosts: dict[str, list[str]]
+    """For each of NODE_ROLES, and for `store`, `cash_outs`, `file`, `demands` and `origin`."""
+    sites: list[list[str]]
+    port: int = 7000
+    replicas: int = 5
+    gateways: int = 300
+    decisions: int = 1_000_000_000
+    accounts: int = 200_000_000
+    cash_outs_per_s: int = 20_000
+    file_per_s: int = 35_000
+    demands: int = 200_000
+    warmup_s: int = 90
+    seconds: int = 1200
+    faults: list[str] = field(default_factory=lambda: list(FAULTS))
+    jvm_options: dict[str, str] = field(default_factory=dict)
+    """By role, in place of what `init sandbox` writes."""
+
+    @staticmethod
+    def read(path: Path) -> "Plan":
+        plan = Plan(**json.loads(path.read_text()))
+        missing = {*NODE_ROLES, "store", "cash_outs", "file", "demands", "origin"} - plan.hosts.keys()
+        if missing or not set(plan.faults) <= set(FAULTS):
+            raise ValueError(f"no hosts for {sorted(missing)}" if missing else f"the faults are {FAULTS}")
+        return plan
+
+    @property
+    def origin(self) -> str:
+        return self.hosts["origin"][0]
+
+    @property
+    def every_host(self) -> list[str]:
+        return sorted({host for hosts in self.hosts.values() for host in hosts})
+
+    def jobs_of(self, host: str) -> list[str]:
+        return [job for job, hosts in self.hosts.items() if host in hosts]
+
+    def timetable(self) -> list[tuple[int, str]]:
+        """Each fault with its second. They divide the day into equal parts."""
+        part = self.seconds // (len(self.faults) + 1)
+        return [(part * number, fault) for number, fault in enumerate(self.faults, 1)]

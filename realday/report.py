@@ -1,0 +1,74 @@
+"""Joins the machines' results into the day's figures."""
+
+from collections import Counter
+from collections.abc import Container, Iterator
+from itertools import accumulate
+
+from promisecheck.record import Json
+from realday.plan import NODE_ROLES, Plan
+
+BEFORE_S, AFTER_S = 10, 60
+"""A fault is charged with the payouts that fell due around it. Earlier ones may be at their banks."""
+
+
+def _by_second(report: Json, values: list[float], start: int) -> Iterator[tuple[int, float]]:
+    return enumerate(values, round(report["started_utc_ms"] / 1000 - start))
+
+
+def _within(reports: list[Json], name: str, start: int, seconds: Container[int]) -> list[float]:
+    return [x for each in reports for second, x in _by_second(each, each[name], start) if second in seconds]
+
+
+def percentile_ms(reports: list[Json], start: int, seconds: Container[int], share: float) -> int:
+    counts: Counter[int] = Counter()
+    for each in reports:
+        for ms, numbers in each["counts_by_added_ms"].items():
+            counts[int(ms)] += int(sum(n for at, n in _by_second(each, numbers, start) if at in seconds))
+    waits = sorted(+counts)
+    totals = zip(waits, accumulate(counts[ms] for ms in waits), strict=True)
+    return next((ms for ms, total in totals if total >= share * counts.total()), 0)
+
+
+def _cash_outs(plan: Plan, reports: list[Json], start: int) -> Iterator[str]:
+    length = min(AFTER_S, plan.seconds // (len(plan.faults) + 1) - BEFORE_S)
+    spans = [(fault, set(range(at - BEFORE_S, at + length))) for at, fault in plan.timetable()]
+    calm = set(range(plan.seconds + AFTER_S)).difference(*(seconds for _, seconds in spans))
+    yield f"{'cash-outs':<18}{'stall, s':>10}{'p50, ms':>10}{'p99, ms':>10}{'refused':>10}"
+    for name, seconds in [("outside faults", calm), *spans]:
+        stall = max(_within(reports, "max_ms_by_second", start, seconds), default=0) / 1000
+        p50, p99 = (percentile_ms(reports, start, seconds, share) for share in (0.5, 0.99))
+        refused = sum(_within(reports, "refused_by_second", start, seconds))
+        yield f"{name:<18}{stall:>10.2f}{p50:>10}{p99:>10}{refused:>10}"
+
+
+def breaches(plan: Plan, results: dict[str, Json]) -> list[str]:
+    """What was wrong, unfinished or unchecked. Slowness is no breach."""
+    found = []
+    for job in ("cash_outs", "file", "demands"):
+        for host in plan.hosts[job]:
+            report = results[host][job] or {"faults": {"its generator gave no report": 1}}
+            counts = report["faults"] | {"unfinished": report.get("unfinished", 0)}
+            found += [f"{job}: {what} ({count})" for what, count in counts.items() if count]
+    if any(each["leaders"] != results[plan.origin]["leaders"] for each in results.values()):
+        found.append("the machines aimed a fault at different leaders")
+    return found
+
+
+def lines(plan: Plan, results: dict[str, Json], start: int) -> Iterator[str]:
+    def of(job: str) -> list[Json]:
+        return [each[job] for each in results.values() if each.get(job)]
+
+    yield from _cash_outs(plan, of("cash_outs"), start)
+    for job in ("cash_outs", "file"):
+        names = ("payments_per_s", "sent", "refused", "shed")
+        yield f"{job}: " + ", ".join(f"{name} {sum(each[name] for each in of(job)):,.0f}" for name in names)
+    for flood in of("demands"):
+        yield f"demands: {flood['answered']:,} answered, the slowest in {flood['slowest_answer_ms']:,} ms"
+        yield f"board: {flood['board']}"
+        yield f"statements: {flood['statements']}"
+    for job in (*NODE_ROLES, "store", "cash_outs", "file", "demands"):
+        if usage := [results[host]["usage"] for host in plan.hosts[job]]:
+            cores = " ".join(f"{each['cores']:.1f}" for each in usage)
+            free = min(each["free_gb"] for each in usage)
+            yield f"{job} machines: busy cores {cores}; least free disk {free:.1f} GB"
+    yield from breaches(plan, results) or ["Nothing was wrong, unfinished or late, and the bond is whole."]

@@ -1,0 +1,40 @@
+import unittest
+
+from promisecheck.record import Json
+from realday import report
+from realday.plan import NODE_ROLES, Plan
+
+START = 1000
+HOSTS = {job: ["a"] for job in (*NODE_ROLES, "store", "cash_outs", "origin")} | {"file": [], "demands": []}
+PLAN = Plan(HOSTS, [["a"]], seconds=200, faults=["frozen leader"])
+
+
+def results(**changes: object) -> dict[str, Json]:
+    """The generator began 2 s late, and only the second of the fault was slow."""
+    cash_outs = {
+        "started_utc_ms": (START + 2) * 1000,
+        "max_ms_by_second": [80] * 98 + [4200] + [80] * 99,
+        "refused_by_second": [0] * 98 + [7],
+        "counts_by_added_ms": {"60": [9] * 198, "80": [1] * 198, "4352": [0] * 98 + [500]},
+        "faults": {},
+    } | dict.fromkeys(("payments_per_s", "sent", "refused", "shed", "unfinished"), 0)
+    return {"a": {"cash_outs": cash_outs | changes, "leaders": {}, "usage": {"cores": 1, "free_gb": 1}}}
+
+
+class ReportTest(unittest.TestCase):
+    def test_a_stall_is_charged_to_its_fault_and_not_to_the_calm(self) -> None:
+        _, calm, fault, *_ = report.lines(PLAN, results(), START)
+        self.assertEqual(calm.split()[2:], ["0.08", "60", "80", "0"])
+        self.assertEqual(fault.split()[2:], ["4.20", "60", "4352", "7"])
+
+    def test_slowness_is_no_breach(self) -> None:
+        self.assertEqual(report.breaches(PLAN, results()), [])
+
+    def test_wrong_and_unfinished_payments_are_breaches(self) -> None:
+        found = report.breaches(PLAN, results(faults={"paid twice": 2}, unfinished=3))
+        self.assertEqual(found, ["cash_outs: paid twice (2)", "cash_outs: unfinished (3)"])
+
+    def test_a_generator_that_died_is_a_breach(self) -> None:
+        silent = results()
+        silent["a"]["cash_outs"] = {}
+        self.assertEqual(report.breaches(PLAN, silent), ["cash_outs: its generator gave no report (1)"])

@@ -1,6 +1,6 @@
 # Amounts and sums lay unencrypted on a log node's disks
 
-**Found by** review. No release had it.
+**Found by** review. Release 0.3.0 has it.
 
 **Cause.** Every replica's machine judges limits and adds up batches. So commands carried each amount in the clear, and the journal, the saved state and the book held the sums. In a quiet window a sum's rise is one payout's amount.
 A first fix left out the amounts that no limit or batch needed. It went no further, because no key was sure to be on every replica.

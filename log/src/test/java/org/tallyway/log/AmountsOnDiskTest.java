@@ -68,7 +68,7 @@ class AmountsOnDiskTest {
     List<Bytes> amounts = new ArrayList<>();
     for (byte[] command : commands) {
       if (Decoder.parse(command, Command::decode) instanceof Command.IssueTracked issue) {
-        amounts.add(issue.amounts());
+        amounts.add(issue.amounts().bytes());
       }
     }
     assertThat(amounts).hasSize(3).doesNotHaveDuplicates();

@@ -9,6 +9,7 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.Stamp;
@@ -77,8 +78,7 @@ record Caller(Rig rig) {
     issue(
         decision,
         command ->
-            new Command.IssueTracked(
-                command, Stamp.at(now), List.of(handling), Command.IssueTracked.NO_AMOUNTS));
+            new Command.IssueTracked(command, Stamp.at(now), List.of(handling), Figures.NONE));
   }
 
   private void issue(Decision decision, Function<Command.Issue, Command> form) {

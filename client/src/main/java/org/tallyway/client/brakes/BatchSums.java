@@ -66,7 +66,7 @@ public record BatchSums(long count, Map<String, Long> totals) implements Wire {
   public static BatchSums decode(Decoder in) {
     Map<String, Long> totals = new TreeMap<>();
     for (int left = in.number(in.remaining()); left > 0; left--) {
-      totals.put(in.text(in.remaining()), in.i64());
+      totals.put(in.text(in.remaining()), in.number());
     }
     return new BatchSums(in.number(), totals);
   }
@@ -74,8 +74,7 @@ public record BatchSums(long count, Map<String, Long> totals) implements Wire {
   @Override
   public void encode(Encoder out) {
     out.number(totals.size());
-    // A fixed width, so that the length of encrypted sums tells nothing of their size.
-    totals.forEach((currency, total) -> out.text(currency).i64(total));
+    totals.forEach((currency, total) -> out.text(currency).number(total));
     out.number(count);
   }
 }

@@ -1,7 +1,7 @@
 package org.tallyway.log.book;
 
 import java.util.List;
-import org.tallyway.protocol.wire.Bytes;
+import java.util.Map;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -10,14 +10,14 @@ import org.tallyway.protocol.wire.Wire;
  * One lane's part of a named batch.
  *
  * @param count how many payouts it holds
- * @param sums encrypted, or no bytes if it holds none
+ * @param sums one for each currency
  * @param senders the callers who sent any of it
  */
 public record BatchRecord(
-    String name, BatchStanding standing, long count, Bytes sums, List<String> senders)
+    String name, BatchStanding standing, long count, Figures sums, List<String> senders)
     implements Wire {
   public static BatchRecord none(String name) {
-    return new BatchRecord(name, BatchStanding.NONE, 0, Bytes.wrap(new byte[0]), List.of());
+    return new BatchRecord(name, BatchStanding.NONE, 0, Figures.NONE, List.of());
   }
 
   public BatchRecord at(BatchStanding next) {
@@ -31,16 +31,24 @@ public record BatchRecord(
   }
 
   public static BatchRecord decode(Decoder in) {
+    String name = in.text(Origin.MAX_BATCH_BYTES);
+    BatchStanding standing = BatchStanding.decode(in);
+    Figures sums =
+        Figures.decode(
+            in,
+            all ->
+                all.list(
+                    all.remaining(), one -> Map.entry(one.text(one.remaining()), one.number())));
     return new BatchRecord(
-        in.text(Origin.MAX_BATCH_BYTES),
-        BatchStanding.decode(in),
+        name,
+        standing,
         in.number(),
-        in.bytes(in.remaining()),
+        sums,
         in.list(in.remaining(), from -> from.text(from.remaining())));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.text(name).put(standing).number(count).bytes(sums).list(senders, Encoder::text);
+    out.text(name).put(standing).put(sums).number(count).list(senders, Encoder::text);
   }
 }

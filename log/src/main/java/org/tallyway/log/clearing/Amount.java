@@ -1,5 +1,7 @@
 package org.tallyway.log.clearing;
 
+import java.util.List;
+import org.tallyway.log.book.Figures.Form;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -7,7 +9,7 @@ import org.tallyway.protocol.wire.Wire;
 
 /**
  * What a decision counts for in its limits and its batch. It is stored only through {@link
- * AmountCipher}, and has a fixed width, so that no length tells of its size.
+ * AmountCipher}.
  */
 public record Amount(String currency, long minor) implements Wire {
   static final int CURRENCY_BYTES = 3;
@@ -19,12 +21,20 @@ public record Amount(String currency, long minor) implements Wire {
     return new Amount(decision.currency(), decision.amountMinor());
   }
 
-  public static Amount decode(Decoder in) {
-    return new Amount(in.text(CURRENCY_BYTES), in.i64());
+  static Amount decode(Decoder in, Form form) {
+    return new Amount(in.text(CURRENCY_BYTES), form.read(in));
+  }
+
+  public static List<Amount> decodeAll(Decoder in, Form form) {
+    return in.list(in.remaining(), from -> decode(from, form));
+  }
+
+  void encode(Encoder out, Form form) {
+    out.text(currency).put(form.of(minor));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.text(currency).i64(minor);
+    encode(out, Form.ENCRYPTED);
   }
 }

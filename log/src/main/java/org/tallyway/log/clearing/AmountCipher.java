@@ -1,6 +1,8 @@
 package org.tallyway.log.clearing;
 
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import org.tallyway.log.book.Figures;
+import org.tallyway.log.book.Figures.Form;
 import org.tallyway.log.ids.IdSecret;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.wire.Bytes;
@@ -21,11 +23,14 @@ public final class AmountCipher {
   }
 
   /** Equal contents give equal bytes, so the content must say whose amounts it holds. */
-  public Bytes encrypt(Wire content) {
-    return Bytes.wrap(secret.encrypt(0, content.toBytes()));
+  public Figures encrypt(Wire content) {
+    return new Figures(Form.ENCRYPTED, Bytes.wrap(secret.encrypt(0, content.toBytes())));
   }
 
-  public <T> T decrypt(Bytes encrypted, Function<Decoder, T> reader) {
-    return Decoder.parse(secret.decrypt(0, encrypted.array()), reader);
+  public <T> T read(Figures figures, BiFunction<Decoder, Form, T> reader) {
+    byte[] stored = figures.bytes().array();
+    return figures.form() == Form.PLAIN
+        ? reader.apply(new Decoder(stored), Form.PLAIN)
+        : Decoder.parse(secret.decrypt(0, stored), in -> reader.apply(in, Form.ENCRYPTED));
   }
 }

@@ -1,7 +1,6 @@
 package org.tallyway.log.clearing;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,11 +9,15 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.brakes.Limits;
 import org.tallyway.log.book.BatchRecord;
 import org.tallyway.log.book.BatchStanding;
+import org.tallyway.log.book.Figures;
+import org.tallyway.log.book.Figures.Form;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.Verdicts;
@@ -27,6 +30,7 @@ import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.store.Settings;
 
@@ -55,13 +59,22 @@ public final class Clearing {
     Tally(BatchRecord from) {
       name = from.name();
       standing = from.standing();
-      totals = new HashMap<>(sumsOf(from).totals());
+      totals = new TreeMap<>(sumsOf(from).totals());
       senders = new LinkedHashSet<>(from.senders());
       count = from.count();
     }
 
     BatchRecord toRecord() {
-      Bytes sums = cipher.encrypt(out -> out.text(name).put(new BatchSums(count, totals)));
+      List<Amount> each =
+          totals.entrySet().stream().map(sum -> new Amount(sum.getKey(), sum.getValue())).toList();
+      Figures sums =
+          figures(
+              out -> {
+                if (form == Form.ENCRYPTED) {
+                  out.text(name).number(count);
+                }
+                out.list(each, (to, sum) -> sum.encode(to, form));
+              });
       return new BatchRecord(name, standing, count, sums, List.copyOf(senders));
     }
   }
@@ -77,6 +90,12 @@ public final class Clearing {
   private long releases;
 
   /**
+   * How it writes figures. It is plain until the first encrypted ones come, so that a replica that
+   * applies an older release's command writes the same journal as one that applied it then.
+   */
+  private volatile Form form = Form.PLAIN;
+
+  /**
    * @param saved what {@link #save} gave, or {@link #NEW}
    * @param foundingLanes how many the deployment was founded with, or 0 in a lane that was added
    * @param results enters each in the journal and the book
@@ -86,7 +105,11 @@ public final class Clearing {
     this.results = results;
     spend.raiseTo(new HourlySpend.Counts(foundingLanes, List.of()));
     if (!saved.equals(NEW)) {
-      var _ = cipher.decrypt(saved, this::load);
+      var _ =
+          read(
+              Decoder.parse(
+                  saved.array(), in -> Figures.decode(in, all -> all.raw(all.remaining()))),
+              (in, _) -> load(in));
     }
   }
 
@@ -137,14 +160,18 @@ public final class Clearing {
 
   /** Any thread. */
   public BatchSums sumsOf(BatchRecord batch) {
-    return batch.count() == 0
-        ? BatchSums.NONE
-        : cipher.decrypt(
+    List<Amount> sums =
+        cipher.read(
             batch.sums(),
-            in -> {
-              var _ = in.text(Origin.MAX_BATCH_BYTES);
-              return BatchSums.decode(in);
+            (in, stored) -> {
+              if (stored == Form.ENCRYPTED) {
+                var _ = in.text(Origin.MAX_BATCH_BYTES);
+                var _ = in.number();
+              }
+              return Amount.decodeAll(in, stored);
             });
+    return new BatchSums(
+        batch.count(), sums.stream().collect(Collectors.toMap(Amount::currency, Amount::minor)));
   }
 
   /** How often a batch has changed its standing. Any thread. */
@@ -230,7 +257,7 @@ public final class Clearing {
   private void release(Release release, ReservedWindow window) {
     releases++;
 
-    for (Release.Row row : release.readRows(cipher)) {
+    for (Release.Row row : read(release.rows(), Release.Row::decodeAll)) {
       if (canJudge(row.amount())) {
         Finding cleared = row.inHand() ? Finding.SEND : Finding.QUEUE;
         Verdicts.add(
@@ -249,7 +276,7 @@ public final class Clearing {
       result.batches().forEach(batch -> keep(batch(batch.name()).orLater(batch)));
     }
     releases = Math.max(releases, result.releases());
-    spend.raiseTo(cipher.decrypt(result.spend(), HourlySpend.Counts::decode));
+    spend.raiseTo(read(result.spend(), HourlySpend.Counts::decode));
     results.accept(result);
   }
 
@@ -292,7 +319,7 @@ public final class Clearing {
             turns,
             releases,
             batches,
-            cipher.encrypt(spend.takeChanges()),
+            figures(out -> spend.takeChanges().encode(out, form)),
             new Verdicts(sinceUtcMs, List.copyOf(verdicts))));
     verdicts.clear();
   }
@@ -300,7 +327,7 @@ public final class Clearing {
   private Clearing load(Decoder in) {
     turns = in.number();
     releases = in.number();
-    spend.load(in);
+    spend.load(in, form);
     for (int left = in.number(in.remaining()); left > 0; left--) {
       var tally = new Tally(BatchRecord.decode(in));
       tally.changed = in.bool();
@@ -309,15 +336,27 @@ public final class Clearing {
     return this;
   }
 
-  /** The whole state, encrypted. */
+  /** Reads the figures of a command that is being applied. */
+  public <T> T read(Figures figures, BiFunction<Decoder, Form, T> reader) {
+    if (figures.form() == Form.ENCRYPTED) {
+      form = Form.ENCRYPTED;
+    }
+    return cipher.read(figures, reader);
+  }
+
+  private Figures figures(Wire content) {
+    return form == Form.PLAIN ? Figures.plain(content) : cipher.encrypt(content);
+  }
+
+  /** The whole state. */
   public Bytes save() {
-    return cipher.encrypt(this::encode);
+    return Bytes.wrap(figures(this::encode).toBytes());
   }
 
   private void encode(Encoder out) {
     out.number(turns)
         .number(releases)
-        .put(spend)
+        .put(to -> spend.encode(to, form))
         .list(
             List.copyOf(live.values()),
             (to, tally) -> to.put(tally.toRecord()).bool(tally.changed));

@@ -3,10 +3,11 @@ package org.tallyway.log.clearing;
 import java.util.List;
 import org.tallyway.log.book.BatchRecord;
 import org.tallyway.log.book.BatchStanding;
+import org.tallyway.log.book.Figures;
+import org.tallyway.log.book.Figures.Form;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.Verdicts;
 import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
@@ -18,13 +19,17 @@ public sealed interface ClearingCommand extends Wire {
     return switch (in.u8()) {
       case Turn.KIND ->
           new Turn(in.number(), in.text(Origin.MAX_BATCH_BYTES), BatchStanding.decode(in));
-      case Release.KIND -> new Release(in.number(), in.number(), in.bytes(in.remaining()));
+      case Release.KIND ->
+          new Release(
+              in.number(),
+              in.number(),
+              Figures.decode(in, rows -> Release.Row.decodeAll(rows, Form.PLAIN)));
       case Result.KIND ->
           new Result(
               in.number(),
               in.number(),
               in.list(in.remaining(), BatchRecord::decode),
-              in.bytes(in.remaining()),
+              Figures.decode(in, spend -> HourlySpend.Counts.decode(spend, Form.PLAIN)),
               Verdicts.decode(in));
       default -> throw new InvalidException("a clearing command's kind is unknown");
     };
@@ -49,23 +54,23 @@ public sealed interface ClearingCommand extends Wire {
    *
    * @param stepsSeen it counts only if nothing was released or has turned since the leader looked
    * @param sinceUtcMs from when their age counts
-   * @param rows encrypted
    */
-  record Release(long stepsSeen, long sinceUtcMs, Bytes rows) implements ClearingCommand {
+  record Release(long stepsSeen, long sinceUtcMs, Figures rows) implements ClearingCommand {
     private static final int KIND = 1;
 
     public static Release of(long stepsSeen, long sinceUtcMs, List<Row> rows, AmountCipher cipher) {
       return new Release(stepsSeen, sinceUtcMs, cipher.encrypt(out -> out.list(rows)));
     }
 
-    List<Row> readRows(AmountCipher cipher) {
-      return cipher.decrypt(rows, in -> in.list(in.remaining(), Row::decode));
-    }
-
     /** {@code inHand} unless the leader leaves it to the backlog. */
     public record Row(long slot, String bank, Amount amount, boolean inHand) implements Wire {
-      private static Row decode(Decoder in) {
-        return new Row(in.number(), in.text(Genesis.MAX_NAME_BYTES), Amount.decode(in), in.bool());
+      static List<Row> decodeAll(Decoder in, Form form) {
+        return in.list(in.remaining(), from -> decode(from, form));
+      }
+
+      private static Row decode(Decoder in, Form form) {
+        return new Row(
+            in.number(), in.text(Genesis.MAX_NAME_BYTES), Amount.decode(in, form), in.bool());
       }
 
       @Override
@@ -76,7 +81,7 @@ public sealed interface ClearingCommand extends Wire {
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).number(stepsSeen).number(sinceUtcMs).bytes(rows);
+      out.u8(KIND).number(stepsSeen).number(sinceUtcMs).put(rows);
     }
   }
 
@@ -84,10 +89,10 @@ public sealed interface ClearingCommand extends Wire {
    * What other commands have led to, as the journal keeps it. It holds sums and no decision's
    * amount. As a command it only raises the state, which is how a restored or added lane gets that.
    *
-   * @param spend encrypted {@link HourlySpend.Counts}
+   * @param spend holds {@link HourlySpend.Counts}
    */
   record Result(
-      long turns, long releases, List<BatchRecord> batches, Bytes spend, Verdicts verdicts)
+      long turns, long releases, List<BatchRecord> batches, Figures spend, Verdicts verdicts)
       implements ClearingCommand {
     private static final int KIND = 2;
 
@@ -97,7 +102,7 @@ public sealed interface ClearingCommand extends Wire {
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).number(turns).number(releases).list(batches).bytes(spend).put(verdicts);
+      out.u8(KIND).number(turns).number(releases).list(batches).put(spend).put(verdicts);
     }
   }
 }

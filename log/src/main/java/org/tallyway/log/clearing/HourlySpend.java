@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.tallyway.log.book.Figures.Form;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.wire.Decoder;
@@ -23,32 +24,40 @@ import org.tallyway.protocol.wire.Wire;
  * keeps that so (journal/limits-and-batches.md). Time is the board's, which no log node's clock can
  * move.
  */
-public final class HourlySpend implements Wire {
+public final class HourlySpend {
   private static final long MINUTE_MS = 60_000;
   private static final long MINUTES_IN_HOUR = 60;
   private static final long UNCHANGED = Decoder.MAX_NUMBER;
 
   /** One bank's count in one currency and minute. */
-  public record Minute(String bank, long number, Amount counted) implements Wire {
-    static Minute decode(Decoder in) {
-      return new Minute(in.text(Genesis.MAX_NAME_BYTES), in.number(), Amount.decode(in));
+  public record Minute(String bank, long number, Amount counted) {
+    static Minute decode(Decoder in, Form form) {
+      return new Minute(in.text(Genesis.MAX_NAME_BYTES), in.number(), Amount.decode(in, form));
     }
 
-    @Override
-    public void encode(Encoder out) {
-      out.text(bank).number(number).put(counted);
+    void encode(Encoder out, Form form) {
+      counted.encode(out.text(bank).number(number), form);
     }
   }
 
   /** Lower bounds, so they may be taken twice or out of order. */
   public record Counts(int lanes, List<Minute> minutes) implements Wire {
     public static Counts decode(Decoder in) {
-      return new Counts(in.number(Genesis.MAX_LANES), in.list(in.remaining(), Minute::decode));
+      return decode(in, Form.ENCRYPTED);
+    }
+
+    static Counts decode(Decoder in, Form form) {
+      return new Counts(
+          in.number(Genesis.MAX_LANES), in.list(in.remaining(), from -> Minute.decode(from, form)));
     }
 
     @Override
     public void encode(Encoder out) {
-      out.number(lanes).list(minutes);
+      encode(out, Form.ENCRYPTED);
+    }
+
+    void encode(Encoder out, Form form) {
+      out.number(lanes).list(minutes, (to, minute) -> minute.encode(to, form));
     }
   }
 
@@ -143,8 +152,8 @@ public final class HourlySpend implements Wire {
   }
 
   /** The inverse of {@link #encode}. */
-  void load(Decoder in) {
-    raiseTo(Counts.decode(in));
+  void load(Decoder in, Form form) {
+    raiseTo(Counts.decode(in, form));
     changedFrom = in.number();
     changed.addAll(
         in.list(
@@ -152,10 +161,9 @@ public final class HourlySpend implements Wire {
             from -> new Key(from.text(Genesis.MAX_NAME_BYTES), from.text(Amount.CURRENCY_BYTES))));
   }
 
-  @Override
-  public void encode(Encoder out) {
-    out.put(all())
-        .number(changedFrom)
+  void encode(Encoder out, Form form) {
+    all().encode(out, form);
+    out.number(changedFrom)
         .list(List.copyOf(changed), (to, key) -> to.text(key.bank).text(key.currency));
   }
 }

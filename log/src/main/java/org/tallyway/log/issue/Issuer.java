@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.lanes.WorkingLanes;
@@ -31,7 +32,6 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.windows.Obstacle;
 import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.Batcher;
 import org.tallyway.replication.Outcome;
@@ -428,10 +428,10 @@ public final class Issuer {
       // A replica without a machine does not lead, so its command goes nowhere.
       long usableFrom =
           lane.machine().map(machine -> keeper.usableFrom(machine.schedule())).orElse(0L);
-      Bytes amounts =
+      Figures amounts =
           needsAmounts
               ? Command.IssueTracked.encryptAmounts(parts, lane.amountCipher())
-              : Command.IssueTracked.NO_AMOUNTS;
+              : Figures.NONE;
       return Command.IssueTracked.join(
           usableFrom, absentBelow, Stamp.now(rules.clock()), parts, amounts);
     }

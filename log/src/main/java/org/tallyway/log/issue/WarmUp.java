@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.clearing.AmountCipher;
@@ -26,7 +27,6 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
-import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.MadeUpDecision;
@@ -110,10 +110,8 @@ public final class WarmUp {
                     answers,
                     tickets.size())));
     List<Command.IssueTracked.Part> parts = List.of(Rows.of(tickets).asPart());
-    Bytes amounts =
-        random.nextBoolean()
-            ? Command.IssueTracked.encryptAmounts(parts, cipher)
-            : Command.IssueTracked.NO_AMOUNTS;
+    Figures amounts =
+        random.nextBoolean() ? Command.IssueTracked.encryptAmounts(parts, cipher) : Figures.NONE;
     byte[] command = Command.IssueTracked.join(0, 0, Stamp.at(0), parts, amounts);
     commands.accept(command);
     List<Leaf> leaves = new ArrayList<>();

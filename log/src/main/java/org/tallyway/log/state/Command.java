@@ -5,6 +5,8 @@ import java.util.List;
 import org.tallyway.log.book.Ask;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Change;
+import org.tallyway.log.book.Figures;
+import org.tallyway.log.book.Figures.Form;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stamp;
@@ -19,7 +21,6 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Tenure;
-import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
@@ -188,18 +189,16 @@ public sealed interface Command extends Wire {
    * Issues, and enters each new decision in the book.
    *
    * @param handlings one for each draft
-   * @param amounts encrypted, or no bytes if no limit or batch needs them
+   * @param amounts none if no limit or batch needs them
    */
-  record IssueTracked(Issue issue, Stamp stamp, List<Handling> handlings, Bytes amounts)
+  record IssueTracked(Issue issue, Stamp stamp, List<Handling> handlings, Figures amounts)
       implements Command {
     private static final int KIND = 27;
 
     /** Older releases wrote no amounts. */
     private static final int OLD_KIND = 9;
 
-    private static final int HEAD_BYTES = 64;
-
-    public static final Bytes NO_AMOUNTS = Bytes.wrap(new byte[0]);
+    private static final int HEAD_BYTES = 72;
 
     /**
      * Drafts, their handlings and their amounts, each encoded one after another.
@@ -208,9 +207,9 @@ public sealed interface Command extends Wire {
      */
     public record Part(int count, Encoder drafts, Encoder handlings, Encoder amounts, Hash salt) {}
 
-    public static Bytes encryptAmounts(List<Part> parts, AmountCipher cipher) {
+    public static Figures encryptAmounts(List<Part> parts, AmountCipher cipher) {
       return parts.isEmpty()
-          ? NO_AMOUNTS
+          ? Figures.NONE
           : cipher.encrypt(
               out -> {
                 out.put(parts.getFirst().salt()).number(parts.stream().mapToInt(Part::count).sum());
@@ -218,23 +217,20 @@ public sealed interface Command extends Wire {
               });
     }
 
-    /** One for each handling. */
-    List<Amount> readAmounts(AmountCipher cipher) {
-      return amounts.equals(NO_AMOUNTS)
-          ? Collections.nCopies(handlings.size(), Amount.UNSTATED)
-          : cipher.decrypt(
-              amounts,
-              in -> {
-                in.skip(Hash.BYTES);
-                return in.list(handlings.size(), Amount::decode);
-              });
+    /** Reads the content of {@code amounts}, and gives one for each handling. */
+    List<Amount> readAmounts(Decoder in, Form form) {
+      if (form == Form.ENCRYPTED) {
+        in.skip(Hash.BYTES);
+      }
+      List<Amount> stated = Amount.decodeAll(in, form);
+      return stated.isEmpty() ? Collections.nCopies(handlings.size(), Amount.UNSTATED) : stated;
     }
 
     /** The bytes of such a command, made by copying alone. */
     public static byte[] join(
-        long usableFrom, long absentBelow, Stamp stamp, List<Part> parts, Bytes amounts) {
+        long usableFrom, long absentBelow, Stamp stamp, List<Part> parts, Figures amounts) {
       int count = 0;
-      int bytes = HEAD_BYTES + amounts.length();
+      int bytes = HEAD_BYTES + amounts.bytes().length();
       for (Part part : parts) {
         count += part.count();
         bytes += part.drafts().size() + part.handlings().size();
@@ -244,7 +240,7 @@ public sealed interface Command extends Wire {
       parts.forEach(part -> out.raw(part.drafts()));
       out.put(stamp).number(count);
       parts.forEach(part -> out.raw(part.handlings()));
-      return out.bytes(amounts).toArray();
+      return out.put(amounts).toArray();
     }
 
     private static IssueTracked decode(Decoder in, boolean hasAmounts) {
@@ -255,12 +251,12 @@ public sealed interface Command extends Wire {
           issue,
           Stamp.decode(in),
           Handling.decodeList(in, issue.drafts().size()),
-          hasAmounts ? in.bytes(in.remaining()) : NO_AMOUNTS);
+          hasAmounts ? Figures.decode(in, all -> Amount.decodeAll(all, Form.PLAIN)) : Figures.NONE);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).put(issue).put(stamp).put(Handling.list(handlings)).bytes(amounts);
+      out.u8(KIND).put(issue).put(stamp).put(Handling.list(handlings)).put(amounts);
     }
   }
 

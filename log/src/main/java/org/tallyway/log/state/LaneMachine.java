@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.clearing.Amount;
@@ -114,7 +115,6 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   private final LaneStore store;
   private final IdIndex ids;
-  private final AmountCipher cipher;
   private final Clearing clearing;
   private final AtomicLong bookEntries = new AtomicLong();
   private long appliedIndex;
@@ -130,7 +130,6 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   LaneMachine(LaneStore store, int recentIds, int foundingLanes, AmountCipher cipher) {
     this.store = store;
-    this.cipher = cipher;
     Marker marker =
         store
             .marker()
@@ -243,9 +242,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     appliedIndex = index;
     switch (parse(bytes)) {
       case Command.Issue issue -> {
-        return issue(
-            new Command.IssueTracked(
-                issue, Stamp.at(0), List.of(), Command.IssueTracked.NO_AMOUNTS));
+        return issue(new Command.IssueTracked(issue, Stamp.at(0), List.of(), Figures.NONE));
       }
       case Command.IssueTracked tracked -> {
         bookEntries.incrementAndGet();
@@ -357,7 +354,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     closeBelow(command.usableFrom());
     Drafts drafts = Drafts.of(command.drafts());
     ids.expect(drafts.ids());
-    List<Amount> amounts = tracked.readAmounts(cipher);
+    List<Amount> amounts = clearing.read(tracked.amounts(), tracked::readAmounts);
     List<Fate> fates = new ArrayList<>(drafts.size());
     while (fates.size() < drafts.size() && !schedule.paused() && !schedule.inHand().isEmpty()) {
       fillBatch(tracked, amounts, fates);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.clearing.Amount;
@@ -59,14 +60,14 @@ class DraftsTest {
   @Test
   void aJoinedCommandHasTheStoredFormAndIsReadInPlace() {
     List<Command.IssueTracked.Part> parts = List.of(part(1), part(300), part(40));
-    Bytes encrypted = Command.IssueTracked.encryptAmounts(parts, cipher);
+    Figures encrypted = Command.IssueTracked.encryptAmounts(parts, cipher);
     byte[] joined = Command.IssueTracked.join(5, 6, Stamp.at(7), parts, encrypted);
 
     var whole =
         new Command.IssueTracked(
             new Command.Issue(5, 6, drafts), Stamp.at(7), handlings, encrypted);
     assertThat(joined).isEqualTo(whole.toBytes());
-    assertThat(whole.readAmounts(cipher)).isEqualTo(amounts);
+    assertThat(cipher.read(encrypted, whole::readAmounts)).isEqualTo(amounts);
     Drafts read =
         Drafts.of(((Command.IssueTracked) Decoder.parse(joined, Command::decode)).issue().drafts());
     assertThat(
@@ -83,7 +84,9 @@ class DraftsTest {
 
   @Test
   void aCommandThatIsCutShortIsRefused() {
-    byte[] joined = Command.IssueTracked.join(5, 6, Stamp.at(7), List.of(part(3)), bytes(9));
+    byte[] joined =
+        Command.IssueTracked.join(
+            5, 6, Stamp.at(7), List.of(part(3)), new Figures(Figures.Form.ENCRYPTED, bytes(9)));
     for (int length = 0; length < joined.length; length++) {
       byte[] cut = Arrays.copyOf(joined, length);
       assertThatThrownBy(() -> Decoder.parse(cut, Command::decode))

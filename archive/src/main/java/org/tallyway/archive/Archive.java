@@ -49,7 +49,6 @@ import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.DiskDirectory;
@@ -668,7 +667,6 @@ public final class Archive implements AutoCloseable {
   }
 
   private CompletableFuture<Void> save(byte[] marker, Runnable then) {
-    Halt.check(marker.length <= Manifest.MAX_MARKER_BYTES, "an archive's marker is small");
     Supplier<WindowStore.Mark> written = writer.mark();
     boolean orderly = writer.isOrderly();
     CompletableFuture<Void> saved =

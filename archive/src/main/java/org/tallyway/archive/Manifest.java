@@ -25,7 +25,6 @@ import org.tallyway.runtime.store.KeyValue;
 record Manifest(
     int lane, WindowStore.Mark windows, CountsMark counts, Mirror.Mark mirror, Bytes marker)
     implements Wire {
-  static final int MAX_MARKER_BYTES = 1 << 20;
 
   private static final byte[] KEY = {'m'};
 
@@ -97,6 +96,6 @@ record Manifest(
         WindowStore.Mark.decode(in),
         CountsMark.decode(in),
         Mirror.Mark.decode(in),
-        in.bytes(MAX_MARKER_BYTES));
+        in.bytes(in.remaining()));
   }
 }

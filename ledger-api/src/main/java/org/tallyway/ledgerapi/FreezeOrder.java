@@ -2,6 +2,7 @@ package org.tallyway.ledgerapi;
 
 import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.protocol.crypto.Signature;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Genesis;
@@ -56,7 +57,8 @@ public record FreezeOrder(Freezes freezes, String countFor, PublicKey key, Signa
     out.put(freezes).text(countFor).put(key).put(signature);
   }
 
+  /** The native signer takes no message over 1 MiB, and freezes pile up. */
   private static byte[] signed(Freezes freezes, Genesis genesis) {
-    return Domain.FREEZES.message(genesis.fingerprint(), freezes);
+    return Domain.FREEZES.message(genesis.fingerprint(), Sha256.of(freezes.toBytes()));
   }
 }

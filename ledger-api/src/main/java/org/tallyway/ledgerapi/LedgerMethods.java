@@ -49,7 +49,12 @@ public final class LedgerMethods {
   /** Sent to every replica, and not answered. */
   public static final RpcMethod ATTEND = RpcMethod.of("ledger.attend", Role.GATEWAY);
 
+  /** A watch gets only the outcomes that every release can read, and {@code UNKNOWN} for others. */
   public static final RpcMethod REPORTS = RpcMethod.of("ledger.reports", Role.GATEWAY, Role.WATCH);
+
+  /** The same with {@code RECORDED}. A ledger before 0.4.0 does not answer it. */
+  public static final RpcMethod FULL_REPORTS =
+      RpcMethod.of("ledger.fullReports", Role.GATEWAY, Role.WATCH);
 
   /**
    * The outcomes alone, which a pinned watch of release 0.2.0 asks for. It may be another party's.

@@ -79,12 +79,20 @@ public final class LedgerWire {
       new Format<>(PaymentReport::encode, PaymentReport::decode);
   public static final Format<List<PaymentReport>> REPORTS = REPORT.list();
 
+  /** For a caller that may be of any release. */
+  public static final Format<List<PaymentReport>> FIRST_REPORTS =
+      new Format<PaymentReport>(
+              (report, out) -> out.put(inFirstTerms(report)), PaymentReport::decode)
+          .list();
+
   /** It has no room for a part that came back, and a bare "paid" would be signed as all of it. */
   public static final Format<List<PaymentReport>> OUTCOMES =
       new Format<PaymentReport>(
               (report, out) ->
                   out.choice(
-                      report.returnedMinor() > 0 ? PaymentOutcome.UNKNOWN : report.outcome()),
+                      report.returnedMinor() > 0
+                          ? PaymentOutcome.UNKNOWN
+                          : inFirstTerms(report).outcome()),
               in -> PaymentReport.of(in.choice(PaymentOutcome.values())))
           .list();
 
@@ -163,6 +171,11 @@ public final class LedgerWire {
   }
 
   private LedgerWire() {}
+
+  /** A watch before 0.3.0 halts at any outcome that was added after {@code RETURNED}. */
+  private static PaymentReport inFirstTerms(PaymentReport report) {
+    return report.outcome().compareTo(PaymentOutcome.RETURNED) > 0 ? PaymentReport.UNKNOWN : report;
+  }
 
   private static void writeState(SlotState state, Encoder out) {
     switch (state) {

@@ -1,11 +1,13 @@
 package org.tallyway.ledgerapi;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Settings;
 
 /**
  * What a shard answers when it is offered freezes.
@@ -42,6 +44,19 @@ public record ShardFreezes(Freezes freezes, Lack lack, boolean whole, Granted gr
   public record Offer(Freezes freezes, Lack mends, String countFor) implements Wire {
     public static Offer decode(Decoder in) {
       return new Offer(Freezes.decode(in), Lack.decode(in), in.text(in.remaining()));
+    }
+
+    /**
+     * What a shard with those freezes lacks, in parts that each fit a command. Only the last mends.
+     */
+    public List<Offer> newsTo(Freezes stored) {
+      List<Settings> news = freezes.settings().newsTo(stored.settings());
+      return IntStream.range(0, news.size())
+          .mapToObj(
+              i ->
+                  new Offer(
+                      new Freezes(news.get(i)), i == news.size() - 1 ? mends : Lack.NONE, countFor))
+          .toList();
     }
 
     @Override

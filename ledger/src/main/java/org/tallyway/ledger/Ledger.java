@@ -190,7 +190,12 @@ public final class Ledger implements AutoCloseable {
     serveWhileStopped(LedgerMethods.LEADS, this::leads);
     serveWhileStopped(Witness.METHOD, guard::hear);
     world.rpc().serve(LedgerMethods.ATTEND, world.loop(), this::attend);
-    serveWhileStopped(LedgerMethods.FREEZES, this::freezes);
+    world
+        .rpc()
+        .serve(
+            LedgerMethods.FREEZES,
+            world.loop(),
+            request -> admit(request, Rpc.MAX_MESSAGE_BYTES, this::freezes));
     serveWhileStopped(
         LedgerMethods.ACTS,
         request ->
@@ -205,7 +210,15 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.PRESENT, this::present);
     serve(LedgerMethods.SETTLE, request -> submit(Command.Type.SETTLE, request, request::reply));
     serve(LedgerMethods.LOOK, this::look);
-    serve(LedgerMethods.REPORTS, request -> outcomes(request, LedgerWire.REPORTS));
+    serve(
+        LedgerMethods.REPORTS,
+        request ->
+            outcomes(
+                request,
+                request.callerRole() == Role.WATCH
+                    ? LedgerWire.FIRST_REPORTS
+                    : LedgerWire.REPORTS));
+    serve(LedgerMethods.FULL_REPORTS, request -> outcomes(request, LedgerWire.REPORTS));
     serve(LedgerMethods.OUTCOMES, request -> outcomes(request, LedgerWire.OUTCOMES));
     serve(LedgerMethods.PENDING, this::pending);
     serve(LedgerMethods.UNATTENDED, this::unattended);
@@ -465,7 +478,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   private void serveWhileStopped(RpcMethod method, Consumer<RpcRequest> handler) {
-    world.rpc().serve(method, world.loop(), request -> admit(request, handler));
+    world.rpc().serve(method, world.loop(), request -> admit(request, MAX_REQUEST_BYTES, handler));
   }
 
   private void serveStrays(EarlyReceipts receipts) {
@@ -503,7 +516,7 @@ public final class Ledger implements AutoCloseable {
         .ifPresentOrElse(request::decline, () -> request.reply(NOTHING));
   }
 
-  private void admit(RpcRequest request, Consumer<RpcRequest> handler) {
+  private void admit(RpcRequest request, int maxBytes, Consumer<RpcRequest> handler) {
     byte[] body = request.body();
     if (request.callerRole() == Role.WATCH && !world.pins().get().counts(request.caller())) {
       request.decline(NOT_PINNED);
@@ -514,7 +527,7 @@ public final class Ledger implements AutoCloseable {
       request.decline("this replica does not lead");
     } else if (founder.obstacle().isPresent()) {
       request.decline(founder.obstacle().orElseThrow());
-    } else if (body.length > MAX_REQUEST_BYTES) {
+    } else if (body.length > maxBytes) {
       request.decline("the request is too large");
     } else if (body.length > 0 && body[0] != Wire.VERSION) {
       request.decline("this build reads format version " + Wire.VERSION + " only");
@@ -785,11 +798,23 @@ public final class Ledger implements AutoCloseable {
         offer.countFor().isEmpty()
             ? answer
             : () -> guard.whenWitnessed(witnessed -> (witnessed ? answer : lost).run());
-    if (requireNonNull(machine).store().freezes().isNews(offer)) {
-      submit(Command.Type.FREEZES, request, _ -> confirm.run());
+    StoredFreezes stored = requireNonNull(machine).store().freezes();
+    if (stored.isNews(offer)) {
+      takeFreezes(offer.newsTo(stored.all()), request, confirm);
     } else {
       // A deposed leader's word would let a new shard go on without a freeze.
       whenCurrent(request, confirm);
+    }
+  }
+
+  private void takeFreezes(List<ShardFreezes.Offer> parts, RpcRequest request, Runnable done) {
+    if (parts.isEmpty()) {
+      done.run();
+    } else {
+      submit(
+          new Command(Command.Type.FREEZES, parts.getFirst().toBytes()),
+          request,
+          _ -> takeFreezes(parts.subList(1, parts.size()), request, done));
     }
   }
 

@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.control.Freeze;
 import org.tallyway.client.log.DecisionJson;
+import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.log.node.LogRoutes;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Terms;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
@@ -293,6 +298,44 @@ class CallersTest {
             ok(3, "GET", "/v1/audit-events", OPERATOR, "")
                 .list("events", event -> event.text("action")))
         .containsOnly("freeze");
+  }
+
+  @Test
+  void settingsThatHavePiledUpAreSavedAndAChangeLogsOnlyItself() {
+    addLiftedFreezes(1);
+    rig.run(0.7);
+    List<Integer> sizes = new ArrayList<>();
+    rig.commands =
+        command -> {
+          sizes.add(command.length);
+          return command;
+        };
+    String engine = create("engine", "'read'");
+    rig.nodes.forEach(RigNode::persist);
+    rig.node(1).crash();
+    rig.node(1).restart();
+    rig.run(0.7);
+
+    assertThat(statusesWith(engine)).containsOnly(200);
+    assertThat(sizes).isNotEmpty().allMatch(bytes -> bytes < 1000);
+  }
+
+  @Test
+  void aFreezeForWhichThereIsNoRoomIsRefused() {
+    addLiftedFreezes(4);
+
+    assertThat(call(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x'}").status()).isEqualTo(409);
+  }
+
+  /** One long freeze stands for the 18,000 that fill a megabyte. */
+  private void addLiftedFreezes(int megabytes) {
+    for (int i = 0; i < megabytes; i++) {
+      var lifted = new Freeze("old-" + i, "", "x".repeat(1 << 20), "", 1, 2);
+      rig.node(0)
+          .group
+          .append(new Command.Agree(Terms.NONE.with(Freezes.of(lifted).settings())).toBytes());
+    }
+    rig.run(0.01);
   }
 
   private void cutOff(String prefix) {

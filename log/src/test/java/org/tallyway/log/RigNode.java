@@ -156,11 +156,17 @@ final class RigNode {
     return new Replication() {
       @Override
       public <R> Replica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {
-        return Tampering.<Replica<R>, byte[]>with(
+        Replica<R> replica =
+            Tampering.<Replica<R>, byte[]>with(
+                Replica.class,
+                group.seat(name, Path.of(name)).open(machines, listener),
+                "submit",
+                command -> rig.commands.apply(command));
+        return Tampering.<Replica<R>, List<byte[]>>with(
             Replica.class,
-            group.seat(name, Path.of(name)).open(machines, listener),
-            "submit",
-            command -> rig.commands.apply(command));
+            replica,
+            "submitInOrder",
+            all -> all.stream().map(rig.commands).toList());
       }
     };
   }

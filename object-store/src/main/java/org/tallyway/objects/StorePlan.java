@@ -22,6 +22,9 @@ public record StorePlan(
 
   private static final int MAX_STORES = 4;
 
+  /** Keeps a plan under 1 MiB, since it is one command. */
+  private static final int MAX_FORMER = 2000;
+
   public StorePlan {
     require(stores.size() <= MAX_STORES, "Give at most " + MAX_STORES + " object stores.");
     require(
@@ -56,6 +59,9 @@ public record StorePlan(
     }
     List<StoreUrl> left =
         Stream.concat(stores.stream(), former.stream()).filter(url -> !next.contains(url)).toList();
+    require(
+        left.size() <= Math.max(MAX_FORMER, former.size()),
+        "This log has had " + MAX_FORMER + " object stores. Go on with some of those.");
     return new StorePlan(version + 1, List.copyOf(next), drop, left);
   }
 

@@ -10,6 +10,12 @@ public sealed interface Outcome<R> {
   /** Nothing was appended. {@code leader} names the node to try, if one is known. */
   record NotLeader<R>(Optional<String> leader) implements Outcome<R> {}
 
+  /**
+   * Nothing was appended, since no replica could have applied it. Another leader would say the
+   * same.
+   */
+  record Refused<R>(String why) implements Outcome<R> {}
+
   /** The command was appended, but leadership was lost. It may still be applied. */
   record Unknown<R>() implements Outcome<R> {}
 }

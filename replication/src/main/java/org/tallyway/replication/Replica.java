@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * One node's copy of a replicated state machine.
@@ -20,9 +21,35 @@ public interface Replica<R> extends AutoCloseable {
   /**
    * Appends a command, which the caller must not change afterwards. Commands submitted during one
    * spell of leadership are applied in the order of submission, and if one is never applied, no
-   * later one is. The future completes straight after the command is applied here.
+   * later one is. The future completes straight after the command is applied here. One that is too
+   * large, or fails {@link StateMachine#check}, is refused at once, and counts as not submitted.
    */
   CompletableFuture<Outcome<R>> submit(byte[] command);
+
+  /**
+   * Submits the parts of one change, and says whether all were applied. None is applied without
+   * those before it.
+   */
+  default CompletableFuture<Boolean> submitInOrder(List<byte[]> commands) {
+    CompletableFuture<Boolean> applied = CompletableFuture.completedFuture(true);
+    for (byte[] command : commands) {
+      if (applied.getNow(true)) {
+        applied = submit(command).thenApply(Outcome.Applied.class::isInstance);
+      }
+    }
+    return applied;
+  }
+
+  /** Why a replica with this machine does not take the command, if it does not. */
+  static <R> Optional<Outcome.Refused<R>> refusalOf(byte[] command, StateMachine<R> machine) {
+    try {
+      InvalidException.require(command.length <= MAX_COMMAND_BYTES, "it is over the size limit");
+      machine.check(command);
+      return Optional.empty();
+    } catch (InvalidException unfit) {
+      return Optional.of(new Outcome.Refused<>(String.valueOf(unfit.getMessage())));
+    }
+  }
 
   /**
    * Completes with true once the local machine holds every command that was committed before this

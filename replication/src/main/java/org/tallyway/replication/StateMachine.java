@@ -30,6 +30,12 @@ public interface StateMachine<R> extends AutoCloseable {
     return CompletableFuture.completedFuture(null);
   }
 
+  /**
+   * Throws an {@code InvalidException} unless {@link #apply} can read the command. The leader asks
+   * before it appends one, since a command that halts it would halt every replica, at every start.
+   */
+  default void check(byte[] command) {}
+
   /** Applies a committed command. Indexes rise, with gaps. Must not block or change the array. */
   R apply(long index, byte[] command);
 

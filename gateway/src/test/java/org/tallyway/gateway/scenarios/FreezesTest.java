@@ -73,6 +73,21 @@ class FreezesTest {
     assertThat(keyed.executions()).isOne();
   }
 
+  @Test
+  void aFreezeTakesEffectHoweverManyWereLiftedBeforeIt() {
+    // Each stands for 2,000 lifted ones.
+    Freezes lifted =
+        IntStream.range(0, 45)
+            .mapToObj(i -> Freezes.of(new Freeze("old-" + i, "", "x".repeat(100_000), "", 1, 2)))
+            .reduce(Freezes.NONE, Freezes::with);
+    CompletableFuture<FreezeOrder.Answer> inherited =
+        side.on(0, (core, done) -> core.freezes().relay(lifted, "", done));
+
+    assertThat(side.clock.await(inherited).everywhere()).isTrue();
+    assertThat(relay(FREEZE).everywhere()).isTrue();
+    assertThat(side.pay(1, side.issue(Kind.PAY, "bank-0"))).isEqualTo("retry bank_down");
+  }
+
   private FreezeOrder.Answer relay(Freeze freeze) {
     CompletableFuture<FreezeOrder.Answer> answer =
         side.on(0, (core, done) -> core.freezes().relay(Freezes.of(freeze), freeze.id(), done));

@@ -86,6 +86,7 @@ final class PaymentSide {
   final SimulatedLoop outside = clock.newLoop();
   final RandomGenerator random;
   final SimulatedNetwork network;
+  final Rpc watch;
   final Stage stage;
   final RecentRejections rejections = new RecentRejections();
   final Map<String, BankLine> lines = new TreeMap<>();
@@ -127,7 +128,7 @@ final class PaymentSide {
     BOARD.forEach(this::confirmEveryFounding);
     IntStream.range(0, SHARDS).forEach(this::startShard);
     IntStream.range(0, GATEWAYS).forEach(this::startGateway);
-    Rpc watch = network.attach("watch", Role.WATCH);
+    watch = network.attach("watch", Role.WATCH);
     audit = new ClaimAudit(outside, new LedgerClient(watch, outside, replicaNames));
     var witnesses = new Witness.World(outside, watch, new MemoryDirectory()::open, outside);
     for (int shard = 0; shard < SHARDS; shard++) {

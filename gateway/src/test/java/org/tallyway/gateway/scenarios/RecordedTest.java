@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,10 @@ import org.tallyway.gateway.doubt.FactFeed;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.ledgerapi.LedgerApi;
+import org.tallyway.ledgerapi.LedgerClient;
+import org.tallyway.ledgerapi.LedgerMethods;
+import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -27,6 +32,7 @@ import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.RpcResult;
 import org.tallyway.spend.Fact;
 
 /** Holds, releases and claw-backs at a bank that carries only payments. */
@@ -77,6 +83,36 @@ class RecordedTest {
     Optional<FactPage> page =
         ask(done -> FactFeed.read(side.clock.newLoop(), ledger, 0, "", true, done));
     assertThat(page.orElseThrow().facts()).map(Fact::kind).containsExactly(Fact.Kind.RECORDED);
+  }
+
+  @Test
+  void aWatchHearsOfItOnlyByTheCallThatOlderWatchesLack() {
+    Receipt receipt = issue(Kind.HOLD, null);
+    side.sealAndAudit();
+    side.pay(0, receipt);
+    SlotId slot = SlotId.of(receipt.publicPart());
+    String leader = PaymentSide.replica(ledger.shardOf(slot), 0);
+    List<OutcomeQuery> queries = List.of(new OutcomeQuery(slot, Optional.empty()));
+
+    Map.of(LedgerMethods.REPORTS, LedgerWire.REPORTS, LedgerMethods.OUTCOMES, LedgerWire.OUTCOMES)
+        .forEach(
+            (method, format) -> {
+              RpcResult answer =
+                  ask(
+                      done ->
+                          side.watch
+                              .connect(leader, side.outside)
+                              .call(
+                                  method,
+                                  LedgerWire.OUTCOME_QUERIES.encode(queries),
+                                  Duration.ofSeconds(1),
+                                  done));
+              assertThat(format.decode(((RpcResult.Reply) answer).body()))
+                  .containsExactly(PaymentReport.UNKNOWN);
+            });
+    var ofThisRelease = new LedgerClient(side.watch, side.outside, List.of(List.of(leader)));
+    Optional<List<PaymentReport>> reports = ask(done -> ofThisRelease.outcomes(0, queries, done));
+    assertThat(reports).contains(List.of(PaymentReport.of(PaymentOutcome.RECORDED)));
   }
 
   @Test

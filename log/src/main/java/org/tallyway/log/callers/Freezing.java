@@ -126,6 +126,11 @@ final class Freezing {
           409,
           "conflict",
           "This caller has " + MAX_STANDING + " freezes standing, so nothing more is frozen.");
+    } else if (before.find(id).isEmpty() && before.settings().isFull(Freezes.PREFIX)) {
+      throw new Problem(
+          409,
+          "conflict",
+          "The log remembers every freeze, and has no room for another. To stop money, stop the gateways.");
     }
     Freeze freeze =
         before

@@ -19,7 +19,7 @@ import org.tallyway.runtime.store.Settings;
 
 /** Says whose a token is. The settings hold each under its secret's hash. Any thread may ask. */
 final class NamedCallers {
-  private static final String PREFIX = "token/";
+  static final String PREFIX = "token/";
   private static final long CREATED = 1;
 
   /** The higher version, so that a revocation wins every merge. */

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.control.LogControls;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
-import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Terms;
 import org.tallyway.protocol.genesis.Genesis;
@@ -23,7 +22,6 @@ import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.flow.Countdown;
@@ -292,8 +290,8 @@ public final class SettingsExchange {
                           ours.covers(next)
                               ? lane.replica().awaitCurrent()
                               : lane.replica()
-                                  .submit(new Command.Agree(Terms.NONE.with(next)).toBytes())
-                                  .thenApply(Outcome.Applied.class::isInstance);
+                                  .submitInOrder(
+                                      Terms.NONE.with(next).commandsFrom(Terms.NONE.with(ours)));
                       current.thenAccept(is -> answer(request, is));
                     }));
   }

@@ -116,6 +116,9 @@ record TokenRoutes(
           409, "conflict", "A valid token has that name. Revoke it, or choose another name.");
     } else if (valid.size() >= MAX_VALID) {
       throw new Problem(409, "conflict", "There are " + MAX_VALID + " valid tokens. Revoke some.");
+    } else if (settings.known().isFull(NamedCallers.PREFIX)) {
+      throw new Problem(
+          409, "conflict", "The log remembers every token, and has no room for another.");
     }
     return false;
   }

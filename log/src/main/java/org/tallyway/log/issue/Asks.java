@@ -117,7 +117,7 @@ final class Asks {
                     asking ->
                         switch (outcome) {
                           case Outcome.Applied<?> _ -> asking.recorded();
-                          case Outcome.NotLeader<?> _ ->
+                          case Outcome.NotLeader<?> _, Outcome.Refused<?> _ ->
                               NoReceiptResults.noLeader(asking.ticket().id());
                           case Outcome.Unknown<?> _ ->
                               NoReceiptResults.leaderChanged(asking.ticket().id());

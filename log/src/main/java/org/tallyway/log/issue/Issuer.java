@@ -367,7 +367,8 @@ public final class Issuer {
   private void ended(List<Ticket> tickets, Outcome<List<Fate>> outcome) {
     switch (outcome) {
       case Outcome.Applied<List<Fate>>(var fates) -> applied(tickets, fates);
-      case Outcome.NotLeader<List<Fate>> _ -> finish(tickets, NoReceiptResults::noLeader);
+      case Outcome.NotLeader<List<Fate>> _, Outcome.Refused<List<Fate>> _ ->
+          finish(tickets, NoReceiptResults::noLeader);
       case Outcome.Unknown<List<Fate>> _ -> finish(tickets, NoReceiptResults::leaderChanged);
     }
   }

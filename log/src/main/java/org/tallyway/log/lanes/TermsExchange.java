@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.tallyway.log.state.BankTerms;
 import org.tallyway.log.state.Banks;
-import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Operator;
@@ -214,8 +213,9 @@ public final class TermsExchange {
     if (ours.covers(next)) {
       answer(request);
     } else {
-      byte[] command = new Command.Agree(next).toBytes();
-      replicaLoop.execute(() -> lane.replica().submit(command).thenRun(() -> answer(request)));
+      List<byte[]> commands = next.commandsFrom(ours);
+      replicaLoop.execute(
+          () -> lane.replica().submitInOrder(commands).thenRun(() -> answer(request)));
     }
   }
 

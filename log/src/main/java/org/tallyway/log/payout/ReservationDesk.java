@@ -21,6 +21,7 @@ import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Lots;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
@@ -35,6 +36,10 @@ import org.tallyway.runtime.rpc.RpcRequest;
  */
 final class ReservationDesk {
   static final RpcMethod RESERVE = RpcMethod.of("log.reservations", Role.LOG);
+
+  /** The answer gives each order's whole list, of up to 200 kB there, and must fit one message. */
+  static final int ORDERS_IN_CALL = 128;
+
   private static final int ORDERS_IN_LOT = 1024;
 
   private record Asked(RpcRequest request, List<ReservationOrder> orders) {}
@@ -133,8 +138,11 @@ final class ReservationDesk {
     if (changed.isEmpty()) {
       return completedFuture(after);
     }
-    return notes
-        .submit(new Command.Reserve(List.copyOf(changed.values())))
+    // Each key has its own version, so no command depends on another.
+    return Questions.all(
+            Lots.of(changed.values()).stream()
+                .map(lot -> notes.submit(new Command.Reserve(lot)))
+                .toList())
         .thenCompose(_ -> read(List.copyOf(changed.keySet())))
         .thenApply(
             written ->

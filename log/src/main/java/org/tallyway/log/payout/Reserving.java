@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.log.ref.Link;
@@ -153,7 +154,11 @@ final class Reserving {
                 Collectors.groupingBy(
                     source -> source.key.lane(), TreeMap::new, Collectors.toList()));
     return Questions.all(
-        byLane.entrySet().stream().map(lane -> order(lane.getKey(), lane.getValue())).toList());
+        byLane.values().stream()
+            .flatMap(
+                own -> own.stream().gather(Gatherers.windowFixed(ReservationDesk.ORDERS_IN_CALL)))
+            .map(own -> order(own.getFirst().key.lane(), own))
+            .toList());
   }
 
   private CompletableFuture<Boolean> order(int lane, List<Source> own) {

@@ -24,6 +24,7 @@ import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Lots;
 import org.tallyway.replication.Outcome;
 
 /**
@@ -128,7 +129,10 @@ record PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers hel
                               placed.stream()
                                   .map(batch -> runOf(batch, entries, firstSlot))
                                   .toList();
-                          return submitAll(List.of(new Command.Restore(runs).toBytes()));
+                          return submitAll(
+                              Lots.of(runs).stream()
+                                  .map(lot -> new Command.Restore(lot).toBytes())
+                                  .toList());
                         }));
   }
 

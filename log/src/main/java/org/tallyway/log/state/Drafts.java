@@ -2,6 +2,7 @@ package org.tallyway.log.state;
 
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.RandomAccess;
 import org.tallyway.log.ids.IdKey;
@@ -20,8 +21,12 @@ final class Drafts extends AbstractList<Draft> implements RandomAccess {
   private final int[] starts;
   private final List<IdKey> ids;
   private final List<Hash> tags;
+  private final BitSet overlong = new BitSet();
 
-  /** Passes over a list of drafts, and refuses what {@link Draft#decode} would. */
+  /**
+   * Passes over a list of drafts, and refuses what {@link Draft#decode} would, but for {@link
+   * #isOverlong}.
+   */
   Drafts(Decoder in) {
     command = in;
     starts = new int[in.number(in.remaining() / CIPHERTEXT_AT)];
@@ -32,7 +37,9 @@ final class Drafts extends AbstractList<Draft> implements RandomAccess {
       ids.add(IdKey.decode(in));
       tags.add(Hash.decode(in));
       in.skip(CIPHERTEXT_AT - COMMITMENT_AT);
-      in.skip(in.number(Body.MAX_CIPHERTEXT_BYTES));
+      int bytes = in.number(in.remaining());
+      overlong.set(row, bytes > Body.MAX_CIPHERTEXT_BYTES);
+      in.skip(bytes);
     }
   }
 
@@ -47,6 +54,13 @@ final class Drafts extends AbstractList<Draft> implements RandomAccess {
 
   List<Hash> tags() {
     return tags;
+  }
+
+  /**
+   * Release 0.3.0 logged bodies that no receipt can hold. No replica gave one a slot, and none may.
+   */
+  boolean isOverlong(int row) {
+    return overlong.get(row);
   }
 
   Hash commitment(int row) {

@@ -230,6 +230,11 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         });
   }
 
+  @Override
+  public void check(byte[] bytes) {
+    var _ = parse(bytes);
+  }
+
   private Command parse(byte[] bytes) {
     if (lastParsed == null || !Arrays.equals(lastParsed.bytes(), bytes)) {
       lastParsed = new Parsed(bytes, Decoder.parse(bytes, Command::decode));
@@ -381,7 +386,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     var batch = new LeafBatch(window, run.leaves());
     for (int row = fates.size(); row < drafts.size() && nextSlot < batchEnd; row++) {
       IdKey id = drafts.ids().get(row);
-      if (cession.heirOf(id).isEmpty()
+      if (!drafts.isOverlong(row)
+          && cession.heirOf(id).isEmpty()
           && (handlings.isEmpty() || !terms.hasRetired(handlings.get(row).bank()))
           && (amounts.isEmpty() || clearing.admits(handlings.get(row), amounts.get(row)))
           && ids.claim(id, nextSlot, command.absentBelow())) {

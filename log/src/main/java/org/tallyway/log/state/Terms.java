@@ -1,9 +1,11 @@
 package org.tallyway.log.state;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.tallyway.objects.StorePlan;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -117,6 +119,19 @@ public final class Terms implements Wire {
       merged = merged.with(bank.getKey(), bank.getValue());
     }
     return merged;
+  }
+
+  /**
+   * The commands that bring a lane with those terms up to these. The banks come last, since the
+   * lane takes decisions once it has them.
+   */
+  public List<byte[]> commandsFrom(Terms before) {
+    List<Settings> news = settings.newsTo(before.settings);
+    return Stream.concat(
+            news.stream().limit(news.size() - 1L).map(NONE::with),
+            Stream.of(new Terms(banks, stores, news.getLast())))
+        .map(part -> new Command.Agree(part).toBytes())
+        .toList();
   }
 
   /** Whether the others have nothing newer. */

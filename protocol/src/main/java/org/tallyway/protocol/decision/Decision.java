@@ -49,7 +49,18 @@ public record Decision(
 
   private static final String CURRENCY_RULE = "currency must be an ISO 4217 code, such as EUR";
 
-  public Decision {
+  public Decision(
+      String id,
+      String worker,
+      Kind kind,
+      long amountMinor,
+      String currency,
+      String bank,
+      String account,
+      @Nullable String reason,
+      @Nullable String payeeName,
+      @Nullable String ref,
+      Details details) {
     checkId(id);
     checkName("worker", worker, MAX_ID_BYTES);
     checkName("bank", bank, MAX_BANK_BYTES);
@@ -61,6 +72,22 @@ public record Decision(
     checkText("reason", reason, MAX_REASON_BYTES);
     checkText("payee_name", payeeName, MAX_PAYEE_BYTES);
     checkOptionalName("ref", ref, MAX_ID_BYTES);
+    this.id = id;
+    this.worker = worker;
+    this.kind = kind;
+    this.amountMinor = amountMinor;
+    this.currency = currency;
+    this.bank = bank;
+    this.account = account;
+    this.reason = reason;
+    this.payeeName = payeeName;
+    this.ref = ref;
+    this.details = details;
+    int excess = version() == VERSION ? 0 : toBytes().length - MAX_BYTES;
+    if (excess > 0) {
+      throw new InvalidException(
+          "the decision's fields are %s bytes too long together; shorten reason".formatted(excess));
+    }
   }
 
   /** With the fields and the accounts of version 1. */
@@ -119,16 +146,8 @@ public record Decision(
 
   /** The same decision with these details. Refuses one that is then too long for the log. */
   public Decision with(Details given) {
-    var whole =
-        new Decision(
-            id, worker, kind, amountMinor, currency, bank, account, reason, payeeName, ref, given);
-    int bytes = whole.toBytes().length;
-    if (bytes > MAX_BYTES) {
-      throw new InvalidException(
-          "the decision's fields are %s bytes too long together; shorten reason"
-              .formatted(bytes - MAX_BYTES));
-    }
-    return whole;
+    return new Decision(
+        id, worker, kind, amountMinor, currency, bank, account, reason, payeeName, ref, given);
   }
 
   /** Whether it names another decision, by {@code ref} or {@code replaces}. */

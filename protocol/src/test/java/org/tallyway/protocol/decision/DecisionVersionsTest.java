@@ -14,6 +14,26 @@ class DecisionVersionsTest {
   private final Passbook passbook = new Passbook(new Hash(1, 2, 3, 4));
 
   @Test
+  void aLongAccountAloneCanMakeADecisionTooLong() {
+    String name = "a".repeat(128);
+
+    assertThatThrownBy(
+            () ->
+                Decision.of(
+                    name,
+                    name,
+                    Kind.PAY,
+                    1,
+                    "EUR",
+                    "bank-3",
+                    name,
+                    "r".repeat(512),
+                    "n".repeat(140),
+                    name))
+        .hasMessageContaining("too long together");
+  }
+
+  @Test
   void onlyADecisionThatUsesSomethingNewTakesTheSecondVersion() {
     for (int i = 0; i < 2000; i++) {
       Decision decision = anyDecision();

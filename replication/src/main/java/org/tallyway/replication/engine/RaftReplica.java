@@ -45,6 +45,8 @@ import org.tallyway.runtime.store.BackupSnapshot;
  * followed by {@link #settle}, which draws the consequences for all the others in a fixed order.
  */
 public final class RaftReplica<R> implements Replica<R> {
+  private static final System.Logger LOG = System.getLogger(RaftReplica.class.getName());
+
   private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
 
   /** The nonce of a question to the leader on which no read waits. */
@@ -167,10 +169,21 @@ public final class RaftReplica<R> implements Replica<R> {
 
   @Override
   public CompletableFuture<Outcome<R>> submit(byte[] command) {
-    Halt.check(command.length <= MAX_COMMAND_BYTES, "a command is over the size limit");
-    if (leadership == null || !standing.leading() || handOver != null || !leadership.hasRoom()) {
+    StateMachine<R> machine = applier.machine().orElse(null);
+    if (machine == null
+        || leadership == null
+        || !standing.leading()
+        || handOver != null
+        || !leadership.hasRoom()) {
       return CompletableFuture.completedFuture(
           new Outcome.NotLeader<>(leader().filter(name -> !name.equals(seat.name()))));
+    }
+    Optional<Outcome.Refused<R>> refusal = Replica.refusalOf(command, machine);
+    if (refusal.isPresent()) {
+      LOG.log(
+          Level.ERROR,
+          "A command was refused, and nothing of it is logged: " + refusal.get().why());
+      return CompletableFuture.completedFuture(refusal.get());
     }
     placement.noteCommand(command.length);
     return submissions.add(leadership.propose(new Payload.Command(command)));

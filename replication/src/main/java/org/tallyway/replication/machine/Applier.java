@@ -151,6 +151,11 @@ public final class Applier<R> {
         && applied >= log.outline().base().lastCommand();
   }
 
+  /** Empty while it is being opened or replaced. */
+  public Optional<StateMachine<R>> machine() {
+    return Optional.ofNullable(machine);
+  }
+
   /** The index through which the log is in the machine. */
   public long applied() {
     return applied;

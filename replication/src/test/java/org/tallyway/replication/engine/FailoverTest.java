@@ -9,11 +9,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.Outcome;
+import org.tallyway.replication.Replica;
 import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
+import org.tallyway.replication.rig.Tape;
 import org.tallyway.replication.rig.Worlds;
 
 class FailoverTest {
+  @Test
+  void aCommandThatIsTooLargeIsRefusedAndItsLeaderGoesOn() {
+    Rig group = Rig.running(3, 1);
+    var first = group.awaitLeader();
+
+    assertThat(
+            group.clock.await(first.replica.submit(Tape.command(1, Replica.MAX_COMMAND_BYTES + 1))))
+        .isInstanceOf(Outcome.Refused.class);
+    assertThat(group.clock.await(first.replica.submit(Tape.command(2, Replica.MAX_COMMAND_BYTES))))
+        .isInstanceOf(Outcome.Applied.class);
+  }
+
   @Test
   void aFollowerThatHearsItsLeaderButCannotReachItIsOutOfTouchAndNoOtherNodeIs() {
     Rig rig = Rig.running(5, 1);

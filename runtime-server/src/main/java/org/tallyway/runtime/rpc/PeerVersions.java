@@ -20,7 +20,7 @@ final class PeerVersions {
   static final int FIRST = 1;
 
   /** Raise it in each release that changes a call among the log, the ledger and the gateways. */
-  static final int NEWEST = 3;
+  static final int NEWEST = 4;
 
   private static final System.Logger LOG = System.getLogger(PeerVersions.class.getName());
   private static final Set<Role> UPGRADED_TOGETHER = Set.of(Role.LOG, Role.LEDGER, Role.GATEWAY);

@@ -1,5 +1,6 @@
 package org.tallyway.runtime.store;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Lots;
 import org.tallyway.protocol.wire.Wire;
 
 /**
@@ -24,6 +26,9 @@ public final class Settings implements Wire {
   public static final Settings NONE = new Settings(new TreeMap<>(), 0);
 
   private static final int MAX_KEY_BYTES = 256;
+
+  /** Tokens and freezes pile up, and nodes compare them all several times a second. */
+  private static final int MAX_BYTES_OF_KIND = 4 << 20;
 
   private record Entry(long version, Bytes value) {
     Entry orNewer(Entry other) {
@@ -61,8 +66,33 @@ public final class Settings implements Wire {
   @Override
   public void encode(Encoder out) {
     out.number(entries.size());
-    entries.forEach((key, entry) -> out.text(key).number(entry.version()).bytes(entry.value()));
+    entries.entrySet().forEach(each -> write(out, each));
     out.number(groups);
+  }
+
+  private static void write(Encoder out, Map.Entry<String, Entry> each) {
+    out.text(each.getKey()).number(each.getValue().version()).bytes(each.getValue().value());
+  }
+
+  /**
+   * What the others lack of these, in one or more parts that each fit a command. Only the last has
+   * the {@link #groups}, by which a new group knows that it has all.
+   */
+  public List<Settings> newsTo(Settings others) {
+    var news = entries.entrySet().stream().filter(each -> !others.covers(each)).toList();
+    List<Settings> parts = new ArrayList<>();
+    for (var lot : Lots.of(news, Settings::write)) {
+      var some = new TreeMap<String, Entry>();
+      lot.forEach(each -> some.put(each.getKey(), each.getValue()));
+      parts.add(new Settings(some, 0));
+    }
+    parts.add((parts.isEmpty() ? NONE : parts.removeLast()).withGroups(groups));
+    return parts;
+  }
+
+  /** Whether no further key may start so. Those that there are can still be changed. */
+  public boolean isFull(String prefix) {
+    return under(prefix).toBytes().length >= MAX_BYTES_OF_KIND;
   }
 
   public Optional<Bytes> get(String key) {
@@ -121,12 +151,16 @@ public final class Settings implements Wire {
   /** Whether the others have nothing newer. */
   public boolean covers(Settings others) {
     for (var theirs : others.entries.entrySet()) {
-      Entry own = entries.get(theirs.getKey());
-      if (own == null || !own.orNewer(theirs.getValue()).equals(own)) {
+      if (!covers(theirs)) {
         return false;
       }
     }
     return groups >= others.groups;
+  }
+
+  private boolean covers(Map.Entry<String, Entry> theirs) {
+    Entry own = entries.get(theirs.getKey());
+    return own != null && own.orNewer(theirs.getValue()).equals(own);
   }
 
   @Override

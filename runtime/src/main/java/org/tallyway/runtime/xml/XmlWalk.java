@@ -45,6 +45,9 @@ public final class XmlWalk implements AutoCloseable {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
+    // These count each &amp; too. With no DOCTYPE, no reference makes a text longer.
+    factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
+    factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
     in = parsing(() -> factory.createXMLStreamReader(bytes));
   }
 

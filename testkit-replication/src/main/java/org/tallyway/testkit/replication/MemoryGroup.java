@@ -126,6 +126,12 @@ public final class MemoryGroup {
     flawsAllowed = true;
   }
 
+  /** Commits a command unchecked, as the leader of an older release could. */
+  public void append(byte[] command) {
+    log.add(command);
+    loop.execute(() -> List.copyOf(seats.values()).forEach(Seat::catchUp));
+  }
+
   /** Leaves the group without a leader. */
   public void depose() {
     leader = null;
@@ -220,6 +226,10 @@ public final class MemoryGroup {
         refusing &= !leading;
         return CompletableFuture.completedFuture(new Outcome.NotLeader<>(leader()));
       }
+      Optional<Outcome.Refused<R>> refusal = Replica.refusalOf(command, machine);
+      if (refusal.isPresent()) {
+        return CompletableFuture.completedFuture(refusal.get());
+      }
       var future = new CompletableFuture<Outcome<R>>();
       if (stalled) {
         uncommitted.add(() -> commit(command, future));
@@ -231,9 +241,8 @@ public final class MemoryGroup {
     }
 
     private void commit(byte[] command, CompletableFuture<Outcome<R>> future) {
-      log.add(command);
-      waiting.put((long) log.size(), future);
-      loop.execute(() -> List.copyOf(seats.values()).forEach(Seat::catchUp));
+      waiting.put(log.size() + 1L, future);
+      append(command);
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.ledgerapi.Departure;
+import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * Hands each file in {@code ready} to a transport once, however often the directory is restored or
@@ -123,7 +124,14 @@ final class Fetching {
           messageId, file, "is damaged, and is not handed over. Check the disk, and delete it.");
       return Optional.empty();
     }
-    List<Attempt> attempts = TransferFile.read(xml).stream().map(Credit::attempt).toList();
+    List<Attempt> attempts;
+    try {
+      attempts = TransferFile.read(xml).stream().map(Credit::attempt).toList();
+    } catch (InvalidException malformed) {
+      stuck.add(
+          messageId, file, "is not handed over, since " + malformed.getMessage() + "." + BY_HAND);
+      return Optional.empty();
+    }
     Map<Attempt, String> names = register.namesIfFree(attempts);
     if (!names.keySet().containsAll(attempts)) {
       return Optional.of(SILENCE);

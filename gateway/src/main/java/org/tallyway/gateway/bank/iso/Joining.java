@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.iso.Waiting.Part;
 import org.tallyway.ledgerapi.Departure;
+import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * Sends some waiting parts as one file. That takes a sync for each, so it is done a little at a
@@ -158,6 +159,8 @@ final class Joining {
       return List.of();
     } catch (IOException failure) {
       why = unreadable(failure);
+    } catch (InvalidException malformed) {
+      why = "is not sent, since " + malformed.getMessage() + ". " + ADVICE;
     }
     tools.stuck().add(part.messageId(), part.file(), why);
     return List.of();

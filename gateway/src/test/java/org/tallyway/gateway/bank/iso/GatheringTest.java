@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.store.FileTrees;
@@ -146,6 +147,25 @@ class GatheringTest {
     Files.writeString(part, Files.readString(part).replace("1.25", "9.25"));
     handOver(first, 0, 1, 0);
     second.sendWhatIsDue(at(1), () -> true);
+    assertSentOnce(1);
+    assertThat(part).exists();
+  }
+
+  @Test
+  void aPartThatCannotBeParsedHoldsUpNoOther() throws IOException {
+    handOver(first, 1, 2, 0);
+    Path part = list(Gathering.FOLDER).getFirst();
+
+    Files.writeString(part, "<Document>");
+    try (Stream<Path> files = Files.walk(directory)) {
+      Path checksum = files.filter(file -> file.endsWith("checksum")).findAny().orElseThrow();
+      Files.delete(checksum);
+      Marks.prepare(checksum, Sha256.of(Files.readAllBytes(part)).hex());
+    }
+    handOver(first, 0, 1, 0);
+
+    second.sendWhatIsDue(at(1), () -> true);
+
     assertSentOnce(1);
     assertThat(part).exists();
   }

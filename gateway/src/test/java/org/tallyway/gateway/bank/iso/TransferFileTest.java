@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,18 @@ class TransferFileTest {
   private static final String IBAN = "DE89370400440532013000";
   private static final DebtorAddress ADDRESS =
       new DebtorAddress("Hohe Straße 1", "50667", "Köln", "DE");
+
+  @Test
+  void aFileWithAnyNumberOfEscapedCharactersIsReadBack() {
+    var debtor = new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, false, false);
+    String name = "A" + "&<>".repeat(46);
+    Decision decision = Decision.of("id", "w", Kind.PAY, 1, "EUR", "b", IBAN, null, name, null);
+    Credit credit = Credit.of(new Transfer(new Attempt("TW000000-0-1", 1), decision));
+
+    byte[] file = TransferFile.write("1", Instant.EPOCH, debtor, Collections.nCopies(1000, credit));
+
+    assertThat(TransferFile.read(file)).hasSize(1000).map(Credit::name).containsOnly(name);
+  }
 
   @Test
   void aSepaNameHasSeventyCharactersInAnyAlphabet() {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
@@ -53,6 +54,8 @@ import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.gateway.bank.stripe.StripeAccount;
 import org.tallyway.gateway.bank.stripe.StripeLimits;
 import org.tallyway.gateway.bank.stripe.StripeProvider;
+import org.tallyway.gateway.doubt.AmountCheck;
+import org.tallyway.gateway.doubt.CheckedParts;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.protocol.board.Status;
@@ -127,6 +130,8 @@ final class BankAdapters {
   private final Supplier<OptionalLong> boardUtcMillis;
   private final Map<String, FileExchange> exchanges = new HashMap<>();
   private final Map<String, FileBank> fileBanks = new ConcurrentHashMap<>();
+  private final Map<String, BankNews> newsByBank = new HashMap<>();
+  private final CompletableFuture<AmountCheck> amounts = new CompletableFuture<>();
   private final NodeContext context;
   private final Map<Path, Supplier<Tokens>> tokenFiles = new HashMap<>();
 
@@ -187,8 +192,22 @@ final class BankAdapters {
   }
 
   private BankNews newsOf(BankSettings bank) {
-    return new NewsToLedger(
-        bank.name(), context.loop(), ledger, context.trust().genesis(), rejections);
+    return newsByBank.computeIfAbsent(
+        bank.name(),
+        name -> {
+          var checked =
+              new CheckedParts(
+                  new NewsToLedger(
+                      name, context.loop(), ledger, context.trust().genesis(), rejections),
+                  amounts);
+          context.reportConcerns(checked::concerns);
+          return checked;
+        });
+  }
+
+  /** No part of a payment is recorded as returned until this is called. */
+  void checkAmountsBy(AmountCheck check) {
+    amounts.complete(check);
   }
 
   private Factory factoryOf(BankSettings bank) {

@@ -19,6 +19,7 @@ import org.tallyway.client.watch.WatchApi;
 import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.board.BoardFollower;
 import org.tallyway.gateway.board.VouchFeed;
+import org.tallyway.gateway.doubt.AmountCheck;
 import org.tallyway.gateway.doubt.LogKeys;
 import org.tallyway.gateway.pay.OwnSends;
 import org.tallyway.gateway.pay.PaymentsUnderWay;
@@ -133,6 +134,8 @@ public final class GatewayNode implements RunningNode {
       cores.put(loop, Gateway.of(world(loop, banks), paymentsUnderWay, rejections, sends));
     }
     Gateway first = cores.values().iterator().next();
+    LogKeys logKeys = logKeys();
+    adapters.checkAmountsBy(new AmountCheck(first.world(), logKeys));
     LogProbe log = LogProbe.overHttp(nodesClient(context.loop()), context::trust);
     context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size(), log));
     addGauges();
@@ -142,7 +145,7 @@ public final class GatewayNode implements RunningNode {
         () -> paymentsUnderWay.size() < BUSY_IN_HAND,
         standby -> standby.practise(BatchRoute.practice(new WarmUp(config.trust().genesis()))));
     List<Loop> all = List.copyOf(cores.keySet());
-    var paying = new GatewayRoutes(cores, all.subList(fronts, loops), logKeys(), context.metrics());
+    var paying = new GatewayRoutes(cores, all.subList(fronts, loops), logKeys, context.metrics());
     context.serveHttp(
         Token.GATEWAY,
         this::health,

@@ -53,7 +53,7 @@ public record NewsToLedger(
    * The bank's account may also serve others, whose references are not this deployment's, or only
    * contain one that is.
    */
-  private Optional<SlotId> slotOf(String reference) {
+  public Optional<SlotId> slotOf(String reference) {
     return Reference.findIn(reference, genesis)
         .filter(named -> named.format(genesis).equalsIgnoreCase(reference.strip()))
         .filter(named -> named.lane() < Genesis.MAX_LANES && named.slot() <= Decoder.MAX_NUMBER)

@@ -29,6 +29,11 @@ public record AmountCheck(World world, LogKeys keys) {
                             given -> judge(entry.get(), given, paidMinor), world.loop()));
   }
 
+  /** Whether an objection is to the amount itself, so that asking again cannot help. */
+  static boolean isMismatch(Problem objection) {
+    return objection.status() == 400;
+  }
+
   private Optional<Problem> judge(Entry entry, Optional<LockedKeys> given, long paidMinor) {
     if (given.isEmpty()) {
       return unreadable();

@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.client.log.LockedKeys;
 import org.tallyway.gateway.GatewayRoutes;
+import org.tallyway.gateway.bank.NewsToLedger;
+import org.tallyway.gateway.bank.RecentRejections;
+import org.tallyway.gateway.doubt.AmountCheck;
+import org.tallyway.gateway.doubt.CheckedParts;
 import org.tallyway.gateway.doubt.LogKeys;
+import org.tallyway.gateway.pay.World;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.BankKey;
@@ -30,7 +38,7 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.testkit.SimulatedHttp;
 
-/** Recording over HTTP that a part of a payment of 100 came back. */
+/** Recording that a part of a payment of 100 came back. */
 class PartsTest {
   private static final List<String> LOG = List.of("log-0", "log-1");
 
@@ -39,6 +47,7 @@ class PartsTest {
   private final Map<String, List<Hash>> keys = new HashMap<>();
   private final Receipt receipt = side.issue(Kind.PAY, "bank-0");
   private final SlotId slot = SlotId.of(receipt.publicPart());
+  private final LogKeys logKeys;
 
   PartsTest() {
     for (String node : LOG) {
@@ -51,7 +60,7 @@ class PartsTest {
                       Response.json(
                           new LockedKeys(keys.getOrDefault(node, List.of()))::writeFields)));
     }
-    var logKeys =
+    logKeys =
         new LogKeys(
             http.client("gateway", side.loopOf(0)),
             _ -> LOG.stream().map(node -> URI.create("http://" + node)).toList(),
@@ -101,6 +110,36 @@ class PartsTest {
   @Test
   void aSlotThatWasNotPaidNeedsNoAmount() {
     assertThat(report(part(slot.next(), 5, 5)).outcome()).isEqualTo(PaymentOutcome.NOT_SENT);
+  }
+
+  @Test
+  void aBanksPartOfAnotherAmountIsNamedUntilTheRightOneIsRecorded() {
+    lockWith(side.stage.bankKey);
+    side.sealAndAudit();
+    World world = side.gateway(0).world();
+    var news =
+        new CheckedParts(
+            new NewsToLedger(
+                "bank-0", world.loop(), world.ledger(), world.genesis(), new RecentRejections()),
+            CompletableFuture.completedFuture(new AmountCheck(world, logKeys)));
+    String reference = slot.reference(world.genesis());
+    List<Long> heard = new ArrayList<>();
+    LongConsumer tellOfHalf =
+        paidMinor -> {
+          var part = new Return.Part(Return.Source.BANK, "total", 50, paidMinor);
+          news.returned(reference, part, "", () -> heard.add(paidMinor));
+          side.runFor(Duration.ofSeconds(2));
+        };
+
+    tellOfHalf.accept(50);
+    assertThat(heard).isEmpty();
+    assertThat(news.concerns()).singleElement().asString().contains(reference);
+
+    tellOfHalf.accept(100);
+    tellOfHalf.accept(50);
+    assertThat(heard).containsExactly(100L, 50L);
+    assertThat(news.concerns()).isEmpty();
+    assertThat(report(part(slot, 1, 100))).isEqualTo(PaymentReport.of(PaymentOutcome.PAID, 50, ""));
   }
 
   private void lockWith(BankKey key) {

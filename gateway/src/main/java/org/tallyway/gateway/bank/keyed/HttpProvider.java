@@ -194,10 +194,12 @@ public final class HttpProvider implements Provider {
     };
   }
 
-  private static Word wordIn(JsonValue json) {
+  static Word wordIn(JsonValue json) {
     return switch (json.text("status")) {
       case "executed" -> EXECUTED;
-      case "returned" -> new Word.Returned();
+      // A part counts only from the list of returns, where its amounts are checked.
+      case "returned" ->
+          json.has("returned_minor") || json.has("paid_minor") ? EXECUTED : new Word.Returned();
       case "pending" -> new Word.Pending();
       case "not_seen" -> new Word.NotFound();
       case "no_funds" -> new Word.NoFunds(true);

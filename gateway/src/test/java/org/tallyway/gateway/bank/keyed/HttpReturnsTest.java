@@ -14,6 +14,14 @@ import org.tallyway.runtime.json.JsonException;
 
 class HttpReturnsTest {
   @Test
+  void aLookUpThatGivesAPartIsNoWholeReturn() {
+    String part = "{\"status\": \"returned\", \"returned_minor\": 50}";
+
+    assertThat(HttpProvider.wordIn(Json.parse(part.getBytes(StandardCharsets.UTF_8))))
+        .isEqualTo(new Word.Executed());
+  }
+
+  @Test
   void aListHasWholeReturnsPartsAndCodes() {
     assertThat(
             read(

@@ -132,7 +132,7 @@ public final class BoardCore implements Member {
             this::certified);
     calendar = new SharedCalendar(assemblyWorld, peers.urgent());
     foundings = new FoundingRequests(loop);
-    grace = new RestartGrace(world.genesis(), loop, calendar, () -> store, this::wakeProposer);
+    grace = new RestartGrace(world.genesis(), loop, () -> store, this::wakeProposer);
     world.rpc().serve(BoardCalls.READY.method(), loop, this::takeReady);
     proposer =
         new Proposer(world.genesis(), loop, world.random(), replica, tips, intake, calendar, grace);
@@ -184,6 +184,9 @@ public final class BoardCore implements Member {
       }
       return Optional.of("no recent certificate: 4 board nodes must be in touch");
     }
+    if (grace.holds()) {
+      return Optional.of("finding out whether the board is at work, or waits for the log");
+    }
     return replica.inTouch() ? Optional.empty() : Optional.of(replica.outOfTouch());
   }
 
@@ -234,7 +237,7 @@ public final class BoardCore implements Member {
 
   @Override
   public boolean confirms(Block block) {
-    return !grace.holds() && calendar.admits(block.utcMs()) && foundings.cover(block);
+    return calendar.admits(block.utcMs()) && foundings.cover(block) && grace.admits(block);
   }
 
   @Override
@@ -280,6 +283,7 @@ public final class BoardCore implements Member {
         .execute(
             () -> {
               if (replica.serving()) {
+                grace.certified(tip.head());
                 tips.publish(tip);
                 replica.certified(tip.head());
                 proposer.wake();

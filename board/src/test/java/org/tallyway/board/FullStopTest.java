@@ -1,5 +1,8 @@
 package org.tallyway.board;
 
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.RosterRegister;
+import org.tallyway.client.board.marks.RosterMarks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -34,6 +37,54 @@ class FullStopTest {
     assertThat(timeMs()).isGreaterThan(heldMs + 2_000);
     rig.seal(rig.cast.emptySeal(0, 0));
     assertThat(timeMs()).isLessThan(deadlineMs);
+  }
+
+  @Test
+  void aLaneThatStoppedBeforeTheBoardWasWholeIsNotBack() {
+    pledge();
+    rig.reserve(0);
+    rig.nodes.forEach(RigNode::kill);
+    rig.network.setReachable(
+        (from, to) -> !BoardRig.NAMES.contains(from) || !BoardRig.NAMES.contains(to));
+    rig.nodes.forEach(RigNode::start);
+    rig.clock.runFor(Duration.ofSeconds(2));
+    rig.client.ready(0);
+    rig.clock.runFor(Duration.ofMillis(100));
+
+    rig.silence();
+
+    assertWaitsForLaneZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-300, 300})
+  void wrongClocksDoNotEndTheWait(int seconds) {
+    pledge();
+    rig.reserve(0);
+    rig.nodes.forEach(RigNode::kill);
+    for (RigNode node : rig.nodes) {
+      node.start();
+      node.loop().skewUtc(Duration.ofSeconds(seconds));
+    }
+
+    assertWaitsForLaneZero();
+  }
+
+  /** A lane may need that record before it can elect a leader, and so say that it is back. */
+  @Test
+  void aBoardThatWaitsTellsALaneOfItsLastChangeOfMembers() {
+    pledge();
+    rig.reserve(0);
+    var roster =
+        new RosterMarks(
+            rig.loop, rig.network.attach("log-0-a", Role.LOG), () -> BoardRig.NAMES, Role.LOG, 0);
+    var change = new RosterRegister.Position(3, 40);
+    roster.record(change);
+    rig.clock.runFor(Duration.ofSeconds(2));
+    stopAndStartAll();
+    assertWaitsForLaneZero();
+
+    assertThat(rig.clock.await(roster.read())).contains(change);
   }
 
   @Test
@@ -76,6 +127,15 @@ class FullStopTest {
     rig.clock.runFor(Duration.ofSeconds(3));
 
     assertThat(timeMs()).isGreaterThan(beforeMs + 2_000);
+  }
+
+  private void assertWaitsForLaneZero() {
+    rig.clock.runFor(Duration.ofSeconds(10));
+    long heldMs = timeMs();
+    rig.clock.runFor(Duration.ofSeconds(10));
+    assertThat(timeMs()).isEqualTo(heldMs);
+    assertThat(rig.nodes)
+        .allSatisfy(node -> assertThat(node.core().health().detail()).contains("are back: [0]"));
   }
 
   private void pledge() {

@@ -1,9 +1,11 @@
 package org.tallyway.board.lead;
 
+import org.tallyway.board.assembly.vote.BoardTimeLimit;
+import org.tallyway.board.state.Head;
+import java.util.HashMap;
+import java.util.Map;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,31 +18,33 @@ import org.tallyway.runtime.Loop;
 /**
  * Keeps board time still after a full stop, until each lane with a deadline running says that it is
  * back, so that the order of starting costs no bond. It lasts one demand deadline at most, and ends
- * at once on a node that finds the others at work. On the loop.
+ * on a node that finds the others at work. It reads no wall clock. On the loop.
  */
 public final class RestartGrace {
+  /** A lane repeats its word every 400 ms while the board is silent, unless it has stopped. */
+  private static final long WORD_LIFE_NANOS = Duration.ofMillis(1500).toNanos();
+
   private final Loop loop;
   private final Duration limit;
-  private final SharedCalendar calendar;
   private final Supplier<@Nullable BoardStore> store;
   private final Runnable mayHaveEnded;
-  private final long startedAtNanos;
-  private final Set<Integer> back = new TreeSet<>();
+  private final Map<Integer, Long> heardAtNanos = new HashMap<>();
+
+  /** No block from before this node's start is later than this, in board time. */
+  private long oldThroughMs = Long.MAX_VALUE;
+
   private boolean timing;
   private boolean over;
 
   public RestartGrace(
       Genesis genesis,
       Loop loop,
-      SharedCalendar calendar,
       Supplier<@Nullable BoardStore> store,
       Runnable mayHaveEnded) {
     this.loop = loop;
     this.limit = Duration.ofMillis(genesis.timing().demandMs());
-    this.calendar = calendar;
     this.store = store;
     this.mayHaveEnded = mayHaveEnded;
-    startedAtNanos = loop.nanoTime();
   }
 
   /** The limit runs only from here, since a node may wait long for the rest of the board. */
@@ -52,15 +56,30 @@ public final class RestartGrace {
   }
 
   public void laneIsBack(int lane) {
-    if (!over && back.add(lane)) {
+    if (timing && !over) {
+      heardAtNanos.put(lane, loop.nanoTime());
       mayHaveEnded.run();
     }
   }
 
+  /** Blocks that were under way at a stop are decided after it, but lie near a certificate. */
+  public void certified(Head head) {
+    oldThroughMs =
+        Math.min(oldThroughMs, head.status().timeMs() + BoardTimeLimit.MAX_UNCERTIFIED_MS);
+  }
+
+  /** Whether this node may back a block that four have not. If so, that block ends the grace. */
+  public boolean admits(Block block) {
+    if (holds()) {
+      return false;
+    }
+    oldThroughMs = Math.min(oldThroughMs, block.timeMs() - 1);
+    return true;
+  }
+
   /** A block that was made since this node started shows that board time runs. */
   public void applied(Block block) {
-    long upMs = Duration.ofNanos(loop.nanoTime() - startedAtNanos).toMillis();
-    over = over || block.utcMs() >= calendar.nowMs() - upMs;
+    over = over || block.timeMs() > oldThroughMs;
   }
 
   /** Whether this node must neither make nor back a block. */
@@ -76,11 +95,16 @@ public final class RestartGrace {
     }
     BoardState state = current.at(current.head());
     return IntStream.range(0, state.laneCount())
-        .filter(lane -> !back.contains(lane))
+        .filter(lane -> !isBack(lane))
         .filter(lane -> state.lane(lane).openWindows() > 0 || state.dockets().open() > 0)
         .filter(lane -> state.searches().pledgedFrom(lane).isPresent())
         .boxed()
         .toList();
+  }
+
+  private boolean isBack(int lane) {
+    Long heard = heardAtNanos.get(lane);
+    return heard != null && loop.nanoTime() - heard < WORD_LIFE_NANOS;
   }
 
   private void end() {

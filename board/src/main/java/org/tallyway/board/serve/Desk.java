@@ -180,13 +180,26 @@ public final class Desk {
 
   /** Under a recent certificate of at least that height. */
   public CompletableFuture<Visit> recent(Turn turn, long leastHeight) {
+    return under(turn, leastHeight, tips::isFresh);
+  }
+
+  private CompletableFuture<Visit> under(Turn turn, long leastHeight, Predicate<Tip> suits) {
     return tips.await(
-            tip -> tip.status().height() >= leastHeight && tips.isFresh(tip), CERTIFICATE_WAIT)
+            tip -> tip.status().height() >= leastHeight && suits.test(tip), CERTIFICATE_WAIT)
         .thenApplyAsync(tip -> visit(turn, tip), turn.steps());
   }
 
   /** Under a certificate for everything that any node had confirmed before this call. */
   public CompletableFuture<Visit> current(Turn turn) {
+    return current(turn, tips::isFresh);
+  }
+
+  /** The same, even while the board makes no blocks, as when it waits for the log. */
+  CompletableFuture<Visit> currentHoweverOld(Turn turn) {
+    return current(turn, _ -> true);
+  }
+
+  private CompletableFuture<Visit> current(Turn turn, Predicate<Tip> suits) {
     return CompletableFuture.supplyAsync(replica::awaitCurrent, loop)
         .thenCompose(asked -> asked)
         .thenComposeAsync(
@@ -195,7 +208,7 @@ public final class Desk {
                 throw Problem.unavailable(
                     "This node cannot reach a board leader. Add ?local=1 to read its own copy.");
               }
-              return recent(turn, store().head().height());
+              return under(turn, store().head().height(), suits);
             },
             turn.steps());
   }

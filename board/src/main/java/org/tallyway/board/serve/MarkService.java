@@ -51,7 +51,10 @@ public record MarkService(Supplier<Trust> trust, SigningKey key, Desk desk, Rela
   private CompletableFuture<MarkCall.Reply> handle(RpcRequest request, Desk.Turn turn) {
     MarkCall call = Decoder.parse(request.body(), MarkCall::decode);
     if (call.offered().isEmpty()) {
-      return desk.current(turn).thenApply(visit -> reply(visit, call, Optional.empty()));
+      // After a full stop the board waits for a lane's leader, whose election may wait for this.
+      CompletableFuture<Visit> current =
+          request.callerRole() == Role.LOG ? desk.currentHoweverOld(turn) : desk.current(turn);
+      return current.thenApply(visit -> reply(visit, call, Optional.empty()));
     }
     MarkSubject subject = call.subject();
     require(

@@ -1,8 +1,5 @@
 package org.tallyway.board;
 
-import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.RosterRegister;
-import org.tallyway.client.board.marks.RosterMarks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,9 +7,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.marks.RosterMarks;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.window.CountsPledge;
+import org.tallyway.runtime.RosterRegister;
+import org.tallyway.runtime.config.Role;
 
 class FullStopTest {
   private static final Timing TIMING = Timing.scaled(30_000, 60_000);

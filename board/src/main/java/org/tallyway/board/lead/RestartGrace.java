@@ -1,17 +1,17 @@
 package org.tallyway.board.lead;
 
-import org.tallyway.board.assembly.vote.BoardTimeLimit;
-import org.tallyway.board.state.Head;
-import java.util.HashMap;
-import java.util.Map;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.board.assembly.vote.BoardTimeLimit;
 import org.tallyway.board.block.Block;
 import org.tallyway.board.state.BoardState;
 import org.tallyway.board.state.BoardStore;
+import org.tallyway.board.state.Head;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Loop;
 
@@ -37,10 +37,7 @@ public final class RestartGrace {
   private boolean over;
 
   public RestartGrace(
-      Genesis genesis,
-      Loop loop,
-      Supplier<@Nullable BoardStore> store,
-      Runnable mayHaveEnded) {
+      Genesis genesis, Loop loop, Supplier<@Nullable BoardStore> store, Runnable mayHaveEnded) {
     this.loop = loop;
     this.limit = Duration.ofMillis(genesis.timing().demandMs());
     this.store = store;

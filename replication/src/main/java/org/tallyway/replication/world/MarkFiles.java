@@ -57,11 +57,16 @@ final class MarkFiles {
    * back an old mark with its old disk, so each generation of the machine has its own.
    */
   Mapped map(String node, Path dataDir) throws IOException {
+    deleteOrphans();
+    return mapBesideStrangers(node, dataDir);
+  }
+
+  /** The same, where other marks may be those of containers whose data this one cannot see. */
+  Mapped mapBesideStrangers(String node, Path dataDir) throws IOException {
     String data = dataDir.toRealPath().toString();
     long generation = MachineGeneration.atStart();
     String name = node + data + (generation == 0 ? "" : "@" + generation);
     Path own = directory.resolve(UUID.nameUUIDFromBytes(name.getBytes(UTF_8)) + SUFFIX);
-    deleteOrphans();
     FileChannel file = FileChannel.open(own, CREATE, READ, WRITE);
     try {
       if (file.tryLock() == null) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.store.DiskAppendFile;
@@ -30,6 +31,18 @@ final class RealDisk implements Disk {
 
   /** Kept until the process ends, since the collector would close the files and so unlock them. */
   private final List<MarkFiles.Mapped> mapped = new CopyOnWriteArrayList<>();
+
+  private final Map<String, String> environment;
+  private final Path mounts;
+
+  RealDisk() {
+    this(System.getenv(), HostMemory.OWN_MOUNTS);
+  }
+
+  RealDisk(Map<String, String> environment, Path mounts) {
+    this.environment = environment;
+    this.mounts = mounts;
+  }
 
   @Override
   public void sync(FileChannel file) throws IOException {
@@ -69,12 +82,14 @@ final class RealDisk implements Disk {
 
   @Override
   public ByteBuffer lastingMemory(String node, Path dataDir, int bytes) {
+    String mountPoint = environment.getOrDefault(HostMemory.VARIABLE, "");
+    if (!mountPoint.isEmpty()) {
+      return memoryOfHost(Path.of(mountPoint), node, dataDir, bytes);
+    }
     // Systemd sets the variable, and may give a unit its own /dev/shm or clear that at a logout.
-    Path parent = Path.of(System.getenv().getOrDefault("RUNTIME_DIRECTORY", "/dev/shm"));
+    Path parent = Path.of(environment.getOrDefault("RUNTIME_DIRECTORY", "/dev/shm"));
     try {
-      MarkFiles.Mapped own = new MarkFiles(parent, bytes).map(node, dataDir);
-      mapped.add(own);
-      return own.memory();
+      return keep(new MarkFiles(parent, bytes).map(node, dataDir));
     } catch (IOException | OverlappingFileLockException e) {
       LOG.log(
           System.Logger.Level.WARNING,
@@ -83,5 +98,22 @@ final class RealDisk implements Disk {
           e);
       return ByteBuffer.allocate(bytes);
     }
+  }
+
+  private ByteBuffer memoryOfHost(Path mountPoint, String node, Path dataDir, int bytes) {
+    try {
+      HostMemory.requireAt(mountPoint, mounts);
+      return keep(new MarkFiles(mountPoint, bytes).mapBesideStrangers(node, dataDir));
+    } catch (IOException e) {
+      throw new ConfigException(
+          mountPoint,
+          "it cannot keep the node's restart mark while the container restarts (" + e + ")",
+          "Mount a directory from the host's /run there, which the node's user may write: see docs/operating/install.md.");
+    }
+  }
+
+  private ByteBuffer keep(MarkFiles.Mapped own) {
+    mapped.add(own);
+    return own.memory();
   }
 }

@@ -1,6 +1,7 @@
 package org.tallyway.replication.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.jimfs.Jimfs;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.runtime.MachineGeneration;
+import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.store.FileTrees;
 
 @EnabledOnOs(OS.LINUX)
@@ -80,6 +83,34 @@ class MarkFilesTest {
         marks().getFirst().getParent(), PosixFilePermissions.fromString("rwxrwxrwx"));
 
     assertThatIOException().isThrownBy(() -> count("a", disk)).withMessageContaining("other users");
+  }
+
+  @Test
+  void aContainerIsRefusedMemoryThatItsRestartWouldEmpty() throws IOException {
+    for (RealDisk container :
+        List.of(container("/", memory), container("/tallyway", memory.resolve("elsewhere")))) {
+      assertThatExceptionOfType(ConfigException.class)
+          .isThrownBy(() -> container.lastingMemory("a", disk, 8))
+          .withMessageContaining("not a directory of the host's");
+    }
+  }
+
+  @Test
+  void containersKeepTheirMarksOnTheHostAndLeaveEachOthersAlone() throws IOException {
+    Path unseen = Files.createDirectory(disk.resolve("data"));
+    container("/tallyway", memory).lastingMemory("a", unseen, 8);
+    Files.delete(unseen);
+
+    container("/tallyway", memory).lastingMemory("b", disk, 8);
+
+    assertThat(marks()).hasSize(2);
+  }
+
+  private RealDisk container(String source, Path mountPoint) throws IOException {
+    String mount = "35 30 0:31 %s %s rw - tmpfs tmpfs rw".formatted(source, mountPoint);
+    return new RealDisk(
+        Map.of(HostMemory.VARIABLE, memory.toString()),
+        Files.writeString(Files.createTempFile(disk, "mounts", ""), mount));
   }
 
   /** How often the memory was mapped before. */

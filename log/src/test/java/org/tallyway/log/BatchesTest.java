@@ -27,6 +27,7 @@ import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.brakes.Batches;
 import org.tallyway.log.brakes.LaneBatches;
+import org.tallyway.log.clearing.ClearingCommand;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -153,6 +154,28 @@ class BatchesTest {
     assertThat(second.exceptionNow().getMessage())
         .contains("was approved", "40.00 EUR")
         .doesNotContain("open");
+  }
+
+  @Test
+  void aCancellationWhoseTurnIsLostGetsNoAnswerThatItSucceeded() {
+    engine.send(IN_BATCH, file);
+    rig.commands = BatchesTest::losingTurns;
+    CompletableFuture<BatchReport> answer = batches().cancel(NAME, BatchesTest::recorded);
+    rig.run(20);
+    assertThat(statusOf(answer)).isEqualTo(503);
+
+    rig.commands = command -> command;
+    assertThat(rig.clock.await(batches().cancel(NAME, BatchesTest::recorded)).state())
+        .isEqualTo(State.CANCELLED);
+  }
+
+  @Test
+  void aBatchWhoseOpeningIsLostRefusesNoPayout() {
+    rig.commands = BatchesTest::losingTurns;
+    assertThat(rig.clock.await(batches().lanes().open(NAME))).isEmpty();
+
+    rig.commands = command -> command;
+    assertThat(engine.send(IN_BATCH, file)).allMatch(RigEngine::isWithheld);
   }
 
   @Test
@@ -387,6 +410,14 @@ class BatchesTest {
   private static boolean isRefused(PayoutResult result, DecisionResult.Refusal reason) {
     return result instanceof PayoutResult.NotLogged(DecisionResult.Refused refused)
         && refused.reason() == reason;
+  }
+
+  /** As when a leader steps down before a turn commits, and then leads again. */
+  private static byte[] losingTurns(byte[] command) {
+    return Decoder.parse(command, Command::decode)
+            instanceof Command.Clear(ClearingCommand.Turn(long seen, String batch, var next))
+        ? new Command.Clear(new ClearingCommand.Turn(seen + 1, batch, next)).toBytes()
+        : command;
   }
 
   private static CompletableFuture<?> recorded() {

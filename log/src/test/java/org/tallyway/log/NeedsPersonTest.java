@@ -19,9 +19,11 @@ import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.Resumed;
 import org.tallyway.client.payout.WaitReason;
+import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.json.Codes;
 
 /** Whatever leaves a payout to a person, every place that tells of it says the same. */
@@ -73,6 +75,42 @@ class NeedsPersonTest {
     rig.run(10);
     assertThat(rig.gateway.parked).hasSize(3);
     assertThat(engine.needingPerson()).isEmpty();
+  }
+
+  @Test
+  void aDoubtIsListedWhenItsTimeIsUpAndNotAtTheNextPoll() {
+    rig.gateway.bankDown = true;
+    engine.pay(three.getFirst());
+    rig.run(1);
+    setReport(three.getFirst(), PaymentOutcome.IN_DOUBT);
+    rig.run(60);
+
+    List<Long> times =
+        engine.events().stream().map(event -> event.particulars().outcomeAtMs()).toList();
+    assertThat(times).hasSize(2);
+    assertThat(times.getLast() - times.getFirst()).isBetween(50_000L, 50_500L);
+  }
+
+  @Test
+  void roundsThatFailAreTakenUpAgain() {
+    rig.commands =
+        command -> {
+          if (isNewsForTheBook(command)) {
+            throw new IllegalStateException("a fault in a round");
+          }
+          return command;
+        };
+    engine.pay(Rig.decision("paid"));
+    rig.gateway.bankDown = true;
+    engine.send(three);
+    rig.run(65);
+    rig.commands = command -> command;
+    rig.gateway.recordReturn(
+        engine.lookUp("paid").slot(), PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.run(60);
+
+    assertTold(all(three, WaitReason.TOO_OLD));
+    assertThat(engine.events()).anyMatch(event -> event.outcome() == PaymentOutcome.RETURNED);
   }
 
   @Test
@@ -306,6 +344,10 @@ class NeedsPersonTest {
         .filter(line -> line.startsWith(series))
         .mapToLong(line -> Long.parseLong(line.substring(series.length())))
         .sum();
+  }
+
+  private static boolean isNewsForTheBook(byte[] command) {
+    return Decoder.parse(command, Command::decode) instanceof Command.Dated;
   }
 
   private void setReport(Decision decision, PaymentOutcome outcome) {

@@ -131,7 +131,9 @@ public final class BatchCommand extends Group {
 
     @Override
     Exit exitFor(BatchReport report) {
-      return report.unconfirmed() > 0 ? Exit.UNKNOWN : Exit.DONE;
+      return report.state() == BatchReport.State.CANCELLED && report.unconfirmed() == 0
+          ? Exit.DONE
+          : Exit.UNKNOWN;
     }
   }
 

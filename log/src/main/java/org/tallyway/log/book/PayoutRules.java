@@ -141,6 +141,14 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
         .map(waiting -> new Note(slot, PaymentOutcome.UNKNOWN, Note.Next.NO_CHANGE, waiting));
   }
 
+  /** How soon a doubt or a stopped payout can be listed, if it was too soon when it was read. */
+  public Optional<Duration> untilListed(Tracked had, long readUtcMs) {
+    long dueUtcMs = had.markedUtcMs() + dyingDown().toMillis();
+    return (had.stopped() || had.outcome() == PaymentOutcome.IN_DOUBT) && dueUtcMs > readUtcMs
+        ? Optional.of(Duration.ofMillis(Math.max(0, dueUtcMs - clock.millis())))
+        : Optional.empty();
+  }
+
   private Optional<WaitReason> reasonFor(Tracked had, Duration marked, PaymentOutcome heard) {
     if (had.outcome() == PaymentOutcome.NOT_SENT) {
       return Optional.of(whyUnsent(had, heard)).filter(_ -> marked.compareTo(dyingDown()) >= 0);
@@ -151,7 +159,7 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
     }
     // Gateways settle a doubt within seconds, if its bank lets them.
     return Optional.of(WaitReason.IN_DOUBT)
-        .filter(_ -> overdue || marked.compareTo(firstTry.multipliedBy(2)) >= 0);
+        .filter(_ -> overdue || marked.compareTo(dyingDown()) >= 0);
   }
 
   private WaitReason whyUnsent(Tracked had, PaymentOutcome heard) {

@@ -217,6 +217,7 @@ public final class LaneBatches {
                 leaders.loop());
   }
 
+  /** Empty if the turn was lost, as across an election, since the old standing is no verdict. */
   private CompletableFuture<Optional<Seen>> turn(News news) {
     lastTurn =
         lastTurn
@@ -230,7 +231,9 @@ public final class LaneBatches {
                                     seen.orElseThrow().turns, news.name, news.standing))
                             .thenApply(_ -> true)
                         : completedFuture(false));
-    return lastTurn.thenCompose(_ -> look(news.name));
+    return lastTurn
+        .thenCompose(_ -> look(news.name))
+        .thenApply(seen -> seen.filter(now -> !takes(news, now)));
   }
 
   private boolean takes(News news, Seen seen) {

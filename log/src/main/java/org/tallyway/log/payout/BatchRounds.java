@@ -27,10 +27,7 @@ final class BatchRounds {
   private static final Duration REST = Duration.ofSeconds(1);
 
   interface Step {
-    /**
-     * Works from a slot on, and gives the slot to go on from unless the round is over. It never
-     * fails.
-     */
+    /** Works from a slot on, and gives the slot to go on from unless the round is over. */
     CompletableFuture<OptionalLong> take(Due batch, Unsent part, long fromSlot);
   }
 
@@ -75,7 +72,7 @@ final class BatchRounds {
       start();
       return;
     }
-    var _ =
+    CompletableFuture<Boolean> round =
         clearing
             .lane()
             .readBook(this::due, (_, due) -> due, world.readers())
@@ -88,7 +85,9 @@ final class BatchRounds {
                   }
                   return stepEach(due.orElse(List.of()));
                 },
-                world.loop())
+                world.loop());
+    var _ =
+        Rounds.orElse(false, round)
             .thenAcceptAsync(
                 any -> world.loop().schedule(any ? Duration.ZERO : BEAT, this::survey),
                 world.loop());
@@ -120,7 +119,7 @@ final class BatchRounds {
         more =
             more.thenCompose(
                 any ->
-                    step.take(batch, part, place.slot)
+                    Rounds.orElse(OptionalLong.empty(), step.take(batch, part, place.slot))
                         .thenApplyAsync(
                             next -> {
                               places.put(

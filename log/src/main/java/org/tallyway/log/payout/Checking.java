@@ -1,8 +1,11 @@
 package org.tallyway.log.payout;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.log.book.Group;
@@ -118,7 +121,14 @@ final class Checking implements Errand {
             })
         .thenComposeAsync(parking::parkFirst, world.loop())
         .thenCompose(news -> enter(had, news))
-        .thenApply(entered -> new Step(entered, found.next().isPresent()));
+        .thenApply(
+            entered -> new Step(entered, found.next().isPresent(), nextListing(had, readUtcMs)));
+  }
+
+  private Optional<Duration> nextListing(List<Tracked> had, long readUtcMs) {
+    return had.stream()
+        .flatMap(each -> world.rules().untilListed(each, readUtcMs).stream())
+        .min(Comparator.naturalOrder());
   }
 
   private CompletableFuture<Boolean> enter(List<Tracked> had, List<Note> news) {

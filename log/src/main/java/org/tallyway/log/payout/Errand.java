@@ -1,5 +1,7 @@
 package org.tallyway.log.payout;
 
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Work that the {@link Reconciler} comes back to, a step at a time. Used on its loop. */
@@ -9,8 +11,13 @@ interface Errand {
    *
    * @param fruitful whether it got anywhere
    * @param more whether the round has further to go
+   * @param nextDue how soon something falls due, which no back-off may outlast
    */
-  record Step(boolean fruitful, boolean more) {}
+  record Step(boolean fruitful, boolean more, Optional<Duration> nextDue) {
+    Step(boolean fruitful, boolean more) {
+      this(fruitful, more, Optional.empty());
+    }
+  }
 
   CompletableFuture<Step> NOTHING = CompletableFuture.completedFuture(new Step(false, false));
 
@@ -20,6 +27,6 @@ interface Errand {
    */
   CompletableFuture<Step> FROZEN = CompletableFuture.completedFuture(new Step(false, true));
 
-  /** Never fails. The next step is not begun until this one has completed. */
+  /** The next step is not begun until this one has completed. */
   CompletableFuture<Step> step();
 }

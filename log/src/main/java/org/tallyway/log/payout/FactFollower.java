@@ -55,16 +55,19 @@ final class FactFollower {
   private void read() {
     reading = true;
     beatsSinceRead = 0;
-    wholeHistory
-        .get()
-        .thenCompose(
-            whole ->
-                whole
-                    ? lane.consult(Book::cursor, (_, cursor) -> cursor, world.loop())
-                    : CompletableFuture.completedFuture(Optional.<String>empty()))
-        .thenComposeAsync(
-            cursor -> cursor.map(this::followFrom).orElse(CompletableFuture.completedFuture(false)),
-            world.loop())
+    CompletableFuture<Boolean> round =
+        wholeHistory
+            .get()
+            .thenCompose(
+                whole ->
+                    whole
+                        ? lane.consult(Book::cursor, (_, cursor) -> cursor, world.loop())
+                        : CompletableFuture.completedFuture(Optional.<String>empty()))
+            .thenComposeAsync(
+                cursor ->
+                    cursor.map(this::followFrom).orElse(CompletableFuture.completedFuture(false)),
+                world.loop());
+    Rounds.orElse(false, round)
         .thenAcceptAsync(
             more -> {
               reading = false;

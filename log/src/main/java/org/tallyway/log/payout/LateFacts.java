@@ -42,10 +42,13 @@ record LateFacts(
   private static final int AT_ONCE = 2048;
 
   void start() {
-    world.loop().schedule(PERIOD, () -> review().thenRunAsync(this::start, world.loop()));
+    world
+        .loop()
+        .schedule(
+            PERIOD, () -> Rounds.orElse(false, review()).thenRunAsync(this::start, world.loop()));
   }
 
-  private CompletableFuture<?> review() {
+  private CompletableFuture<Boolean> review() {
     List<Awaited> all = awaited.review();
     if (all.isEmpty()) {
       return CompletableFuture.completedFuture(false);

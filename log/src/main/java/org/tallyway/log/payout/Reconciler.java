@@ -112,7 +112,8 @@ final class Reconciler {
     if (step.more()) {
       return step.fruitful() ? 0 : 1;
     }
-    return 1L << misses;
+    long backOff = 1L << misses;
+    return Math.min(backOff, step.nextDue().map(wait -> wait.dividedBy(BEAT) + 1).orElse(backOff));
   }
 
   private void beat() {
@@ -145,8 +146,12 @@ final class Reconciler {
 
   private void survey(long entries) {
     surveying = true;
-    lane.consult(
-            Book::sizes, (store, now) -> Map.entry(store.archive().nextSlot(), now), world.loop())
+    Rounds.orElse(
+            Optional.empty(),
+            lane.consult(
+                Book::sizes,
+                (store, now) -> Map.entry(store.archive().nextSlot(), now),
+                world.loop()))
         .thenAcceptAsync(
             found -> {
               surveying = false;
@@ -205,7 +210,8 @@ final class Reconciler {
 
   private void run(Try last) {
     if (!last.tour().over) {
-      last.errand().step().thenAcceptAsync(step -> stepped(last, step), world.loop());
+      Rounds.orElse(new Errand.Step(false, false), last.errand().step())
+          .thenAcceptAsync(step -> stepped(last, step), world.loop());
     }
   }
 

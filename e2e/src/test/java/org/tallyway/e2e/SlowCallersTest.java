@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -83,11 +84,26 @@ class SlowCallersTest {
       }
 
       assertThat(cluster.nodes()).allMatch(LocalNode::running);
-      assertThat(payments.getLast()).isLessThan(LONGEST_PAYMENT);
+      assertThat(payments.getLast()).as(() -> slowSteps(cluster)).isLessThan(LONGEST_PAYMENT);
       assertThat(holds.getLast()).isLessThan(LONGEST_HOLD);
       assertThat(Web.get(cluster.url(Role.BOARD), "/v1/status", "").json().number("convictions"))
           .isZero();
     }
+  }
+
+  private static String slowSteps(Cluster cluster) {
+    return cluster.nodes().stream()
+        .map(
+            node ->
+                node.node().name()
+                    + ": "
+                    + Web.get(
+                            node.node().url(),
+                            "/v1/slow-steps",
+                            cluster.token(
+                                node.node().role() == Role.LOG ? Token.LOG : Token.GATEWAY))
+                        .body())
+        .collect(Collectors.joining("\n"));
   }
 
   private static void gather(Crowd crowd, Cluster cluster) {
@@ -161,6 +177,9 @@ class SlowCallersTest {
           List.of(
               Decision.of(id, "w-1", kind, 1250, "EUR", "bank-3", "CROWD1", reason, null, null)));
       waits.add(Duration.ofNanos(System.nanoTime() - sent));
+      if (kind == Kind.PAY && waits.getLast().compareTo(LONGEST_PAYMENT.dividedBy(5)) > 0) {
+        System.out.printf("%s took %s, until %s%n", id, waits.getLast(), Instant.now());
+      }
       LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
     } while (System.nanoTime() - began < length.toNanos());
     return waits.stream().sorted().toList();

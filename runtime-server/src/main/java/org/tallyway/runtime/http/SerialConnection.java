@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -31,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class SerialConnection extends Connection {
   private static final int MAX_UNANSWERED = 32;
   private static final int MAX_PIPELINED_BODY_BYTES = 32 << 10;
+
+  /**
+   * The loop copies all that it is given to native memory at once, and it carries payments too. So
+   * a long answer is handed over as its caller reads it.
+   */
+  private static final int SLICE_BYTES = 256 << 10;
 
   /** What a waiting piece of a body takes besides its bytes. */
   private static final int PIECE_OVERHEAD_BYTES = 128;
@@ -237,12 +242,29 @@ final class SerialConnection extends Connection {
         channel.write(encode(head, last ? bytes.length : -1));
       }
       ByteBuf body = Unpooled.wrappedBuffer(bytes);
-      ChannelFuture write =
-          channel.write(last ? new DefaultLastHttpContent(body) : new DefaultHttpContent(body));
-      write.addListener(gone);
       if (last) {
-        write.addListener(_ -> written(write.isSuccess()));
+        writeRest(body, gone);
+      } else {
+        channel.write(new DefaultHttpContent(body)).addListener(gone);
+        flushSoon();
       }
+    }
+
+    private void writeRest(ByteBuf rest, ChannelFutureListener gone) {
+      ByteBuf slice = rest.readRetainedSlice(Math.min(rest.readableBytes(), SLICE_BYTES));
+      ChannelFutureListener next =
+          write -> {
+            if (write.isSuccess() && rest.isReadable()) {
+              writeRest(rest, gone);
+            } else {
+              gone.operationComplete(write);
+              written(write.isSuccess());
+            }
+          };
+      channel
+          .write(
+              rest.isReadable() ? new DefaultHttpContent(slice) : new DefaultLastHttpContent(slice))
+          .addListener(next);
       flushSoon();
     }
 

@@ -3,6 +3,8 @@ package org.tallyway.runtime.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
@@ -24,6 +26,8 @@ class Http1Test {
   private static final String POST = "POST /echo HTTP/1.1\r\nAuthorization: Bearer right\r\n";
   private static final String LAST = "GET /word?is=last HTTP/1.1\r\nConnection: close\r\n\r\n";
 
+  private static final byte[] LONG = "0123456".repeat(9 << 20).getBytes(UTF_8);
+
   private final EventLoops loops = new EventLoops();
   private final Socket socket;
 
@@ -39,6 +43,7 @@ class Http1Test {
         Routes.Access.PUBLIC,
         call ->
             call.respond(Response.json(200, ("<" + call.parameter("is") + ">").getBytes(UTF_8))));
+    routes.get("/long", Routes.Access.PUBLIC, call -> call.respond(Response.json(200, LONG)));
     server.listen(address, null, List.of(loops.newLoop("server")));
     socket = new Socket(address.host(), address.port());
   }
@@ -55,6 +60,17 @@ class Http1Test {
         .contains("content-length: 8")
         .doesNotContain("unseen")
         .endsWith("<last>");
+  }
+
+  @Test
+  void aLongAnswerIsCopiedOnlyAsItsCallerReadsIt() throws IOException {
+    var buffers = ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
+    long before = buffers.usedDirectMemory();
+    send("GET /long HTTP/1.1\r\n\r\n");
+    assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+
+    assertThat(buffers.usedDirectMemory() - before).isLessThan(LONG.length / 2);
+    assertThat(ask(LAST).contains(new String(LONG, UTF_8) + "HTTP/1.1 200")).isTrue();
   }
 
   @Test

@@ -27,3 +27,6 @@ None.
 ## Test
 
 `EndingOnceTest`.
+
+Independent testing of the client found the same fault in 0.3.0, as a call that never ended or ended early. It also failed
+the simulator's seeds 910010 with `--freezes`, 910068 with `--lanes` and 910044 with `--rivals`.

@@ -2,8 +2,11 @@ package org.tallyway.simulator.checks;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.simulator.Journal;
 import org.tallyway.simulator.Promise;
 
@@ -16,6 +19,7 @@ public final class Wages {
 
   private final Map<String, Set<String>> heldByWage = new HashMap<>();
   private final Set<String> sentBack = new TreeSet<>();
+  private final Map<SlotId, Return> reported = new HashMap<>();
 
   Wages(Journal journal) {
     this.journal = journal;
@@ -30,6 +34,15 @@ public final class Wages {
   public void sentBack(String id) {
     sentBack.add(id);
     heldById.getOrDefault(id, new TreeSet<>()).remove(id);
+  }
+
+  /** The payment side's own record of money that came back, which outlasts any ledger. */
+  public void reported(Return word) {
+    reported.put(word.slot(), word);
+  }
+
+  public Optional<Return> returnOf(SlotId slot) {
+    return Optional.ofNullable(reported.get(slot));
   }
 
   boolean wasSentBack(String id) {

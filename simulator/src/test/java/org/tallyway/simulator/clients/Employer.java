@@ -220,6 +220,7 @@ public final class Employer {
       referee.wages.sentBack(it.decision.id());
     }
     var word = new Return(SlotId.of(receipt.publicPart()), extent, "");
+    referee.wages.reported(word);
     String path = "/v1/returns/" + word.slot().lane() + "/" + word.slot().slot();
     call(Role.GATEWAY, path, Json.object(word::writeFields), _ -> {});
   }

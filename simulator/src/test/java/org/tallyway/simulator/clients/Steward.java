@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.Ruling;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.payment.SlotId;
@@ -144,6 +146,15 @@ public final class Steward {
   }
 
   private void rule(Node gateway, DoubtPage.Listed listed) {
+    SlotId slot = listed.doubt().slot();
+    Optional<Return> word = referee.wages.returnOf(slot).filter(_ -> listed.doubt().cameBack());
+    if (word.isPresent()) {
+      journal.note("confirmed a return", listed.reference());
+      String path = "/v1/returns/" + slot.lane() + "/" + slot.slot();
+      send(
+          Request.post(gateway.url(), path, Json.object(word.get()::writeFields), PERIOD), _ -> {});
+      return;
+    }
     Ruling outcome = referee.transfers.ruleOn(listed.reference());
     journal.note("ruled " + outcome, listed.reference());
     rule(gateway, listed.doubt().slot(), listed.attempt(), outcome, _ -> {});

@@ -3,6 +3,7 @@ package org.tallyway.e2e;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,6 +89,7 @@ class FrozenDataTest {
         assertPayoutsCarryOn(cluster);
       }
       if (Files.exists(cluster.file("held-back.jsonl"))) {
+        assertRecordsStand(cluster);
         assertRefusalsStand(cluster);
         assertBrakesHoldUntilLifted(cluster);
       }
@@ -164,6 +166,20 @@ class FrozenDataTest {
         .containsExactlyInAnyOrderElementsOf(owed);
   }
 
+  /** Ended batches, the audit feed, packed history and a statement's memory. */
+  private static void assertRecordsStand(Cluster cluster) throws Exception {
+    for (String batch : List.of("dropped", "approved")) {
+      assertThat(cluster.run("batch", "show", batch, "--json").out())
+          .isEqualTo(Files.readString(cluster.file(batch + ".batch")));
+    }
+    var json = new ObjectMapper();
+    assertThat(json.readTree(fromLog(cluster, "/v1/audit-events").body()).get("events"))
+        .containsAll(json.readTree(cluster.file("acts.json").toFile()).get("events"));
+    cluster.run("prove", "packed.receipts").expect(0);
+    assertThat(cluster.run("reconcile", "--bank", "bank-9", "booked.csv").expect(3).err())
+        .contains("1 matched");
+  }
+
   private static void assertRefusalsStand(Cluster cluster) throws Exception {
     List<String> taken = Files.readAllLines(cluster.file("taken.jsonl"));
     Files.write(
@@ -192,8 +208,8 @@ class FrozenDataTest {
             "batch approve week-1 --count 2 --total EUR=2.01")) {
       cluster.run((order + " --token-file ann.token").split(" ")).expect(0);
     }
-    Web.until("all four are paid", () -> guardedPayments(cluster).size() >= 7);
-    assertThat(guardedPayments(cluster)).hasSize(7).doesNotHaveDuplicates();
+    Web.until("all four are paid", () -> guardedPayments(cluster).size() >= 9);
+    assertThat(guardedPayments(cluster)).hasSize(9).doesNotHaveDuplicates();
   }
 
   private static List<String> guardedPayments(Cluster cluster) {

@@ -9,7 +9,8 @@ import org.tallyway.sandbox.cluster.Shell;
 enum OldRelease {
   V0_1_0("7a7aeed"),
   V0_2_0("0b5e62a"),
-  V0_2_1("1ba0dbf");
+  V0_2_1("1ba0dbf"),
+  V0_3_0("e795ae1");
 
   private final String commit;
 

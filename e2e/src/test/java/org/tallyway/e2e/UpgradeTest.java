@@ -20,7 +20,7 @@ import org.tallyway.sandbox.cluster.Throwaway;
 /** Follows docs/operating/install.md from each earlier release, while an engine keeps paying. */
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
-@InParts(3)
+@InParts(4)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class UpgradeTest {
   private static final List<String> PAID = Payroll.ids("paid", 20);
@@ -35,6 +35,22 @@ class UpgradeTest {
   void remove() {
     old.close();
     cluster.close();
+  }
+
+  @Test
+  void from030BesidePartiesAndWatchesThatUpgradeLater() throws Exception {
+    var load = foundUnderLoad(OldRelease.V0_3_0);
+    try (load) {
+      old.run("limits", "--per-bank-hour", "EUR=100000000").expect(0);
+      load.awaitProgress();
+      oneAtATime(cluster.nodes(Role.BOARD).subList(0, 4), load);
+      restartInAPause(List.of());
+      load.awaitProgress();
+      adjustAndCancel("beside-old");
+      oneAtATime(cluster.nodes(Role.BOARD).subList(4, 7), load);
+      oneAtATime(cluster.nodes(Role.WATCH), load);
+    }
+    assertWhole(load);
   }
 
   @Test
@@ -115,16 +131,16 @@ class UpgradeTest {
     }
   }
 
-  /** One gateway is forgotten at first, and must be refused and named. */
-  private void switchOver() throws Exception {
-    LocalNode forgotten = cluster.node("gateway-1");
+  private void restartInAPause(List<String> leftDown) throws Exception {
     List<LocalNode> together =
         Stream.of(Role.LOG, Role.GATEWAY, Role.LEDGER)
             .flatMap(role -> cluster.nodes(role).stream())
-            .filter(node -> !node.node().equals(forgotten.node()))
+            .filter(node -> !leftDown.contains(node.node().name()))
             .toList();
     cluster.run("pause").expect(0);
-    cluster.stop(forgotten);
+    for (String name : leftDown) {
+      cluster.stop(cluster.node(name));
+    }
     for (LocalNode node : together) {
       cluster.stop(node);
     }
@@ -140,6 +156,12 @@ class UpgradeTest {
           () -> Web.get(node.node().url(), "/health", "").status() == 200);
     }
     cluster.run("resume").expect(0);
+  }
+
+  /** One gateway is forgotten at first, and must be refused and named. */
+  private void switchOver() throws Exception {
+    LocalNode forgotten = cluster.node("gateway-1");
+    restartInAPause(List.of(forgotten.node().name()));
 
     var _ = old.start(List.of("node", forgotten.node().name()));
     String refusal = "gateway-1 runs an older release";

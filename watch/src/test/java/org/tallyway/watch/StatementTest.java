@@ -48,11 +48,16 @@ import org.tallyway.client.statement.Verdict;
 import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Offence;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.statement.ProvenCount;
 import org.tallyway.protocol.statement.Signers;
 import org.tallyway.protocol.statement.StatementPage;
@@ -308,22 +313,7 @@ class StatementTest {
 
   @Test
   void aWatchExposesAnEntryThatTheSealedCountLeavesOutAndThatConvicts() throws IOException {
-    seal(1, 2);
-    PaperLog log = logs.getFirst();
-    log.put(RawEntry.of(log.entry(WORKER, 0)), new RawEntry(Windows.VOID_LEAF, Optional.empty()));
-    log.seal();
-    var falseCount =
-        new ProvenCount(
-            board.windows(0, 1, 1).join().value().getFirst(), log.count(PASSBOOK.tag()).proof());
-    HistorySource crooked =
-        doctored(
-            0,
-            page ->
-                new StatementPage(
-                    page.certificate(),
-                    0,
-                    Optional.of(falseCount),
-                    page.entries().stream().limit(2).toList()));
+    HistorySource crooked = hideTheThirdEntry();
     Verdict verdict =
         fetch(new StatementFetcher.Sources(List.of(honest(0)), List.of(crooked), Optional.empty()));
     assertEquals(1, verdict.uncounted());
@@ -333,6 +323,71 @@ class StatementTest {
     verify(saved.toString(), cases.statement());
     cases.evidence().forEach(board::judge);
     assertEquals(List.of(Offence.COUNT_TOO_LOW), board.offences());
+  }
+
+  @Test
+  void aFalseCountInOneStatementAndItsEntryInAnotherConvictInEitherOrder() throws IOException {
+    String hiding = save(hideTheThirdEntry());
+    seal(1, 1);
+    String whole = save(honest(0));
+
+    assertEquals(List.of(), convictedBy(hiding));
+    assertEquals(List.of(), convictedBy(whole, whole));
+    assertEquals(List.of(Offence.COUNT_TOO_LOW), convictedBy(hiding, whole));
+    assertEquals(List.of(Offence.COUNT_TOO_LOW), convictedBy(whole, hiding));
+  }
+
+  @Test
+  void aReceiptThatASavedStatementCallsBrokenIsTakenToTheBoard() throws IOException {
+    seal(1, 2);
+    PaperLog log = logs.getFirst();
+    KeyedBody body =
+        PASSBOOK.encrypt(
+            Decision.of(
+                "promised", "w", Kind.PAY, 100, "EUR", "bank-0", "A" + WORKER, null, null, null));
+    Leaf sealed = log.decide(WORKER).leaf();
+    var promised =
+        new Leaf(sealed.slot(), sealed.tag(), sealed.ordinal(), body.published().commitment());
+    var receipt = new Receipt(log.receipt(promised), body);
+    seal(1, 1);
+    var statement = (ObjectNode) MAPPER.readTree(save(honest(0)));
+    statement.putArray("broken_receipts").add(receipt.format());
+    statement.put("broken_receipt_count", 1);
+
+    assertTrue(convictedBy(statement.toString()).contains(Offence.RECEIPT_CONTRADICTS_SEAL));
+  }
+
+  private HistorySource hideTheThirdEntry() {
+    seal(1, 2);
+    PaperLog log = logs.getFirst();
+    log.put(RawEntry.of(log.entry(WORKER, 0)), new RawEntry(Windows.VOID_LEAF, Optional.empty()));
+    log.seal();
+    var falseCount =
+        new ProvenCount(
+            board.windows(0, 1, 1).join().value().getFirst(), log.count(PASSBOOK.tag()).proof());
+    return doctored(
+        0,
+        page ->
+            new StatementPage(
+                page.certificate(),
+                0,
+                Optional.of(falseCount),
+                page.entries().stream().limit(2).toList()));
+  }
+
+  private String save(HistorySource laneZero) throws IOException {
+    saved.getBuffer().setLength(0);
+    fetch(logsOnly(laneZero));
+    return saved.toString();
+  }
+
+  private List<Offence> convictedBy(String... statements) throws IOException {
+    var cases = new CaseBuilder();
+    cases.addStatements(List.of(statements), this::verify);
+    return cases.evidence().stream()
+        .filter(evidence -> board.judge(evidence) instanceof Progress.Convicted)
+        .map(Evidence::offence)
+        .toList();
   }
 
   @Test

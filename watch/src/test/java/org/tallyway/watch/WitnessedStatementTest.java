@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.archive.Prover;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.demand.CaseBuilder;
 import org.tallyway.client.statement.AccountWitness;
 import org.tallyway.client.statement.CertifiedConviction;
 import org.tallyway.client.statement.ConvictionSource;
@@ -483,6 +484,21 @@ class WitnessedStatementTest {
     assertEquals(List.of(6L, 2L), List.of(verdict.misnumbered(), verdict.unreadable()));
     assertEquals(List.of(), verdict.watched().unconfirmedLanes());
     assertEquals(7, outcomes().stream().filter(PaymentOutcome.NOT_SENT::equals).count());
+  }
+
+  @Test
+  void eachMalformedLeafOfAStatementConvictsThoughOneIsItsFirst() throws IOException {
+    sealMalformed();
+    fetch(new Honest(KEY));
+    var cases = new CaseBuilder();
+    StatementSink sink = cases.statement();
+    for (StatementEntry entry : listed) {
+      sink.entry(entry);
+    }
+
+    assertEquals(6, cases.evidence().size());
+    cases.evidence().forEach(rig.board::judge);
+    assertEquals(List.of(), rig.board.groundless);
   }
 
   @Test

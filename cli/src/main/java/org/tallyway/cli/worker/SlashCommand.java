@@ -140,13 +140,14 @@ public final class SlashCommand extends Subcommand {
               }
             });
       }
-      for (Input statement : statements) {
-        StatementFile.verify(
-            statement.path(),
-            target.trust().charter(),
-            Witnesses.keysIn(target.trust()),
-            cases.statement());
-      }
+      cases.addStatements(
+          statements,
+          (statement, sink) ->
+              StatementFile.verify(
+                  statement.path(),
+                  target.trust().charter(),
+                  Witnesses.keysIn(target.trust()),
+                  sink));
     } catch (InvalidException forged) {
       throw new Failure(
           Exit.REFUSED, "a statement does not verify: " + forged.getMessage(), "Fetch it again.");

@@ -1,19 +1,29 @@
 package org.tallyway.client.demand;
 
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.tallyway.client.statement.AccountHistory;
 import org.tallyway.client.statement.CertifiedCount;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.StatementSink;
+import org.tallyway.client.statement.Verdict;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Judge;
 import org.tallyway.protocol.evidence.Misdeeds;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.receipt.Leaf;
@@ -30,9 +40,20 @@ public final class CaseBuilder {
   /** A receipt that names the wrong window must not hide the true one for its slot. */
   private record Place(int lane, long window, long slot) {}
 
+  /** Verifies a saved statement, and gives it to the sink. */
+  public interface Verifier<T> {
+    void verify(T statement, StatementSink sink) throws IOException;
+  }
+
   private final Map<Place, PublicPart> receipts = new LinkedHashMap<>();
+  private final Set<Subject> hasReceipt = new HashSet<>();
   private final Map<Subject, List<Witness.OfLeaf>> leaves = new LinkedHashMap<>();
-  private final List<Witness.SealedCount> counts = new ArrayList<>();
+  private final Set<Witness.SealedCount> counts = new LinkedHashSet<>();
+  private final Set<Witness.SealedCount> exceeded = new HashSet<>();
+
+  /** Each entry's ordinal by its slot, over all saved statements. Their proofs might not fit. */
+  private final Map<Subject, NavigableMap<Long, Long>> ordinals = new HashMap<>();
+
   private final Map<Hash, Evidence> found = new LinkedHashMap<>();
 
   public void add(Evidence evidence) {
@@ -44,10 +65,48 @@ public final class CaseBuilder {
     PublicPart other =
         receipts.putIfAbsent(new Place(part.lane(), part.window(), part.slot()), part);
     if (other == null) {
-      add(new Witness.SignedLeaf(part));
+      var signed = new Witness.SignedLeaf(part);
+      subjectOf(signed).ifPresent(hasReceipt::add);
+      add(signed);
     } else if (!other.equals(part)) {
       add(new Evidence.DoubleReceipt(other, part));
     }
+  }
+
+  /**
+   * Takes saved statements, after the receipts. Each is read twice, since an entry may matter only
+   * beside what another file holds, or beside a receipt that its own file calls broken.
+   */
+  public <T> void addStatements(List<T> statements, Verifier<T> verifier) throws IOException {
+    for (T each : statements) {
+      verifier.verify(each, survey());
+    }
+    for (T each : statements) {
+      verifier.verify(each, statement());
+    }
+  }
+
+  private StatementSink survey() {
+    return new StatementSink() {
+      @Override
+      public void begin(AccountHistory history) {
+        addCounts(history);
+      }
+
+      @Override
+      public void entry(StatementEntry entry) {
+        if (!entry.leaf().standsForMalformed()) {
+          ordinals
+              .computeIfAbsent(subjectOf(entry), _ -> new TreeMap<>())
+              .put(entry.leaf().slot(), entry.leaf().ordinal());
+        }
+      }
+
+      @Override
+      public void end(Verdict verdict) {
+        verdict.brokenReceipts().forEach(receipt -> add(receipt.publicPart()));
+      }
+    };
   }
 
   /** Takes a verified statement. Give the receipts first: most entries matter only beside one. */
@@ -58,26 +117,59 @@ public final class CaseBuilder {
 
       @Override
       public void begin(AccountHistory history) {
-        for (CertifiedCount each : history.counts()) {
-          counts.add(
-              new Witness.SealedCount(
-                  each.window().lane(), each.window().window(), each.count().proof()));
-        }
+        addCounts(history);
       }
 
       @Override
       public void entry(StatementEntry entry) {
+        Witness.SealedLeaf sealed = witness(entry);
+        PublicPart receipt = receipts.get(new Place(sealed.lane(), sealed.window(), sealed.slot()));
+        if (receipt != null) {
+          compare(receipt, sealed.proof());
+        }
+        if (entry.leaf().standsForMalformed()) {
+          add(new Evidence.MalformedLeaf(sealed));
+          return;
+        }
         if (entry.misnumbered()) {
           StatementEntry earlier = Objects.requireNonNull(highest.get(entry.lane()));
-          add(new Evidence.OrdinalMisuse(witness(earlier), witness(entry)));
+          add(new Evidence.OrdinalMisuse(witness(earlier), sealed));
         } else {
           highest.put(entry.lane(), entry);
         }
-        if (!entry.counted() || leaves.containsKey(new Subject(entry.lane(), entry.leaf().tag()))) {
-          add(witness(entry));
+        if (isFirstToExceedACount(sealed)
+            || isOutOfOrder(entry)
+            || hasReceipt.contains(subjectOf(entry))) {
+          add(sealed);
         }
       }
     };
+  }
+
+  private void addCounts(AccountHistory history) {
+    for (CertifiedCount each : history.counts()) {
+      counts.add(
+          new Witness.SealedCount(
+              each.window().lane(), each.window().window(), each.count().proof()));
+    }
+  }
+
+  private boolean isFirstToExceedACount(Witness.SealedLeaf sealed) {
+    return exceeded.addAll(counts.stream().filter(count -> Judge.exceeds(sealed, count)).toList());
+  }
+
+  private boolean isOutOfOrder(StatementEntry entry) {
+    NavigableMap<Long, Long> all =
+        ordinals.getOrDefault(subjectOf(entry), Collections.emptyNavigableMap());
+    Leaf leaf = entry.leaf();
+    var before = all.lowerEntry(leaf.slot());
+    var after = all.higherEntry(leaf.slot());
+    return (before != null && before.getValue() >= leaf.ordinal())
+        || (after != null && after.getValue() <= leaf.ordinal());
+  }
+
+  private static Subject subjectOf(StatementEntry entry) {
+    return new Subject(entry.lane(), entry.leaf().tag());
   }
 
   private static Witness.SealedLeaf witness(StatementEntry entry) {
@@ -107,9 +199,13 @@ public final class CaseBuilder {
   }
 
   private void add(Witness.OfLeaf witness) {
-    Leaf.wellFormed(witness.leafBytes(), witness.slot())
-        .map(leaf -> new Subject(witness.lane(), leaf.tag()))
+    subjectOf(witness)
         .ifPresent(subject -> leaves.computeIfAbsent(subject, _ -> new ArrayList<>()).add(witness));
+  }
+
+  private static Optional<Subject> subjectOf(Witness.OfLeaf witness) {
+    return Leaf.wellFormed(witness.leafBytes(), witness.slot())
+        .map(leaf -> new Subject(witness.lane(), leaf.tag()));
   }
 
   private void checkOrdinals(List<Witness.OfLeaf> ofSubject) {
@@ -124,11 +220,12 @@ public final class CaseBuilder {
   }
 
   private void checkCount(Witness.SealedCount count) {
-    long counted = count.proof().count();
-    leaves.getOrDefault(new Subject(count.lane(), count.proof().tag()), List.of()).stream()
-        .filter(leaf -> leaf.window() <= count.window() && leaf.leaf().ordinal() > counted)
-        // Unlike a receipt, a sealed leaf counts against every later bond.
-        .min(Comparator.comparing(leaf -> leaf instanceof Witness.SignedLeaf))
+    List<Witness.OfLeaf> ofSubject =
+        leaves.getOrDefault(new Subject(count.lane(), count.proof().tag()), List.of());
+    Stream.<Witness>concat(ofSubject.stream(), counts.stream())
+        .filter(higher -> Judge.exceeds(higher, count))
+        // Unlike a receipt or a count, a sealed leaf counts against every later bond.
+        .min(Comparator.comparing(higher -> !(higher instanceof Witness.SealedLeaf)))
         .ifPresent(higher -> add(new Evidence.CountTooLow(count, higher)));
   }
 }

@@ -137,16 +137,21 @@ public final class Judge {
     require(higher.window() <= count.window(), "the higher number is from a later window");
     WindowState window = check(count);
     check(higher);
+    require(exceeds(higher, count), "the count is not too low");
+    return charge(window);
+  }
+
+  /** Whether a witness, if it is genuine, shows that a count is too low. */
+  public static boolean exceeds(Witness higher, Witness.SealedCount count) {
     Hash tag = count.proof().tag();
-    boolean exceeds =
-        switch (higher) {
+    return higher.lane() == count.lane()
+        && higher.window() <= count.window()
+        && switch (higher) {
           case Witness.OfLeaf shown ->
               shown.leaf().tag().equals(tag) && shown.leaf().ordinal() > count.proof().count();
           case Witness.SealedCount shown ->
               shown.proof().tag().equals(tag) && shown.proof().count() > count.proof().count();
         };
-    require(exceeds, "the count is not too low");
-    return charge(window);
   }
 
   /** Refuses a witness that the operator never signed or sealed, and gives its window. */

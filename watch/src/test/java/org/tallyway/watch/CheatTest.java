@@ -1,6 +1,7 @@
 package org.tallyway.watch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -139,6 +140,53 @@ class CheatTest {
     rig.runHonestly(60);
 
     assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
+  }
+
+  @Test
+  void aSearchOutlastsClearingAndARestart() {
+    Rig rig = rig(1);
+    rig.log.answering = false;
+    undercountForOneSeal(rig);
+    rig.runHonestly(3);
+    rig.clock.await(rig.watch.clear());
+    rig.crashWatch();
+    rig.log.answering = true;
+    rig.runHonestly(60);
+
+    assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
+  }
+
+  @Test
+  void falseCountsUnderTheNextBondCostThatTooWithNoRightRootBetween() {
+    Rig rig = rig(1);
+    rig.log.put(RawEntry.of(rig.log.entry(Rig.ACCOUNTS, 0)), VOID);
+    rig.runHonestly(20);
+    assertFalse(rig.board.bondStands());
+
+    rig.board.postBond();
+    rig.log.put(RawEntry.of(rig.log.entry(Rig.ACCOUNTS + 1, 0)), VOID);
+    rig.runHonestly(60);
+
+    assertFalse(rig.board.bondStands());
+  }
+
+  @Test
+  void aRootThatHasCostItsBondIsNotSearchedAfterARestart() {
+    Rig rig = rig(1);
+    undercountForOneSeal(rig);
+    rig.runHonestly(20);
+    assertFalse(rig.board.bondStands());
+    rig.board.answers.clear();
+    rig.board.demanded.clear();
+
+    rig.crashWatch();
+    rig.runHonestly(5);
+    rig.board.postBond();
+    rig.crashWatch();
+    rig.runHonestly(40);
+
+    assertEquals(List.of(), rig.board.demanded);
+    assertTrue(rig.board.bondStands());
   }
 
   @Test

@@ -79,6 +79,17 @@ class ColdMirrorTest {
     assertEquals(List.of(Offence.ORDINAL_MISUSE), rig.board.offences());
   }
 
+  @Test
+  void aFalseCountOfAnIdleAccountConvictsOnceItsLastEntryIsFetched() {
+    rig.log.uncount(RARE);
+    rig.runHonestly(20);
+
+    store.set(SimulatedStore.Condition.WELL);
+    rig.runHonestly(3);
+
+    assertEquals(List.of(Offence.COUNT_TOO_LOW), rig.board.offences());
+  }
+
   private Archive mirror() {
     return rig.watch.lanes().getFirst().archive();
   }

@@ -215,6 +215,7 @@ class LostEntryTest {
     rig.runHonestly(40);
     long window = rig.board.sealedWindows(0);
 
+    rig.board.postBond();
     rig.log.put(RawEntry.of(rig.log.entry(QUIET + 2, 0)), VOID);
     rig.runHonestly(20);
 

@@ -85,9 +85,10 @@ final class PaperBoard implements BoardApi, BoardFacts {
   private final List<Lane> lanes;
   private final MemoryTree convictionTree = new MemoryTree();
   private final Map<Hash, OpenDemand> open = new LinkedHashMap<>();
-  private final Map<Hash, Answer> answers = new HashMap<>();
+  final Map<Hash, Answer> answers = new HashMap<>();
   private final List<Runnable> atNextBlock = new ArrayList<>();
   private long height = 1;
+  private long bondNumber = 1;
   private @Nullable Certificate certificate;
 
   private static final class Lane {
@@ -131,6 +132,15 @@ final class PaperBoard implements BoardApi, BoardFacts {
         .toList();
   }
 
+  boolean bondStands() {
+    return convictions.stream().noneMatch(each -> each.charge().bond() == bondNumber);
+  }
+
+  void postBond() {
+    bondNumber++;
+    block();
+  }
+
   long sealedWindows(int lane) {
     return lanes.get(lane).records.size();
   }
@@ -145,7 +155,7 @@ final class PaperBoard implements BoardApi, BoardFacts {
               lane.records.size(),
               genesis.cardsHash(),
               operatorKey.publicKey(),
-              1,
+              bondNumber,
               timeMs(),
               timeMs() + genesis.timing().sealMs());
       certificate = null;
@@ -196,9 +206,9 @@ final class PaperBoard implements BoardApi, BoardFacts {
         Hash.ZERO,
         timeMs(),
         utcMs,
-        Standing.ACTIVE,
-        1,
-        100,
+        bondStands() ? Standing.ACTIVE : Standing.SUSPENDED,
+        bondNumber,
+        bondStands() ? 100 : 0,
         Hash.ZERO,
         KeySchedule.initial(genesis),
         laneStatuses,
@@ -346,7 +356,7 @@ final class PaperBoard implements BoardApi, BoardFacts {
 
   @Override
   public long bondNumber() {
-    return 1;
+    return bondNumber;
   }
 
   @Override

@@ -26,6 +26,7 @@ import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
 
@@ -42,7 +43,7 @@ final class PaperLog {
   final Set<Long> lostSlots = new HashSet<>();
 
   /** The entries as the sealed counts tell of them. */
-  private final Archive books;
+  private Archive books;
 
   private final PaperBoard board;
   private final int lane;
@@ -105,6 +106,21 @@ final class PaperLog {
   void put(RawEntry sealedEntry, RawEntry counted) {
     archive.append(List.of(sealedEntry));
     books.append(List.of(counted));
+  }
+
+  /** From the open window on, the sealed counts leave out every entry that an account has had. */
+  void uncount(int account) {
+    var nothing = new RawEntry(Windows.VOID_LEAF, Optional.empty());
+    books = Archive.open(lane, new MemoryDirectory(), new MemoryKeyValue(), Runnable::run);
+    for (long window = 0; window < archive.sealedWindows(); window++) {
+      for (int index = 0; index < archive.sealed(window).used(); index++) {
+        long slot = Windows.firstSlot(window) + index;
+        RawEntry entry = archive.entries(slot, 1).getFirst();
+        boolean hidden = Leaf.at(entry.leaf(), slot).tag().equals(passbook(account).tag());
+        books.append(List.of(hidden ? nothing : entry));
+      }
+      books.closeWindow().join();
+    }
   }
 
   PublicPart receipt(Leaf leaf) {

@@ -119,9 +119,8 @@ final class Audit {
   private void resume() {
     archive.indexMisnumbered(excluded());
     long newest = findings.checkedWindows() - 1;
-    if (findings.stoppedAt().isPresent() && newest >= 0) {
-      long stoppedAt = findings.stoppedAt().getAsLong();
-      probe.resume(excluded().filter(window -> window >= stoppedAt), newest);
+    if (newest >= 0) {
+      probe.resume(excluded(), newest);
     }
     compareUpTo(archive.sealedWindows() - 1);
   }
@@ -143,7 +142,9 @@ final class Audit {
     boolean gaveUp = download.giveUp();
     boolean stopped = gaveUp || findings.stoppedAt().isPresent();
     findings.clear();
-    probe.cleared();
+    if (gaveUp) {
+      probe.gaveUpEntries();
+    }
     return (loss.isUnderWay() ? archive.idle() : save()).thenApply(_ -> stopped);
   }
 

@@ -49,7 +49,7 @@ final class CountProbe {
   /** The mirror's proof for the tag under each seal that the answer may name, however late. */
   private final NavigableMap<Long, CountProof> ownProofs = new TreeMap<>();
 
-  /** The windows with a wrong root that a demand may still name, and that have cost no bond. */
+  /** The windows with a wrong root that a demand may still name, and whose bond stands. */
   private final List<Long> wrongWindows = new ArrayList<>();
 
   /** The seal that this search names. Without one, it follows the newest. */
@@ -65,7 +65,9 @@ final class CountProbe {
 
   private boolean newestIsWrong;
   private boolean searching;
-  private boolean convicted;
+
+  /** The last bond that a search has cost. The board's status says so only a moment later. */
+  private long paidBond;
 
   CountProbe(AuditWorld world, Steps steps, Archive archive, Loss loss) {
     this.loss = loss;
@@ -79,8 +81,7 @@ final class CountProbe {
     newestWindow = window;
     firstWrongWindow = newestIsWrong ? firstWrongWindow : window;
     newestIsWrong = !countsAgree;
-    convicted &= newestIsWrong;
-    if (newestIsWrong && !convicted && window >= mendedWindow) {
+    if (newestIsWrong && window >= mendedWindow) {
       wrongWindows.add(window);
     }
     while (!wrongWindows.isEmpty() && !isInReach(wrongWindows.getFirst(), window)) {
@@ -95,9 +96,9 @@ final class CountProbe {
     searchIfWrong();
   }
 
-  /** A person has cleared the stop, so a root that is still wrong is a new offence. */
-  void cleared() {
-    convicted = false;
+  /** A person has given entries up, and their ordinals must be learnt whatever was paid. */
+  void gaveUpEntries() {
+    paidBond = 0;
   }
 
   /** Takes up again the windows that were found wrong before a restart, and then the newest. */
@@ -117,12 +118,22 @@ final class CountProbe {
         <= world.genesis().timing().countsReachMs();
   }
 
+  /** A wrong root is owed a search until its own bond is gone. */
+  private boolean isOwed(long window) {
+    long bond = record(window).reserved().bond();
+    return bond > paidBond && (loss.isUnderWay() || !world.prosecutor().isGone(bond));
+  }
+
   private WindowRecord record(long window) {
     return archive.record(window).orElseThrow();
   }
 
   private void searchIfWrong() {
-    if (searching || convicted || !world.prosecutor().canDemand()) {
+    // Bonds rise with the windows.
+    while (!wrongWindows.isEmpty() && !isOwed(wrongWindows.getFirst())) {
+      wrongWindows.removeFirst();
+    }
+    if (searching || !world.prosecutor().canDemand()) {
       return;
     }
     // While lost ordinals are being learnt, only the newest counts can show them.
@@ -136,7 +147,7 @@ final class CountProbe {
   }
 
   private void followNewest() {
-    if (newestIsWrong && newestWindow >= mendedWindow) {
+    if (newestIsWrong && newestWindow >= mendedWindow && isOwed(newestWindow)) {
       search(Optional.empty(), firstWrongWindow);
     }
   }
@@ -198,7 +209,10 @@ final class CountProbe {
   }
 
   private void fallBack(Progress outcome) {
-    if (outcome instanceof Progress.Refused && named.isPresent() && newestIsWrong) {
+    if (outcome instanceof Progress.Refused
+        && named.isPresent()
+        && newestIsWrong
+        && isOwed(newestWindow)) {
       search(Optional.empty(), firstWrongWindow);
     } else {
       end(outcome);
@@ -231,10 +245,14 @@ final class CountProbe {
     } else if (theirs.proof().count() > ownCount) {
       disproveEntry(theirs);
     } else {
-      archive
-          .entry(about, ownCount)
-          .flatMap(entry -> Witnesses.leaf(archive, entry.leaf().slot()))
-          .ifPresentOrElse(leaf -> report(new Evidence.CountTooLow(theirs, leaf)), this::rest);
+      steps.fetching(
+          () ->
+              archive
+                  .entry(about, ownCount)
+                  .flatMap(entry -> Witnesses.leaf(archive, entry.leaf().slot()))
+                  .ifPresentOrElse(
+                      leaf -> report(new Evidence.CountTooLow(theirs, leaf)), this::rest),
+          this::rest);
     }
   }
 
@@ -264,10 +282,8 @@ final class CountProbe {
   }
 
   private void end(Progress outcome) {
-    convicted = outcome instanceof Progress.Convicted;
     if (outcome instanceof Progress.Convicted(var proven)) {
-      long paid = proven.item().charge().bond();
-      wrongWindows.removeIf(window -> record(window).reserved().bond() <= paid);
+      paidBond = Math.max(paidBond, proven.item().charge().bond());
     }
     rest();
   }

@@ -36,15 +36,23 @@ final class Steps {
     }
   }
 
-  /** Runs a step now, and again for as long as it meets old entries that are not fetched. */
-  void fetching(Runnable step) {
+  /**
+   * Runs a step now, and again for as long as it meets old entries that are not fetched.
+   *
+   * @param ifLost runs in its place if it needs an entry that was given up
+   */
+  void fetching(Runnable step, Runnable ifLost) {
     try {
       run(step);
     } catch (NotFetched missing) {
+      if (missing.isForGood()) {
+        run(ifLost);
+        return;
+      }
       var _ =
           missing.retry(
               () -> {
-                loop.execute(() -> fetching(step));
+                loop.execute(() -> fetching(step, ifLost));
                 return completedFuture(true);
               },
               loop);

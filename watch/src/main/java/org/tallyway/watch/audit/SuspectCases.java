@@ -36,7 +36,8 @@ final class SuspectCases {
         steps.fetching(
             () ->
                 Witnesses.leaf(archive, suspect.slot())
-                    .ifPresentOrElse(leaf -> open(suspect, leaf), () -> underWay.remove(suspect)));
+                    .ifPresentOrElse(leaf -> open(suspect, leaf), () -> underWay.remove(suspect)),
+            () -> close(suspect));
       }
     }
   }
@@ -49,12 +50,12 @@ final class SuspectCases {
           case REUSED_OLD_ORDINAL -> reportReuse(archive.slotOf(suspect.otherSlot()), leaf);
           case SKIPPED_ORDINAL -> demandSkipped(leaf);
         };
-    steps.after(
-        judged,
-        _ -> {
-          findings.judged(suspect);
-          underWay.remove(suspect);
-        });
+    steps.after(judged, _ -> close(suspect));
+  }
+
+  private void close(Suspect suspect) {
+    findings.judged(suspect);
+    underWay.remove(suspect);
   }
 
   private CompletableFuture<Progress> reportReuse(long earlierSlot, Witness.SealedLeaf leaf) {

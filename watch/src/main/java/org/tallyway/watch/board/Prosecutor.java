@@ -62,6 +62,12 @@ public final class Prosecutor {
     return account.isPresent();
   }
 
+  /** Whether the bond of this number was forfeited or withdrawn. Ask once a status is known. */
+  public boolean isGone(long bond) {
+    Status status = newest.get();
+    return bond < status.bondNumber() || (bond == status.bondNumber() && status.bond() == 0);
+  }
+
   /** Completes once the board has convicted or refused. A case under way is not filed again. */
   public CompletableFuture<Progress> report(Evidence evidence) {
     Hash id = evidence.caseId();

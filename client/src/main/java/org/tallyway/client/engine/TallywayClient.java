@@ -1,5 +1,9 @@
 package org.tallyway.client.engine;
 
+import java.util.function.Consumer;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -174,9 +178,38 @@ public final class TallywayClient implements AutoCloseable {
 
   private synchronized HttpClient blockingHttp() {
     if (queries == null) {
-      queries = HttpClient.open(loops.newLoop("tallyway-queries"), endpoints.httpSettings());
+      queries = new Queries(HttpClient.open(loops.newLoop("tallyway-queries"), endpoints.httpSettings()));
     }
     return queries;
+  }
+
+  /** A stopped loop answers nothing, so {@link #close} must end whoever waits for it. */
+  private final class Queries implements HttpClient {
+    private final HttpClient http;
+
+    Queries(HttpClient http) {
+      this.http = http;
+    }
+
+    @Override
+    public CompletableFuture<HttpResult> send(Request request) {
+      return tracked(http.send(request));
+    }
+
+    @Override
+    public void send(Request request, Consumer<HttpResult> done) {
+      http.send(request, done);
+    }
+
+    @Override
+    public Loop loop() {
+      return http.loop();
+    }
+
+    @Override
+    public void close() {
+      http.close();
+    }
   }
 
   private void requireTrust() {
@@ -212,7 +245,7 @@ public final class TallywayClient implements AutoCloseable {
         underWay,
         collector -> {
           Sender sender = nextSender();
-          sender.loop().execute(() -> call.start(sender, sent, collector));
+          begin(call, sender, sent, collector);
           return collector
               .all()
               .thenCombine(known.firstRead(), (outcomes, _) -> outcomes)
@@ -279,6 +312,11 @@ public final class TallywayClient implements AutoCloseable {
     void start(Sender sender, List<T> items, Progress<R> progress);
   }
 
+  private static <T, R> void begin(Call<T, R> call, Sender sender, List<T> items, Collector<R> collector) {
+    var _ = CompletableFuture.runAsync(() -> call.start(sender, items, collector), sender.loop())
+            .handle((_, failure) -> failure != null && collector.all().completeExceptionally(failure));
+  }
+
   private CompletableFuture<List<Outcome<PaymentResult>>> toGateways(
       List<String> receipts,
       Runnable underWay,
@@ -293,7 +331,7 @@ public final class TallywayClient implements AutoCloseable {
         sent.size(),
         underWay,
         collector -> {
-          sender.loop().execute(() -> call.start(sender, sent, collector));
+          begin(call, sender, sent, collector);
           return collector
               .all()
               .thenApply(
@@ -322,10 +360,12 @@ public final class TallywayClient implements AutoCloseable {
       return CompletableFuture.completedFuture(
           Collections.nCopies(items, new Outcome.NotSent<>(FULL)));
     }
+    // It runs in the middle of an answer that other calls share, so it must not throw there.
+    Runnable guarded = () -> EventLoop.run(underWay);
     // The room is given back before the caller hears, and even if the caller has cancelled.
     return tracked(
         start
-            .apply(new Collector<>(items, underWay))
+            .apply(new Collector<>(items, guarded))
             .whenComplete((_, _) -> unfinishedItems.addAndGet(-items))
             .copy());
   }

@@ -1,5 +1,8 @@
 package org.tallyway.client.engine;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Timeout;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -58,6 +61,34 @@ class TallywayClientTest {
         }
       }
       assertThat(call).isNotCompletedExceptionally();
+    }
+  }
+
+  @Test
+  void aCallEndsThoughItsCallbackThrowsOrItsLimitIsMissing() throws IOException {
+    var gone = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    gone.close();
+    try (var client = clientOf(gone)) {
+      var throwing = client.pay(List.of("r"), Duration.ZERO, () -> {
+                throw new IllegalStateException("the caller's own fault");
+              });
+      @SuppressWarnings("NullAway")
+      var limitless = client.pay(List.of("r"), null);
+
+      assertThat(throwing).succeedsWithin(Duration.ofSeconds(30));
+      assertThat(limitless).failsWithin(Duration.ofSeconds(30)).withThrowableThat().withCauseInstanceOf(NullPointerException.class);
+    }
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aQueryOfAClosedClientIsCancelled() throws IOException {
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var client = clientOf(silent);
+      var brakes = client.brakes();
+      client.close();
+
+      assertThatThrownBy(brakes::limits).isInstanceOf(CancellationException.class);
     }
   }
 

@@ -50,7 +50,20 @@ class WatchProcessesTest {
       assertWhole(cluster, cluster.dir().resolve("trust.json"), 3 * IN_A_ROUND);
       assertThat(cluster.run("status").expect(1).out()).contains("watch-0-part-1");
 
+      cluster.run("pause").expect(0);
+      Web.until(
+          "its teammate has heard that lane 1 is mirrored",
+          () -> {
+            JsonValue lane =
+                Web.get(cluster.node("watch-1-part-2").node().url(), "/v1/audit", "")
+                    .json()
+                    .get("lanes")
+                    .list()
+                    .get(1);
+            return lane.number("mirrored_windows") == lane.number("sealed_windows");
+          });
       cluster.kill(cluster.node("watch-1-part-1"));
+      assertThat(cluster.run("pause", "--timeout", "5").expect(3).err()).contains("lanes [1]");
       JsonValue unwatched =
           cluster.run("statement", "--passbook", passbook(cluster), "--json").expect(1).json();
       assertThat(unwatched.list("unwatched_lanes", JsonValue::number)).containsExactly(1L);

@@ -69,7 +69,7 @@ public final class PauseCommand extends OrderCommand {
       while (true) {
         List<CompletableFuture<List<JsonValue>>> asked =
             trust.nodes(Role.WATCH).stream()
-                .map(watch -> new HttpWatch(network.http(), watch.url()).audit(0))
+                .map(watch -> HttpWatch.ofOwnLanes(network.http(), watch.url()).audit(0))
                 .map(
                     report ->
                         report

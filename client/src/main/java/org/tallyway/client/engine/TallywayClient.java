@@ -1,9 +1,5 @@
 package org.tallyway.client.engine;
 
-import java.util.function.Consumer;
-import org.tallyway.runtime.http.Request;
-import org.tallyway.runtime.http.HttpResult;
-import org.tallyway.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -29,11 +26,14 @@ import org.tallyway.client.records.RecordQueries;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
 
 /**
  * The payout engine's client. It routes to each lane's leader, fails over, retries until each item
@@ -178,7 +178,8 @@ public final class TallywayClient implements AutoCloseable {
 
   private synchronized HttpClient blockingHttp() {
     if (queries == null) {
-      queries = new Queries(HttpClient.open(loops.newLoop("tallyway-queries"), endpoints.httpSettings()));
+      queries =
+          new Queries(HttpClient.open(loops.newLoop("tallyway-queries"), endpoints.httpSettings()));
     }
     return queries;
   }
@@ -312,9 +313,12 @@ public final class TallywayClient implements AutoCloseable {
     void start(Sender sender, List<T> items, Progress<R> progress);
   }
 
-  private static <T, R> void begin(Call<T, R> call, Sender sender, List<T> items, Collector<R> collector) {
-    var _ = CompletableFuture.runAsync(() -> call.start(sender, items, collector), sender.loop())
-            .handle((_, failure) -> failure != null && collector.all().completeExceptionally(failure));
+  private static <T, R> void begin(
+      Call<T, R> call, Sender sender, List<T> items, Collector<R> collector) {
+    var _ =
+        CompletableFuture.runAsync(() -> call.start(sender, items, collector), sender.loop())
+            .handle(
+                (_, failure) -> failure != null && collector.all().completeExceptionally(failure));
   }
 
   private CompletableFuture<List<Outcome<PaymentResult>>> toGateways(

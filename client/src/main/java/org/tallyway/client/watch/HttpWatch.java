@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Fork;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.protocol.window.WindowRecord;
@@ -38,6 +39,11 @@ public record HttpWatch(HttpClient http, URI url, int processes) implements Watc
 
   public HttpWatch(HttpClient http, URI url) {
     this(http, url, 1);
+  }
+
+  /** Asks one process about the lanes that it holds, and not what it last heard of the others. */
+  public static HttpWatch ofOwnLanes(HttpClient http, URI url) {
+    return new HttpWatch(http, url, Genesis.MAX_LANES);
   }
 
   @Override

@@ -1,11 +1,9 @@
 package org.tallyway.client.engine;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.CancellationException;
-import org.junit.jupiter.api.Timeout;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -16,7 +14,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class TallywayClientTest {
   @Test
@@ -69,14 +69,21 @@ class TallywayClientTest {
     var gone = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     gone.close();
     try (var client = clientOf(gone)) {
-      var throwing = client.pay(List.of("r"), Duration.ZERO, () -> {
+      var throwing =
+          client.pay(
+              List.of("r"),
+              Duration.ZERO,
+              () -> {
                 throw new IllegalStateException("the caller's own fault");
               });
       @SuppressWarnings("NullAway")
       var limitless = client.pay(List.of("r"), null);
 
       assertThat(throwing).succeedsWithin(Duration.ofSeconds(30));
-      assertThat(limitless).failsWithin(Duration.ofSeconds(30)).withThrowableThat().withCauseInstanceOf(NullPointerException.class);
+      assertThat(limitless)
+          .failsWithin(Duration.ofSeconds(30))
+          .withThrowableThat()
+          .withCauseInstanceOf(NullPointerException.class);
     }
   }
 

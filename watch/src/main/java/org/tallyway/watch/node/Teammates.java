@@ -12,7 +12,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.watch.HttpWatch;
-import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.json.JsonValue;
@@ -70,7 +69,7 @@ public final class Teammates {
       return;
     }
     var _ =
-        new HttpWatch(http, other.get().url(), Genesis.MAX_LANES)
+        HttpWatch.ofOwnLanes(http, other.get().url())
             .audit(LaneReport.windowsIn(lastFrom(name).values()))
             .thenApply(this::read)
             .whenCompleteAsync((reports, _) -> take(name, reports), http.loop());

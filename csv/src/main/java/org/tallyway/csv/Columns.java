@@ -1,5 +1,6 @@
 package org.tallyway.csv;
 
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -22,7 +23,7 @@ public interface Columns {
     for (int i = 0; i < heading.length(); i++) {
       char c = heading.charAt(i);
       if (c >= 0x80) {
-        return PUNCTUATION.matcher(Cells.word(heading)).replaceAll("").toLowerCase(Locale.ROOT);
+        return PUNCTUATION.matcher(Normalizer.normalize(heading, Normalizer.Form.NFKC)).replaceAll("").toLowerCase(Locale.ROOT);
       } else if (Character.isLetterOrDigit(c)) {
         key.append(Character.toLowerCase(c));
       }

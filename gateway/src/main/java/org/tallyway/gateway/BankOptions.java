@@ -9,7 +9,7 @@ import org.tallyway.runtime.config.BankSettings;
 
 /** Which options each built-in adapter reads, so that none is ignored in silence. */
 final class BankOptions {
-  private static final System.Logger LOG = System.getLogger(BankOptions.class.getName());
+  
 
   private static final String REQUESTS =
       "url token_file never_resent requests_at_once requests_per_second ";
@@ -51,14 +51,7 @@ final class BankOptions {
           "the " + bank.adapter() + " adapter's kinds cannot be chosen",
           "Remove it. docs/holds.md says what such a bank is sent.");
     }
-    // The rest limit no transfer, and a refusal would stop every bank of an upgraded gateway.
-    List<String> unread = unreadIn(bank);
-    if (!unread.isEmpty()) {
-      LOG.log(
-          System.Logger.Level.WARNING,
-          "%s has options in node.json that the %s adapter does not read: %s. Correct or remove them."
-              .formatted(bank.name(), bank.adapter(), String.join(", ", unread)));
-    }
+    
     return List.of("sandbox", "sandbox_keys").contains(bank.adapter()) ? ofSandbox(bank) : bank;
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.gateway;
 
+import java.util.List;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -40,6 +41,13 @@ final class Declarations {
 
   /** Why a bank is sent nothing with these settings, in sentences that name it. */
   static Optional<String> lackingIn(BankSettings bank, Instant now) {
+    // A slip may have dropped a limit. Refusing to start would stop the other banks too.
+    List<String> unread = BankOptions.unreadIn(bank);
+    if (!unread.isEmpty()) {
+      return Optional.of(
+          "%s's payments wait, since node.json gives it options that the %s adapter does not have: %s. Correct or remove them, and restart the gateway."
+              .formatted(bank.name(), bank.adapter(), String.join(", ", unread)));
+    }
     String waits = bank.name() + "'s payments wait, since its options in node.json do not say ";
     if (bank.adapter().equals("http")
         && !BankAdapters.isSet(bank, NEVER_RESENT)

@@ -1,5 +1,6 @@
 package org.tallyway.gateway;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,5 +29,12 @@ class BankOptionsTest {
     assertThat(BankOptions.unreadIn(bank("http_keys", "fences", "true"))).containsExactly("fences");
     assertThat(BankOptions.unreadIn(bank("http", "fences", "true"))).isEmpty();
     assertThat(BankOptions.unreadIn(bank("own", "anything", "a"))).isEmpty();
+  }
+
+  @Test
+  void aBankWithAMisspeltOptionIsSentNothing() {
+    assertThat(Declarations.lackingIn(bank("http_keys", "request_per_second", "5"), Instant.EPOCH).orElseThrow())
+        .contains("north's payments wait", "request_per_second");
+    assertThat(Declarations.lackingIn(bank("http_keys", "requests_per_second", "5"), Instant.EPOCH)).isEmpty();
   }
 }

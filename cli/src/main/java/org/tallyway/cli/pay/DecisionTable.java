@@ -96,6 +96,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   private final Amounts amounts;
   private final CsvTable table;
   private final boolean hasDetails;
+  private final TwinLines twins = new TwinLines();
 
   /** Whether some account, or some id, has digits that only a column of text keeps. */
   private boolean accountsAreText;
@@ -117,6 +118,9 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         accountsAreText |= TOO_LONG_FOR_A_NUMBER.matcher(whole.cell(ACCOUNT).strip()).matches();
         idsAreText |= TOO_LONG_FOR_A_NUMBER.matcher(whole.cell("id").strip()).matches();
         hasFragileIds = hasFragileIds || FragileIds.causeFor(whole.cell("id")).isPresent();
+        if (isDecision(whole)) {
+          twins.add(whole.line(), whole.cell("id").strip(), whole.cell("worker").strip());
+        }
       }
     }
     table = CsvTable.open(file, COLUMNS);
@@ -149,6 +153,10 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     table.close();
   }
 
+  TwinLines twins() {
+    return twins;
+  }
+
   boolean hasFragileIds() {
     return hasFragileIds;
   }
@@ -165,8 +173,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         .takeWhile(more -> more)
         .filter(
             _ ->
-                !whole.repeatsHeader()
-                    && REQUIRED.stream().noneMatch(name -> whole.cell(name).isBlank()))
+                isDecision(whole))
         .map(_ -> new Id(whole.line(), whole.cell("id").strip()))
         .onClose(
             () -> {
@@ -176,6 +183,11 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
                 throw new UncheckedIOException(failure);
               }
             });
+  }
+
+  private static boolean isDecision(CsvTable row) {
+    return !row.repeatsHeader() && REQUIRED.stream().noneMatch(name -> row.cell(name).isBlank())
+       && row.cell("id").strip().length() <= Decision.MAX_ID_BYTES;
   }
 
   private static void checkHeader(CsvTable table) {

@@ -76,7 +76,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       throws IOException, InterruptedException {
     if (check) {
       return new DryRun(target.trustIfKnown().map(Trust::bankNames), this::accountForm, json, out())
-          .run(table == null || exactIds ? format.apply(in) : TableIdCheck.rowByRow(table));
+          .run(table == null ? format.apply(in) : TableIdCheck.rowByRow(table, exactIds));
     }
     var log = new Endpoints.Service(target.urls(Role.LOG), target.token(Token.LOG));
     try (var job = new Sending(log, trustSource(log))) {

@@ -1,5 +1,6 @@
 package org.tallyway.cli.pay;
 
+import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
@@ -16,6 +17,7 @@ final class IdTwins {
   /** The usual id, which is no number or date, and has no marks and no letter to recode. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]*+");
 
+  private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}");
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=.)");
 
@@ -43,7 +45,7 @@ final class IdTwins {
   /** Such ids were logged before {@link FragileIds} barred them, or by another way than a table. */
   static Stream<String> of(String id) {
     if (NAME.matcher(id).matches()) {
-      return Stream.concat(wrapped(id), Stream.of("#" + id));
+      return Stream.concat(Stream.concat(wrapped(id), Stream.of("#" + id)), recased(id));
     }
     return Stream.of(
             wrapped(id),
@@ -51,10 +53,28 @@ final class IdTwins {
             withDecimals(id),
             withExponent(id),
             ungrouped(id),
-            redated(id),
-            recoded(id))
+            redated(id), recased(id), recoded(id))
         .flatMap(twins -> twins)
         .filter(twin -> !twin.isEmpty() && !twin.equals(id));
+  }
+
+  /** Those of its twins that have lost a mark, and so do not have it among their own. */
+  static Stream<String> plainer(String id) {
+    return NAME.matcher(id).matches() ? Stream.empty()
+        : Stream.concat(unmarked(id), ungrouped(id).limit(1)).filter(twin -> !twin.isEmpty() && !twin.equals(id));
+  }
+
+  /** In small letters, in capitals, as a sentence begins, or with only a UUID in it changed. */
+  private static Stream<String> recased(String id) {
+    String small = id.toLowerCase(Locale.ROOT);
+    return Stream.of(
+            small,
+            id.toUpperCase(Locale.ROOT),
+            small.substring(0, 1).toUpperCase(Locale.ROOT) + small.substring(1),
+            UUID.matcher(id).replaceAll(uuid -> uuid.group().toUpperCase(Locale.ROOT)),
+            UUID.matcher(id).replaceAll(uuid -> uuid.group().toLowerCase(Locale.ROOT)))
+        .filter(twin -> !twin.equals(id))
+        .distinct();
   }
 
   /** Forms that nobody means as another id. Releases up to 0.2.0 logged them as they stood. */

@@ -14,32 +14,32 @@ import java.util.stream.Stream;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
 
-/** A table's rows, less those that may be in the log under one of their {@link IdTwins}. */
+/** A table's rows, less those that may be in the log under one of their {@link IdTwins}, or have one in the table. */
 final class ResavedRows implements Rows<Decision> {
   private static final int ROWS_AT_ONCE = 2000;
 
   /** The log is asked about this many pages while the rows of earlier ones are sent. */
   private static final int PAGES_AHEAD = 4;
 
-  /** {@code own} are the logged ids among those that have a logged twin. No rows mark the end. */
+  /** {@code own} are the logged ids among those that have a twin. No rows mark the end. */
   private record Page(List<Row<Decision>> rows, Set<String> twins, Set<String> own) {}
 
   private final Queue<CompletableFuture<Page>> ahead = new ArrayDeque<>();
   private CompletableFuture<List<Row<Decision>>> lastRead =
       CompletableFuture.completedFuture(List.of());
-  private final Rows<Decision> table;
+  private final DecisionTable table;
   private final LoggedIds log;
   private final Conflicts conflicts;
   private final Queue<Row<Decision>> ready = new ArrayDeque<>();
 
-  ResavedRows(Rows<Decision> table, LoggedIds log, Conflicts conflicts) {
+  ResavedRows(DecisionTable table, LoggedIds log, Conflicts conflicts) {
     this.table = table;
     this.log = log;
     this.conflicts = conflicts;
   }
 
   @Override
-  public Optional<Row<Decision>> next() throws IOException {
+  public Optional<Row<Decision>> next() {
     if (ready.isEmpty()) {
       Page page = nextPage();
       for (Row<Decision> row : page.rows()) {
@@ -50,7 +50,7 @@ final class ResavedRows implements Rows<Decision> {
     return Optional.ofNullable(ready.poll());
   }
 
-  private Page nextPage() throws IOException {
+  private Page nextPage() {
     Executor threads = Thread.ofPlatform().daemon().name("table")::start;
     while (ahead.size() < PAGES_AHEAD) {
       lastRead = lastRead.thenApplyAsync(_ -> read(), threads);
@@ -59,44 +59,25 @@ final class ResavedRows implements Rows<Decision> {
     try {
       return ahead.remove().join();
     } catch (CompletionException failed) {
-      if (failed.getCause() instanceof IOException unreadable) {
-        throw unreadable;
-      }
+      
       throw failed.getCause() instanceof RuntimeException cause ? cause : failed;
     }
   }
 
   private List<Row<Decision>> read() {
-    List<Row<Decision>> rows = new ArrayList<>();
-    try {
-      while (rows.size() < ROWS_AT_ONCE) {
-        Optional<Row<Decision>> row = table.next();
-        if (row.isEmpty()) {
-          break;
-        }
-        rows.add(row.get());
-      }
-    } catch (IOException unreadable) {
-      throw new CompletionException(unreadable);
-    }
-    return rows;
+    return Stream.generate(table::next).limit(ROWS_AT_ONCE).takeWhile(Optional::isPresent).map(Optional::orElseThrow).toList();
   }
 
   private Page lookUp(List<Row<Decision>> rows) {
-    List<String> ids =
-        rows.stream()
-            .flatMap(
-                row ->
-                    row instanceof Row.Send<Decision> send
-                        ? Stream.of(send.item().id())
-                        : Stream.empty())
-            .toList();
-    Set<String> twins = log.among(ids.stream().flatMap(IdTwins::of));
+    List<Row.Send<Decision>> sound =
+        rows.stream().flatMap(row -> row instanceof Row.Send<Decision> send ? Stream.of(send) : Stream.empty()).toList();
+    Set<String> twins = log.among(sound.stream().flatMap(row -> IdTwins.of(row.item().id())));
     // An id that has a receipt of its own keeps it.
     Set<String> own =
         log.among(
-            ids.stream()
-                .filter(id -> !twins.isEmpty() && IdTwins.of(id).anyMatch(twins::contains)));
+            sound.stream()
+                .filter(row -> table.twins().refusalOf(row).isPresent() || (!twins.isEmpty() && IdTwins.of(row.item().id()).anyMatch(twins::contains)))
+                .map(row -> row.item().id()));
     return new Page(rows, twins, own);
   }
 
@@ -107,10 +88,10 @@ final class ResavedRows implements Rows<Decision> {
       return new Row.Settled<>(ResultLine.notSent(row, silence.get().detail()));
     }
     String id = row.item().id();
-    if (twins.isEmpty() || own.contains(id)) {
-      return row;
-    }
-    return IdTwins.of(id)
+    if (own.contains(id)) {
+ return row;
+ }
+ return (twins.isEmpty() ? Stream.<String>empty() : IdTwins.of(id))
         .filter(twins::contains)
         .findFirst()
         .<Row<Decision>>map(
@@ -122,6 +103,6 @@ final class ResavedRows implements Rows<Decision> {
                         twin,
                         "An earlier decision has the id %s, which may be this one before the file was saved or edited. The outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one. If this is another payment, send the row as a JSON line."
                             .formatted(twin))))
-        .orElse(row);
+        .or(() -> table.twins().refusalOf(row)).orElse(row);
   }
 }

@@ -72,6 +72,9 @@ class ResavedRowsTest {
         "'#1001'|# #1001",
         "-Vx3k|#-Vx3k",
         "000779|#779",
+        "wk01-7|Wk01-7",
+        "0b1e7c52-9d3a-4f60-8a11-5c2e9f7d4b30|0B1E7C52-9D3A-4F60-8A11-5C2E9F7D4B30",
+        "pay-0B1E7C52-9D3A-4F60-8A11-5C2E9F7D4B30|pay-0b1e7c52-9d3a-4f60-8a11-5c2e9f7d4b30",
         "202701.10|202701.1",
         "202701.1|202701.10",
         "07.50|7.5",
@@ -90,6 +93,19 @@ class ResavedRowsTest {
       })
   void aPaidRowIsNotSentUnderAnotherSpelling(String paid, String id) throws IOException {
     assertThat(read(List.of(id), logOf(paid), Duration.ZERO).getFirst()).contains("id_conflict");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wk01-7,#wk01-7", "wk01-7,// wk01-7", "10042,010042", "10042,> 010042", "1234567,1 234 567", "wK01-a,Wk01-A"})
+  void neitherOfTwoTwinsInOneTableIsSentUnlessItIsLogged(String one, String other) throws IOException {
+    for (List<String> ids : List.of(List.of(one, "a", other, one), List.of(other, "a", one, other))) {
+      List<String> rows = read(ids, logOf(), Duration.ZERO);
+
+      assertThat(rows).filteredOn(row -> row.startsWith("sent")).containsExactly("sent a");
+      assertThat(rows.getFirst()).contains("invalid", "line 4 has this id");
+      assertThat(read(ids, logOf(one), Duration.ZERO)).contains("sent " + one).doesNotContain("sent " + other);
+      assertThat(read(ids, logOf(one, other), Duration.ZERO)).allMatch(row -> row.startsWith("sent"));
+    }
   }
 
   @Test

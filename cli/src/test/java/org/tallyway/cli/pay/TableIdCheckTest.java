@@ -1,5 +1,6 @@
 package org.tallyway.cli.pay;
 
+import org.tallyway.protocol.decision.Decision;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -138,7 +139,7 @@ class TableIdCheckTest {
   @Test
   void aDryRunGivesEachSuchRowAnError() throws IOException {
     try (var table = table(List.of("pay-1", "007"))) {
-      var rows = TableIdCheck.rowByRow(table);
+      var rows = TableIdCheck.rowByRow(table, false);
       assertThat(rows.next().orElseThrow()).isInstanceOf(Row.Send.class);
       assertThat(rows.next().orElseThrow().toString()).contains("leading zeros", "--exact-ids");
     }
@@ -156,6 +157,17 @@ class TableIdCheckTest {
               run(exact, List.of(round, "731504982211457001"));
             })
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aDryRunFindsTwinsAmongIdsThatAreCalledExact() throws IOException {
+    try (var table = table(List.of("010042", "10042", "010043"))) {
+      Rows<Decision> rows = TableIdCheck.rowByRow(table, true);
+
+      assertThat(rows.next().orElseThrow().toString()).contains("line 3 has this id");
+      assertThat(rows.next().orElseThrow().toString()).contains("line 2 has this id");
+      assertThat(rows.next().orElseThrow()).isInstanceOf(Row.Send.class);
+    }
   }
 
   private interface Rule {

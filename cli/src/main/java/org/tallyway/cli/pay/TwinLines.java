@@ -1,0 +1,51 @@
+package org.tallyway.cli.pay;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.client.log.DecisionResult;
+
+/** Finds the rows of one table whose ids are {@link IdTwins}. Nobody can tell which of two is meant. */
+final class TwinLines {
+  private final IdNumbers firstLines = new IdNumbers();
+
+  /** The first line whose id leads to each of these forms, which may not lead back to it. */
+  private final IdNumbers plainerForms = new IdNumbers();
+
+  private final Map<Long, Long> twinOfLine = new HashMap<>();
+
+  void add(long line, String id, String worker) {
+    if (firstLines.putIfAbsent(id, line).isPresent()) {
+      return;
+    }
+    Stream.concat(Stream.of(id), IdTwins.of(id))
+        .forEach(form -> {
+          pair(line, firstLines.get(form));
+          pair(line, plainerForms.get(form));
+        });
+    IdTwins.plainer(id).forEach(form -> pair(line, plainerForms.putIfAbsent(form, line)));
+    // Short random ids of two workers may differ in nothing but some letter's case.
+    pair(line, plainerForms.putIfAbsent((id + "\n" + worker).toLowerCase(Locale.ROOT), line));
+  }
+
+  /** The refusal of a row that has a twin, once all rows are added. Any thread may then ask. */
+  Optional<Row<Decision>> refusalOf(Row.Send<Decision> row) {
+    String id = row.item().id();
+    Long twin = twinOfLine.isEmpty() ? null : twinOfLine.get(firstLines.get(id).orElse(row.line()));
+    return Optional.ofNullable(twin)
+        .map(line -> "line %s has this id in another spelling, so both may be one payment; delete the row that is not meant, or send them as JSON lines if they are two".formatted(line))
+        .map(detail -> new DecisionResult.Refused(id, DecisionResult.Refusal.INVALID, detail))
+        .map(refusal -> new Row.Settled<>(ResultLine.of(row.line(), refusal)));
+  }
+
+  private void pair(long line, OptionalLong earlier) {
+    if (earlier.orElse(line) != line) {
+      twinOfLine.putIfAbsent(line, earlier.getAsLong());
+      twinOfLine.putIfAbsent(earlier.getAsLong(), line);
+    }
+  }
+}

@@ -16,8 +16,11 @@ public final class Cells {
   private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+[!?])");
   private static final Pattern KEPT_AS_TEXT = Pattern.compile("'(.*)|=\"(.*)\"");
 
-  /** The marks are what NFKC would take for digits or letters: raised, circled, Roman and the like. */
-  private static final Pattern BETWEEN_MARKS = Pattern.compile("[[^\\p{No}\\p{Nl}\\p{So}\\p{Lm}]№\\p{InHalfwidthAndFullwidthForms}]+");
+  /**
+   * The marks are what NFKC would take for digits or letters: raised, circled, Roman and the like.
+   */
+  private static final Pattern BETWEEN_MARKS =
+      Pattern.compile("[[^\\p{No}\\p{Nl}\\p{So}\\p{Lm}]№\\p{InHalfwidthAndFullwidthForms}]+");
 
   private static final Set<String> CURRENCIES =
       Currency.getAvailableCurrencies().stream()
@@ -31,12 +34,20 @@ public final class Cells {
     return CURRENCIES.contains(word(cell));
   }
 
-  /** A keyword or number, with wide letters and no-break spaces made plain, and no padding. A mark such as ¹ or ① stays a mark. */
+  /**
+   * A keyword or number, with wide letters and no-break spaces made plain, and no padding. A mark
+   * such as ¹ or ① stays a mark.
+   */
   public static String word(String cell) {
     if (Normalizer.isNormalized(cell, Normalizer.Form.NFKC)) {
       return cell.strip();
     }
-    return BETWEEN_MARKS.matcher(cell).replaceAll(text -> Matcher.quoteReplacement(Normalizer.normalize(text.group(), Normalizer.Form.NFKC))).strip();
+    return BETWEEN_MARKS
+        .matcher(cell)
+        .replaceAll(
+            text ->
+                Matcher.quoteReplacement(Normalizer.normalize(text.group(), Normalizer.Form.NFKC)))
+        .strip();
   }
 
   /** An id, without padding. Refuses what a spreadsheet has put in the place of one. */

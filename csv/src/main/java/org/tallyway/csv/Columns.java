@@ -23,7 +23,10 @@ public interface Columns {
     for (int i = 0; i < heading.length(); i++) {
       char c = heading.charAt(i);
       if (c >= 0x80) {
-        return PUNCTUATION.matcher(Normalizer.normalize(heading, Normalizer.Form.NFKC)).replaceAll("").toLowerCase(Locale.ROOT);
+        return PUNCTUATION
+            .matcher(Normalizer.normalize(heading, Normalizer.Form.NFKC))
+            .replaceAll("")
+            .toLowerCase(Locale.ROOT);
       } else if (Character.isLetterOrDigit(c)) {
         key.append(Character.toLowerCase(c));
       }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.ceremony.Rehearsal;
@@ -25,6 +26,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Tokens;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcResult;
@@ -69,9 +71,9 @@ class AccessTest {
                   Role.LEDGER,
                   RAFT + "ledger.pinsAndVoters ledger.warmLives ledger.seekers ledger.reachesBoard",
                   Role.GATEWAY,
-                  "group.caller ledger.leads ledger.present ledger.unattended ledger.disown ledger.park ledger.unpark ledger.freezes ledger.recordAct ledger.acts ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.enrol ledger.depart ledger.executeLate ledger.retell ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.facts ledger.returnsRead ledger.pinsAndVoters ledger.reports",
+                  "group.caller ledger.leads ledger.present ledger.unattended ledger.disown ledger.park ledger.unpark ledger.freezes ledger.recordAct ledger.acts ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.enrol ledger.depart ledger.executeLate ledger.retell ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.facts ledger.returnsRead ledger.pinsAndVoters ledger.reports ledger.fullReports",
                   Role.WATCH,
-                  "ledger.leads ledger.beginCheck ledger.receipts ledger.finishCheck ledger.strays ledger.straysChecked ledger.outcomes ledger.reports ledger.witness ledger.pinning"));
+                  "ledger.leads ledger.beginCheck ledger.receipts ledger.finishCheck ledger.strays ledger.straysChecked ledger.outcomes ledger.reports ledger.fullReports ledger.witness ledger.pinning"));
 
   private final Cluster cluster;
 
@@ -105,6 +107,34 @@ class AccessTest {
         assertThat(status != 401)
             .as("%s on the %s, with its own token: %s", operation, role, token.equals(own))
             .isEqualTo(own.isEmpty() || token.equals(own));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyRouteOfTheApiTakesItsOwnParametersAndNamesAnyOther(Role role) {
+    LocalNode node = cluster.nodes(role).getFirst();
+    for (OpenApi.Operation operation : OpenApi.operations(role)) {
+      if (operation.path().contains("/v1/")) {
+        String target =
+            Routes.bare(cluster.examplePath(operation))
+                + operation
+                    .queryNames()
+                    .map(name -> name + "=0&")
+                    .collect(Collectors.joining("", "?", "slip=1"));
+        Web.Reply reply =
+            Web.call(
+                node.node().url(),
+                operation.method(),
+                target,
+                operation.tokenOn(node),
+                new byte[0]);
+
+        assertThat(reply.status()).as("%s", operation).isEqualTo(400);
+        assertThat(reply.json().text("detail"))
+            .as("%s", operation)
+            .startsWith("'slip' is no parameter");
       }
     }
   }

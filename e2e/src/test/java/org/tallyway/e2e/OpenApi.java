@@ -47,6 +47,12 @@ final class OpenApi {
           .map(each -> each.has("$ref") ? SPEC.at(target(each)) : each);
     }
 
+    Stream<String> queryNames() {
+      return parameters()
+          .filter(each -> each.path("in").asText().equals("query"))
+          .map(each -> each.path("name").asText());
+    }
+
     String id() {
       return at("operationId").asText();
     }

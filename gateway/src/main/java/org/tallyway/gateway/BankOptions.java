@@ -9,7 +9,6 @@ import org.tallyway.runtime.config.BankSettings;
 
 /** Which options each built-in adapter reads, so that none is ignored in silence. */
 final class BankOptions {
-  
 
   private static final String REQUESTS =
       "url token_file never_resent requests_at_once requests_per_second ";
@@ -51,7 +50,7 @@ final class BankOptions {
           "the " + bank.adapter() + " adapter's kinds cannot be chosen",
           "Remove it. docs/holds.md says what such a bank is sent.");
     }
-    
+
     return List.of("sandbox", "sandbox_keys").contains(bank.adapter()) ? ofSandbox(bank) : bank;
   }
 

@@ -38,7 +38,7 @@ record ControlRoutes(Function<Exchange, Gateway> cores) {
 
   void addTo(Routes routes) {
     routes.post(FreezeOrder.PATH, Routes.Access.TOKEN, this::relay);
-    routes.get(LedgerActs.PATH, Routes.Access.TOKEN, this::acts);
+    routes.taking("after").get(LedgerActs.PATH, Routes.Access.TOKEN, this::acts);
   }
 
   /** Records an admin's order about a payment, and only then obeys it. */

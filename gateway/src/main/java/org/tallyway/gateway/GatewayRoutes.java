@@ -60,6 +60,7 @@ import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.store.Act;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Settlement;
 
@@ -130,25 +131,35 @@ public final class GatewayRoutes {
                 paymentForm,
                 payments -> isFromLog(call) ? payments::payForLog : payments::pay));
     routes.post(FrameAnswer.PATH, Access.TOKEN, batches::serve);
-    routes.post(
-        "/v1/cancellations",
-        Access.TOKEN,
-        call -> serveList(call, cancellationForm, payments -> payments::cancel));
+    routes
+        .taking(Act.REASON)
+        .post(
+            "/v1/cancellations",
+            Access.TOKEN,
+            call -> serveList(call, cancellationForm, payments -> payments::cancel));
     routes.get("/v1/payments/{lane}/{slot}", Access.TOKEN, call -> atSlot(call, this::state));
     routes.post("/v1/payments/outcomes", Access.TOKEN, this::outcomes);
     routes.post("/v1/payments/follow", Access.TOKEN, this::follow);
     routes.post("/v1/payments/park", Access.TOKEN, call -> park(call, true));
     routes.post("/v1/payments/unpark", Access.TOKEN, call -> park(call, false));
     routes.get("/v1/banks", Access.TOKEN, this::banks);
-    routes.get("/v1/banks/{bank}/payments", Access.TOKEN, this::handOvers);
-    routes.get(ReturnState.PATH, Access.TOKEN, this::returns);
-    routes.get(ReturnChanges.PATH, Access.TOKEN, this::returnChanges);
-    routes.get(FactPage.PATH, Access.TOKEN, this::facts);
-    routes.get("/v1/doubts", Access.TOKEN, this::doubts);
+    routes
+        .taking("lane", "slot", "end")
+        .get("/v1/banks/{bank}/payments", Access.TOKEN, this::handOvers);
+    routes.taking("lane", "slot").get(ReturnState.PATH, Access.TOKEN, this::returns);
+    routes.taking("lane", "after").get(ReturnChanges.PATH, Access.TOKEN, this::returnChanges);
+    routes.taking("lane", "after", "patient").get(FactPage.PATH, Access.TOKEN, this::facts);
+    routes.taking("at_bank", "lane", "slot").get("/v1/doubts", Access.TOKEN, this::doubts);
     // The operator's engine holds the gateway token, and a false ruling is a second payment.
-    routes.post("/v1/doubts/{lane}/{slot}", Access.ADMIN, call -> atSlot(call, this::rule));
-    routes.post(
-        ReturnState.PATH + "/{lane}/{slot}", Access.ADMIN, call -> atSlot(call, this::returned));
+    routes
+        .taking(Act.REASON)
+        .post("/v1/doubts/{lane}/{slot}", Access.ADMIN, call -> atSlot(call, this::rule));
+    routes
+        .taking(Act.REASON)
+        .post(
+            ReturnState.PATH + "/{lane}/{slot}",
+            Access.ADMIN,
+            call -> atSlot(call, this::returned));
   }
 
   private void serveList(

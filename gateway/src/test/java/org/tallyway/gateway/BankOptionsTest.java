@@ -1,9 +1,9 @@
 package org.tallyway.gateway;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tallyway.runtime.config.BankSettings;
@@ -33,8 +33,11 @@ class BankOptionsTest {
 
   @Test
   void aBankWithAMisspeltOptionIsSentNothing() {
-    assertThat(Declarations.lackingIn(bank("http_keys", "request_per_second", "5"), Instant.EPOCH).orElseThrow())
+    assertThat(
+            Declarations.lackingIn(bank("http_keys", "request_per_second", "5"), Instant.EPOCH)
+                .orElseThrow())
         .contains("north's payments wait", "request_per_second");
-    assertThat(Declarations.lackingIn(bank("http_keys", "requests_per_second", "5"), Instant.EPOCH)).isEmpty();
+    assertThat(Declarations.lackingIn(bank("http_keys", "requests_per_second", "5"), Instant.EPOCH))
+        .isEmpty();
   }
 }

@@ -21,8 +21,10 @@ import org.tallyway.runtime.store.Act;
 public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
   public void addTo(Routes routes) {
     routes.get(ShardState.PATH, Routes.Access.ADMIN, call -> respond(call, ledger.shardState()));
-    routes.post(ShardState.RESUME_PATH, Routes.Access.ADMIN, this::resume);
-    routes.post(ShardState.RETURNS_RECORDED_PATH, Routes.Access.ADMIN, this::trustReturns);
+    routes.taking(Act.REASON).post(ShardState.RESUME_PATH, Routes.Access.ADMIN, this::resume);
+    routes
+        .taking(Act.REASON)
+        .post(ShardState.RETURNS_RECORDED_PATH, Routes.Access.ADMIN, this::trustReturns);
   }
 
   private void resume(Exchange call) {

@@ -338,6 +338,23 @@ class CallersTest {
     rig.run(0.01);
   }
 
+  @Test
+  void anOrderWithInputThatItWouldIgnoreIsRefusedByName() {
+    String payout =
+        new String(Json.list("decisions", List.of(Rig.decision("a")), DecisionJson::write), UTF_8);
+
+    assertThat(Problem.from(call(0, "POST", "/v1/payouts?batch=week1", OPERATOR, payout)).detail())
+        .contains("'batch'");
+    assertThat(
+            Problem.from(call(0, "POST", "/v1/freezes?bank=bank-0", OPERATOR, "{'reason': 'x'}"))
+                .detail())
+        .contains("'bank'");
+    assertThat(Problem.from(call(0, "POST", "/v1/pause", OPERATOR, "{'lane': 1}")).detail())
+        .contains("'lane'");
+    assertThat(call(0, "GET", "/v1/payouts?id=a", OPERATOR, "").status()).isEqualTo(404);
+    assertThat(ok(0, "GET", "/v1/audit-events", OPERATOR, "").get("events").list()).isEmpty();
+  }
+
   private void cutOff(String prefix) {
     rig.network.setReachable((from, to) -> from.startsWith(prefix) == to.startsWith(prefix));
   }

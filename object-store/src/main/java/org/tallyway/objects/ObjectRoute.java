@@ -30,10 +30,12 @@ public final class ObjectRoute {
    * @param readers that many threads, which wait for the disk
    */
   public static void addTo(Routes routes, StoredObjects objects, Executor readers, int count) {
-    routes.get(
-        PATH,
-        Routes.Access.PUBLIC,
-        new RequestQueue(readers, count).running(exchange -> lend(exchange, objects)));
+    routes
+        .taking("name", "size", "hash", "offset", "length", "stores")
+        .get(
+            PATH,
+            Routes.Access.PUBLIC,
+            new RequestQueue(readers, count).running(exchange -> lend(exchange, objects)));
   }
 
   private static void lend(Exchange exchange, StoredObjects objects) {

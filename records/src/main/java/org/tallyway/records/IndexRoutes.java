@@ -30,35 +30,49 @@ record IndexRoutes(Answers answers, Executor threads) {
   private static final long END_OF_TIME_MS = Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
 
   void addTo(Routes routes) {
-    serve(routes, "/v1/payouts", this::search);
-    serve(routes, RecordQueries.TOTALS_PATH, this::totals);
-    serve(routes, RecordQueries.EXPORT_PATH, this::export);
+    serve(
+        routes,
+        "/v1/payouts",
+        this::search,
+        "worker",
+        "bank",
+        "account",
+        "reference",
+        "batch",
+        "from",
+        "to",
+        "limit",
+        "after");
+    serve(routes, RecordQueries.TOTALS_PATH, this::totals, "from", "to");
+    serve(routes, RecordQueries.EXPORT_PATH, this::export, "from", "to", "after");
   }
 
-  private void serve(Routes routes, String path, Function<Exchange, Response> answer) {
-    routes.get(
-        path,
-        Routes.Access.INDEX,
-        call ->
-            threads.execute(
-                () ->
-                    call.guard(
-                        () -> {
-                          try {
-                            call.respond(answer.apply(call));
-                          } catch (DamagedException damage) {
-                            // The guard would answer 500, and go on with the same files.
-                            Thread.currentThread()
-                                .getUncaughtExceptionHandler()
-                                .uncaughtException(Thread.currentThread(), damage);
-                            throw damage;
-                          }
-                        })));
+  private void serve(
+      Routes routes, String path, Function<Exchange, Response> answer, String... query) {
+    routes
+        .taking(query)
+        .get(
+            path,
+            Routes.Access.INDEX,
+            call ->
+                threads.execute(
+                    () ->
+                        call.guard(
+                            () -> {
+                              try {
+                                call.respond(answer.apply(call));
+                              } catch (DamagedException damage) {
+                                // The guard would answer 500, and go on with the same files.
+                                Thread.currentThread()
+                                    .getUncaughtExceptionHandler()
+                                    .uncaughtException(Thread.currentThread(), damage);
+                                throw damage;
+                              }
+                            })));
   }
 
   private Response search(Exchange call) {
-    call.takesOnly(
-        "worker", "bank", "account", "reference", "batch", "from", "to", "limit", "after");
+
     List<String> given =
         Stream.of("worker", "account", "reference", "batch")
             .filter(name -> call.parameter(name) != null)
@@ -91,7 +105,7 @@ record IndexRoutes(Answers answers, Executor threads) {
   }
 
   private Response totals(Exchange call) {
-    call.takesOnly("from", "to");
+
     Supplier<Problem> missing = () -> Problem.badRequest("Give 'from' and 'to'.");
     return Response.json(
         answers.totals(time(call, "from").orElseThrow(missing), end(call).orElseThrow(missing))
@@ -99,7 +113,7 @@ record IndexRoutes(Answers answers, Executor threads) {
   }
 
   private Response export(Exchange call) {
-    call.takesOnly("from", "to", "after");
+
     if (call.parameter("from") == null && cursor(call).isEmpty()) {
       throw Problem.badRequest("Give 'from' or 'after'.");
     }

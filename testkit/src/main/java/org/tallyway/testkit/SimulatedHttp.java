@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -206,6 +207,14 @@ public final class SimulatedHttp {
           .map(pair -> pair.substring(name.length() + 1))
           .findFirst()
           .orElse(route().parameter(name, path));
+    }
+
+    @Override
+    public List<String> queryNames() {
+      return Stream.of(query.split("&", -1))
+          .filter(pair -> !pair.isEmpty())
+          .map(pair -> pair.split("=", 2)[0])
+          .toList();
     }
 
     @Override

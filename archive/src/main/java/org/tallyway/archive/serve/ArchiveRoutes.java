@@ -131,11 +131,19 @@ public final class ArchiveRoutes {
   public void addTo(Routes routes) {
     var proofs = new ProofsRoute(shelf, forwarder, forJson.threads());
     routes.post(ArchivePaths.PROOFS, Routes.Access.PUBLIC, forJson.running(proofs::handle));
-    routes.post(ArchivePaths.STATEMENTS, Routes.Access.PUBLIC, forJson.running(this::statement));
+    routes
+        .taking(ArchivePaths.ALLOW_STALE)
+        .post(ArchivePaths.STATEMENTS, Routes.Access.PUBLIC, forJson.running(this::statement));
     routes.post(ArchivePaths.LEAVES, Routes.Access.PUBLIC, forBinary.running(this::leaves));
-    routes.post(ArchivePaths.COUNT_PAGES, Routes.Access.PUBLIC, forBinary.running(this::lend));
-    routes.get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, forBinary.running(this::entries));
-    routes.get(ArchivePaths.CONSISTENCY, Routes.Access.PUBLIC, forJson.running(this::consistency));
+    routes
+        .taking("lane")
+        .post(ArchivePaths.COUNT_PAGES, Routes.Access.PUBLIC, forBinary.running(this::lend));
+    routes
+        .taking("lane", "slot", "limit")
+        .get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, forBinary.running(this::entries));
+    routes
+        .taking("lane", "from", "to")
+        .get(ArchivePaths.CONSISTENCY, Routes.Access.PUBLIC, forJson.running(this::consistency));
   }
 
   /** Runs another public route's handler on the threads that read statements. */

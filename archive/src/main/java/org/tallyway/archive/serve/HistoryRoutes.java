@@ -43,7 +43,9 @@ public final class HistoryRoutes {
           respond(
               exchange, pieces.from(lane, first, (int) limit).map(page -> out -> out.list(page)));
         };
-    routes.get(ArchivePaths.JOURNAL, Routes.Access.PUBLIC, archives.offLoop(handler));
+    routes
+        .taking("lane", "window", "part", "limit")
+        .get(ArchivePaths.JOURNAL, Routes.Access.PUBLIC, archives.offLoop(handler));
   }
 
   /** For watches, which hold only what is sealed. */
@@ -64,7 +66,9 @@ public final class HistoryRoutes {
           ArchiveRoutes.respond(
               exchange, archives.shelf().fetching(lane, read, exchange, archives.readers()));
         };
-    routes.get(ArchivePaths.RECORDS, Routes.Access.PUBLIC, archives.offLoop(handler));
+    routes
+        .taking("lane", "slot")
+        .get(ArchivePaths.RECORDS, Routes.Access.PUBLIC, archives.offLoop(handler));
   }
 
   private static void respond(Exchange exchange, Optional<Wire> answer) {

@@ -66,7 +66,10 @@ public final class AmendmentFollower {
           exchange.respond(Response.json(200, Recollection.toJson(found)));
         };
     node.addRoutes(
-        routes -> routes.get(Recollection.PATH, Routes.Access.PUBLIC, queue.running(saved)));
+        routes ->
+            routes
+                .taking("place")
+                .get(Recollection.PATH, Routes.Access.PUBLIC, queue.running(saved)));
   }
 
   /** Signatures are checked here first, so that forgeries do not keep the node from its files. */

@@ -86,18 +86,20 @@ public final class BoardRoutes {
       String path,
       Priority priority,
       BiFunction<Visit, Exchange, Json.Fields> page) {
-    routes.get(
-        path,
-        Routes.Access.PUBLIC,
-        exchange ->
-            json(
-                exchange,
-                priority,
-                turn ->
-                    visit(exchange, turn)
-                        .thenApply(
-                            visit ->
-                                CertifiedJson.object(visit.certify(page.apply(visit, exchange))))));
+    (priority == Priority.PAGES ? routes.taking("from", "limit", "local") : routes.taking("local"))
+        .get(
+            path,
+            Routes.Access.PUBLIC,
+            exchange ->
+                json(
+                    exchange,
+                    priority,
+                    turn ->
+                        visit(exchange, turn)
+                            .thenApply(
+                                visit ->
+                                    CertifiedJson.object(
+                                        visit.certify(page.apply(visit, exchange))))));
   }
 
   private <T> void post(
@@ -106,21 +108,23 @@ public final class BoardRoutes {
       ListRequest.Form<T, Progress> form,
       BiFunction<Visit, ListRequest<T, Progress>, CompletableFuture<Certified<List<Progress>>>>
           submit) {
-    routes.post(
-        path,
-        Routes.Access.PUBLIC,
-        exchange -> {
-          Priority priority = Priority.bySize(exchange.body().length);
-          json(
-              exchange,
-              priority,
-              turn -> {
-                ListRequest<T, Progress> request = form.read(exchange);
-                return visit(exchange, turn)
-                    .thenCompose(visit -> submit.apply(visit, request))
-                    .thenApply(results -> CertifiedJson.results(form, request, results));
-              });
-        });
+    routes
+        .taking("local")
+        .post(
+            path,
+            Routes.Access.PUBLIC,
+            exchange -> {
+              Priority priority = Priority.bySize(exchange.body().length);
+              json(
+                  exchange,
+                  priority,
+                  turn -> {
+                    ListRequest<T, Progress> request = form.read(exchange);
+                    return visit(exchange, turn)
+                        .thenCompose(visit -> submit.apply(visit, request))
+                        .thenApply(results -> CertifiedJson.results(form, request, results));
+                  });
+            });
   }
 
   private CompletableFuture<Visit> visit(Exchange exchange, Desk.Turn turn) {

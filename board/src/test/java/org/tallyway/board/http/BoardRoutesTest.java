@@ -33,6 +33,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Requester;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -51,7 +52,8 @@ class BoardRoutesTest {
 
   private void serveFromAFollower() {
     new BoardRoutes(rig.nodes.get(3).core().service(), rig.cast.genesis)
-        .addTo((method, path, _, handler) -> handlers.put(method + " " + path, handler));
+        .addTo(
+            (method, path, _, handler) -> handlers.put(method + " " + Routes.bare(path), handler));
   }
 
   @Test

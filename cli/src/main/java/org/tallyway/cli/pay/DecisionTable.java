@@ -171,9 +171,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     CsvTable whole = CsvTable.open(file, COLUMNS);
     return Stream.generate(whole::advance)
         .takeWhile(more -> more)
-        .filter(
-            _ ->
-                isDecision(whole))
+        .filter(_ -> isDecision(whole))
         .map(_ -> new Id(whole.line(), whole.cell("id").strip()))
         .onClose(
             () -> {
@@ -186,8 +184,9 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   }
 
   private static boolean isDecision(CsvTable row) {
-    return !row.repeatsHeader() && REQUIRED.stream().noneMatch(name -> row.cell(name).isBlank())
-       && row.cell("id").strip().length() <= Decision.MAX_ID_BYTES;
+    return !row.repeatsHeader()
+        && REQUIRED.stream().noneMatch(name -> row.cell(name).isBlank())
+        && row.cell("id").strip().length() <= Decision.MAX_ID_BYTES;
   }
 
   private static void checkHeader(CsvTable table) {

@@ -5,7 +5,8 @@ import org.tallyway.protocol.decision.Decision;
 
 /**
  * A number for each of a file's ids, in 16 bytes each. Among 9 million ids, 64 bits of hash confuse
- * two once in 400,000 files, so it may lead to a report, a delay or a refusal, and never to a payment.
+ * two once in 400,000 files, so it may lead to a report, a delay or a refusal, and never to a
+ * payment.
  */
 final class IdNumbers {
   private static final long FREE = 0;

@@ -1,10 +1,10 @@
 package org.tallyway.cli.pay;
 
-import java.util.Locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -17,7 +17,8 @@ final class IdTwins {
   /** The usual id, which is no number or date, and has no marks and no letter to recode. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]*+");
 
-  private static final Pattern UUID = Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}");
+  private static final Pattern UUID =
+      Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}");
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=.)");
 
@@ -53,15 +54,19 @@ final class IdTwins {
             withDecimals(id),
             withExponent(id),
             ungrouped(id),
-            redated(id), recased(id), recoded(id))
+            redated(id),
+            recased(id),
+            recoded(id))
         .flatMap(twins -> twins)
         .filter(twin -> !twin.isEmpty() && !twin.equals(id));
   }
 
   /** Those of its twins that have lost a mark, and so do not have it among their own. */
   static Stream<String> plainer(String id) {
-    return NAME.matcher(id).matches() ? Stream.empty()
-        : Stream.concat(unmarked(id), ungrouped(id).limit(1)).filter(twin -> !twin.isEmpty() && !twin.equals(id));
+    return NAME.matcher(id).matches()
+        ? Stream.empty()
+        : Stream.concat(unmarked(id), ungrouped(id).limit(1))
+            .filter(twin -> !twin.isEmpty() && !twin.equals(id));
   }
 
   /** In small letters, in capitals, as a sentence begins, or with only a UUID in it changed. */

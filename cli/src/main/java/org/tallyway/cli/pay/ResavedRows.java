@@ -1,8 +1,6 @@
 package org.tallyway.cli.pay;
 
-import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -14,7 +12,10 @@ import java.util.stream.Stream;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
 
-/** A table's rows, less those that may be in the log under one of their {@link IdTwins}, or have one in the table. */
+/**
+ * A table's rows, less those that may be in the log under one of their {@link IdTwins}, or have one
+ * in the table.
+ */
 final class ResavedRows implements Rows<Decision> {
   private static final int ROWS_AT_ONCE = 2000;
 
@@ -59,24 +60,35 @@ final class ResavedRows implements Rows<Decision> {
     try {
       return ahead.remove().join();
     } catch (CompletionException failed) {
-      
+
       throw failed.getCause() instanceof RuntimeException cause ? cause : failed;
     }
   }
 
   private List<Row<Decision>> read() {
-    return Stream.generate(table::next).limit(ROWS_AT_ONCE).takeWhile(Optional::isPresent).map(Optional::orElseThrow).toList();
+    return Stream.generate(table::next)
+        .limit(ROWS_AT_ONCE)
+        .takeWhile(Optional::isPresent)
+        .map(Optional::orElseThrow)
+        .toList();
   }
 
   private Page lookUp(List<Row<Decision>> rows) {
     List<Row.Send<Decision>> sound =
-        rows.stream().flatMap(row -> row instanceof Row.Send<Decision> send ? Stream.of(send) : Stream.empty()).toList();
+        rows.stream()
+            .flatMap(
+                row -> row instanceof Row.Send<Decision> send ? Stream.of(send) : Stream.empty())
+            .toList();
     Set<String> twins = log.among(sound.stream().flatMap(row -> IdTwins.of(row.item().id())));
     // An id that has a receipt of its own keeps it.
     Set<String> own =
         log.among(
             sound.stream()
-                .filter(row -> table.twins().refusalOf(row).isPresent() || (!twins.isEmpty() && IdTwins.of(row.item().id()).anyMatch(twins::contains)))
+                .filter(
+                    row ->
+                        table.twins().refusalOf(row).isPresent()
+                            || (!twins.isEmpty()
+                                && IdTwins.of(row.item().id()).anyMatch(twins::contains)))
                 .map(row -> row.item().id()));
     return new Page(rows, twins, own);
   }
@@ -89,9 +101,9 @@ final class ResavedRows implements Rows<Decision> {
     }
     String id = row.item().id();
     if (own.contains(id)) {
- return row;
- }
- return (twins.isEmpty() ? Stream.<String>empty() : IdTwins.of(id))
+      return row;
+    }
+    return (twins.isEmpty() ? Stream.<String>empty() : IdTwins.of(id))
         .filter(twins::contains)
         .findFirst()
         .<Row<Decision>>map(
@@ -103,6 +115,7 @@ final class ResavedRows implements Rows<Decision> {
                         twin,
                         "An earlier decision has the id %s, which may be this one before the file was saved or edited. The outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one. If this is another payment, send the row as a JSON line."
                             .formatted(twin))))
-        .or(() -> table.twins().refusalOf(row)).orElse(row);
+        .or(() -> table.twins().refusalOf(row))
+        .orElse(row);
   }
 }

@@ -36,6 +36,4 @@ final class SeenIds {
   private static long contentOf(Decision decision) {
     return Domain.ID.hash(decision.toBytes()).w0();
   }
-
-  
 }

@@ -34,10 +34,22 @@ final class TableIdCheck {
     this.log = log;
   }
 
-  /** For a dry run, which cannot ask the log: each row with such an id, or with a twin in the table, is an error of its own. */
+  /**
+   * For a dry run, which cannot ask the log: each row with such an id, or with a twin in the table,
+   * is an error of its own.
+   */
   static Rows<Decision> rowByRow(DecisionTable table, boolean exactIds) {
     return () ->
-        table.next().map(row -> row instanceof Row.Send<Decision> send ? table.twins().refusalOf(send).orElseGet(() -> exactIds ? send : checked(send)) : row);
+        table
+            .next()
+            .map(
+                row ->
+                    row instanceof Row.Send<Decision> send
+                        ? table
+                            .twins()
+                            .refusalOf(send)
+                            .orElseGet(() -> exactIds ? send : checked(send))
+                        : row);
   }
 
   private static Row<Decision> checked(Row.Send<Decision> row) {

@@ -6,10 +6,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import org.tallyway.protocol.decision.Decision;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.decision.Decision;
 
-/** Finds the rows of one table whose ids are {@link IdTwins}. Nobody can tell which of two is meant. */
+/**
+ * Finds the rows of one table whose ids are {@link IdTwins}. Nobody can tell which of two is meant.
+ */
 final class TwinLines {
   private final IdNumbers firstLines = new IdNumbers();
 
@@ -23,10 +25,11 @@ final class TwinLines {
       return;
     }
     Stream.concat(Stream.of(id), IdTwins.of(id))
-        .forEach(form -> {
-          pair(line, firstLines.get(form));
-          pair(line, plainerForms.get(form));
-        });
+        .forEach(
+            form -> {
+              pair(line, firstLines.get(form));
+              pair(line, plainerForms.get(form));
+            });
     IdTwins.plainer(id).forEach(form -> pair(line, plainerForms.putIfAbsent(form, line)));
     // Short random ids of two workers may differ in nothing but some letter's case.
     pair(line, plainerForms.putIfAbsent((id + "\n" + worker).toLowerCase(Locale.ROOT), line));
@@ -37,7 +40,10 @@ final class TwinLines {
     String id = row.item().id();
     Long twin = twinOfLine.isEmpty() ? null : twinOfLine.get(firstLines.get(id).orElse(row.line()));
     return Optional.ofNullable(twin)
-        .map(line -> "line %s has this id in another spelling, so both may be one payment; delete the row that is not meant, or send them as JSON lines if they are two".formatted(line))
+        .map(
+            line ->
+                "line %s has this id in another spelling, so both may be one payment; delete the row that is not meant, or send them as JSON lines if they are two"
+                    .formatted(line))
         .map(detail -> new DecisionResult.Refused(id, DecisionResult.Refusal.INVALID, detail))
         .map(refusal -> new Row.Settled<>(ResultLine.of(row.line(), refusal)));
   }

@@ -279,11 +279,20 @@ class DecisionTableTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"¹", "₂", "①", "⒈", "½", "㎡", "ᵃ",  "Ⅱ", "™"})
+  @ValueSource(strings = {"¹", "₂", "①", "⒈", "½", "㎡", "ᵃ", "Ⅱ", "™"})
   void aFootnoteMarkIsNoPartOfAnAmountOrAccount(String mark) throws IOException {
-    assertThat(refusals(row("125" + mark, "EUR", "A1"))).singleElement().asString().contains("beside it");
-    assertThat(refusals(row("1" + mark + "5", "EUR", "A1"))).singleElement().asString().contains("not a number");
-    assertThat(refusals(row("125", "EUR", "A1" + mark))).singleElement().asString().contains("account must");
+    assertThat(refusals(row("125" + mark, "EUR", "A1")))
+        .singleElement()
+        .asString()
+        .contains("beside it");
+    assertThat(refusals(row("1" + mark + "5", "EUR", "A1")))
+        .singleElement()
+        .asString()
+        .contains("not a number");
+    assertThat(refusals(row("125", "EUR", "A1" + mark)))
+        .singleElement()
+        .asString()
+        .contains("account must");
     assertThat(decisions(row("１２５", "EUR", "Ａ１"))).isEqualTo(decisions(row("125", "EUR", "A1")));
   }
 

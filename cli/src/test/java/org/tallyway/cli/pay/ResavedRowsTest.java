@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -25,6 +26,7 @@ import org.tallyway.runtime.http.Problem;
 @SuppressWarnings("NullAway.Init")
 class ResavedRowsTest {
   @TempDir Path directory;
+  private final CompletableFuture<Void> firstRowRead = new CompletableFuture<>();
   private final List<String> lookedUp = new ArrayList<>();
 
   @Test
@@ -96,15 +98,27 @@ class ResavedRowsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"wk01-7,#wk01-7", "wk01-7,// wk01-7", "10042,010042", "10042,> 010042", "1234567,1 234 567", "wK01-a,Wk01-A"})
-  void neitherOfTwoTwinsInOneTableIsSentUnlessItIsLogged(String one, String other) throws IOException {
-    for (List<String> ids : List.of(List.of(one, "a", other, one), List.of(other, "a", one, other))) {
+  @CsvSource({
+    "wk01-7,#wk01-7",
+    "wk01-7,// wk01-7",
+    "10042,010042",
+    "10042,> 010042",
+    "1234567,1 234 567",
+    "wK01-a,Wk01-A"
+  })
+  void neitherOfTwoTwinsInOneTableIsSentUnlessItIsLogged(String one, String other)
+      throws IOException {
+    for (List<String> ids :
+        List.of(List.of(one, "a", other, one), List.of(other, "a", one, other))) {
       List<String> rows = read(ids, logOf(), Duration.ZERO);
 
       assertThat(rows).filteredOn(row -> row.startsWith("sent")).containsExactly("sent a");
       assertThat(rows.getFirst()).contains("invalid", "line 4 has this id");
-      assertThat(read(ids, logOf(one), Duration.ZERO)).contains("sent " + one).doesNotContain("sent " + other);
-      assertThat(read(ids, logOf(one, other), Duration.ZERO)).allMatch(row -> row.startsWith("sent"));
+      assertThat(read(ids, logOf(one), Duration.ZERO))
+          .contains("sent " + one)
+          .doesNotContain("sent " + other);
+      assertThat(read(ids, logOf(one, other), Duration.ZERO))
+          .allMatch(row -> row.startsWith("sent"));
     }
   }
 
@@ -124,12 +138,12 @@ class ResavedRowsTest {
 
   @Test
   void noRowIsSentOnceALookUpHasFailed() throws IOException {
-    var calls = new AtomicInteger();
     List<String> rows =
         read(
             IntStream.range(0, 5000).mapToObj(i -> "id-" + i).toList(),
-            _ -> {
-              if (calls.incrementAndGet() == 2) {
+            ids -> {
+              if (ids.contains("#id-2000")) {
+                firstRowRead.join();
                 throw Problem.unavailable("A lane has no leader.");
               }
               return Set.of();
@@ -191,6 +205,7 @@ class ResavedRowsTest {
     try (var table = new DecisionTable(file, Optional.empty())) {
       var rows = new ResavedRows(table, new LoggedIds(log, patience), conflicts);
       for (var row = rows.next(); row.isPresent(); row = rows.next()) {
+        firstRowRead.complete(null);
         seen.add(
             switch (row.get()) {
               case Row.Send<Decision> send -> "sent " + send.id();

@@ -1,6 +1,5 @@
 package org.tallyway.cli.pay;
 
-import org.tallyway.protocol.decision.Decision;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.csv.UnusableFileException;
+import org.tallyway.protocol.decision.Decision;
 
 @SuppressWarnings("NullAway.Init")
 class TableIdCheckTest {

@@ -39,7 +39,7 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
                                 Json.writeList(out, "open", names, JsonGenerator::writeString)))));
     routes.get(BATCH, Access.READ, call -> answer(call, batches.show(nameIn(call))));
     routes.post(BATCH + "/approve", Access.APPROVE, this::approve);
-    routes.post(BATCH + "/cancel", Access.CANCEL, this::cancel);
+    routes.taking(Act.REASON).post(BATCH + "/cancel", Access.CANCEL, this::cancel);
   }
 
   private void showLimits(Exchange call) {
@@ -56,7 +56,11 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
   private void setLimits(Exchange call) {
     Limits limits = Limits.read(call.json().only(Set.of("limits", Act.REASON)));
     call.after(
-        acts.record(call.caller(), "set_limits", Act.reasonOf(call), limits::writeFields)
+        acts.record(
+                call.caller(),
+                "set_limits",
+                Act.reason(call.json().get(Act.REASON)),
+                limits::writeFields)
             .thenCompose(_ -> set(limits)),
         _ -> call.respond(Response.json(limits::writeFields)));
   }
@@ -82,16 +86,23 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
             nameIn(call),
             call.caller().name(),
             sums,
-            recording(call, "approve_batch", sums::writeFields)));
+            recording(
+                call,
+                "approve_batch",
+                Act.reason(call.json().get(Act.REASON)),
+                sums::writeFields)));
   }
 
   private void cancel(Exchange call) {
-    answer(call, batches.cancel(nameIn(call), recording(call, "cancel_batch", _ -> {})));
+    answer(
+        call,
+        batches.cancel(nameIn(call), recording(call, "cancel_batch", Act.reasonOf(call), _ -> {})));
   }
 
-  private Supplier<CompletableFuture<?>> recording(Exchange call, String action, Json.Fields more) {
+  private Supplier<CompletableFuture<?>> recording(
+      Exchange call, String action, String reason, Json.Fields more) {
     String name = nameIn(call);
-    String reason = Act.reasonOf(call);
+
     return () ->
         acts.record(
             call.caller(),

@@ -122,7 +122,7 @@ public final class Acts {
   }
 
   void addTo(Routes routes) {
-    routes.get(AuditPage.PATH, Routes.Access.READ, this::feed);
+    routes.taking("after").get(AuditPage.PATH, Routes.Access.READ, this::feed);
   }
 
   private Act act(Caller caller, String action, String reason, Json.Fields subject) {
@@ -191,7 +191,7 @@ public final class Acts {
 
   /** A cursor has a place for each lane, a dash, and one for each shard. */
   private void feed(Exchange call) {
-    call.takesOnly("after");
+
     String[] halves = Objects.requireNonNullElse(call.parameter("after"), "").split("-", 2);
     List<Long> inLanes = LedgerActs.places(halves[0]);
     List<Long> inShards = LedgerActs.places(halves.length > 1 ? halves[1] : "");

@@ -88,7 +88,7 @@ final class Freezing {
   void addTo(Routes routes) {
     routes.post(Freeze.PATH, Routes.Access.FREEZE, this::freeze);
     routes.get(Freeze.PATH, Routes.Access.CALLER, this::list);
-    routes.delete(Freeze.PATH + "/{id}", Routes.Access.APPROVE, this::lift);
+    routes.taking(Act.REASON).delete(Freeze.PATH + "/{id}", Routes.Access.APPROVE, this::lift);
   }
 
   /** Finishes what an order left half done, whichever side has it. */

@@ -35,7 +35,9 @@ record TokenRoutes(
   void addTo(Routes routes) {
     routes.post(NamedToken.PATH, Routes.Access.MANAGE, this::create);
     routes.get(NamedToken.PATH, Routes.Access.MANAGE, this::list);
-    routes.delete(NamedToken.PATH + "/{name}", Routes.Access.MANAGE, this::revoke);
+    routes
+        .taking(Act.REASON)
+        .delete(NamedToken.PATH + "/{name}", Routes.Access.MANAGE, this::revoke);
   }
 
   private void create(Exchange call) {

@@ -70,14 +70,20 @@ final class IndexLink {
   /** Adds the routes of its own, and gives the handler of searches. */
   static Consumer<Exchange> addTo(Routes routes, NodeContext context, LogCore core) {
     var link = new IndexLink(context, core.payouts().pages());
-    routes.get(LanePage.PATH, Routes.Access.INDEX, link::givePage);
-    routes.get(LanePage.DECISIONS_PATH, Routes.Access.INDEX, link::giveDecisions);
+    routes
+        .taking("lane", "slot", "events", "advance")
+        .get(LanePage.PATH, Routes.Access.INDEX, link::givePage);
+    routes
+        .taking("lane", "slot")
+        .get(LanePage.DECISIONS_PATH, Routes.Access.INDEX, link::giveDecisions);
     routes.get(
         LanePage.TRUST_PATH,
         Routes.Access.INDEX,
         call -> call.respond(Response.json(200, JsonFiles.text(context.trust()).getBytes(UTF_8))));
     for (String path : List.of(RecordQueries.TOTALS_PATH, RecordQueries.EXPORT_PATH)) {
-      routes.get(path, Routes.Access.READ, call -> link.passOn(path, call));
+      routes
+          .taking("from", "to", "after")
+          .get(path, Routes.Access.READ, call -> link.passOn(path, call));
     }
     return call -> link.passOn(PayoutRoutes.PATH, call);
   }

@@ -20,7 +20,7 @@ import org.tallyway.runtime.http.Routes;
  */
 public record LockedKeyRoute(Lane lane, Executor readers) {
   public void addTo(Routes routes) {
-    routes.get(LockedKeys.PATH, Routes.Access.GATEWAY, this::give);
+    routes.taking("lane", "slot").get(LockedKeys.PATH, Routes.Access.GATEWAY, this::give);
   }
 
   private void give(Exchange call) {

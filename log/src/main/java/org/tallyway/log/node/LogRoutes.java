@@ -60,17 +60,25 @@ public final class LogRoutes {
     new PayoutRoutes(core.payouts(), core.acts(), search)
         .addTo(routes, exchange -> introducing(exchange, core));
     routes.get("/v1/lanes", Access.CALLER, exchange -> give(Control.Order.LOOK, exchange, core));
-    routes.post(
-        "/v1/pause", Access.MANAGE, exchange -> recordAndGive(Control.Order.PAUSE, exchange, core));
-    routes.post(
-        "/v1/resume",
-        Access.MANAGE,
-        exchange -> recordAndGive(Control.Order.RESUME, exchange, core));
+    routes
+        .taking(Act.REASON)
+        .post(
+            "/v1/pause",
+            Access.MANAGE,
+            exchange -> recordAndGive(Control.Order.PAUSE, exchange, core));
+    routes
+        .taking(Act.REASON)
+        .post(
+            "/v1/resume",
+            Access.MANAGE,
+            exchange -> recordAndGive(Control.Order.RESUME, exchange, core));
     new BrakeRoutes(core.settings(), core.batches(), core.acts()).addTo(routes);
-    routes.post(
-        "/v1/shutdown/begin",
-        Access.MANAGE,
-        exchange -> recordAndGive(Control.Order.BEGIN_SHUTDOWN, exchange, core));
+    routes
+        .taking(Act.REASON)
+        .post(
+            "/v1/shutdown/begin",
+            Access.MANAGE,
+            exchange -> recordAndGive(Control.Order.BEGIN_SHUTDOWN, exchange, core));
     routes.post(
         "/v1/shutdown/end",
         Access.MANAGE,

@@ -81,7 +81,7 @@ public final class ObjectStoreRoutes {
     acts.record(
             exchange.caller(),
             "set_object_stores",
-            Act.reasonOf(exchange),
+            Act.reason(asked.get(Act.REASON)),
             out -> writeChoice(out, next))
         .thenComposeAsync(
             _ -> lane.replica().submit(new Command.Agree(Terms.NONE.with(next)).toBytes()),

@@ -101,11 +101,26 @@ public final class PayoutRoutes {
   /** {@code amended} gives each answer to a payout its last touches. */
   public void addTo(Routes routes, UnaryOperator<Exchange> amended) {
     routes.post(PATH, Routes.Access.PAY, call -> pay(amended.apply(call)));
-    routes.get(PATH, Routes.Access.READ, this::look);
+    routes
+        .taking(
+            "id",
+            "outcome",
+            "needs_person",
+            "older_than_s",
+            "bank",
+            "worker",
+            "account",
+            "reference",
+            "batch",
+            "from",
+            "to",
+            "limit",
+            "after")
+        .get(PATH, Routes.Access.READ, this::look);
     routes.post(PATH + "/resume", Routes.Access.APPROVE, this::resume);
     routes.post(PATH + "/logged", Routes.Access.CALLER, this::logged);
-    routes.post("/v1/cancellations", Routes.Access.CANCEL, this::cancel);
-    routes.get("/v1/events", Routes.Access.READ, this::events);
+    routes.taking(Act.REASON).post("/v1/cancellations", Routes.Access.CANCEL, this::cancel);
+    routes.taking("after", "wait_ms").get("/v1/events", Routes.Access.READ, this::events);
   }
 
   private void pay(Exchange call) {
@@ -143,7 +158,7 @@ public final class PayoutRoutes {
 
   private void cancel(Exchange call) {
     ListRequest<String, PaymentResult> request = CANCELLATIONS.read(call);
-    String reason = Act.reason(request.option(Act.REASON));
+    String reason = Act.reason(request.option(Act.REASON), call);
     call.after(
         acts.record(call.caller(), "cancel", reason, request.items())
             .thenComposeAsync(_ -> payouts.cancel(call.loop(), request.items()), call.loop()),
@@ -245,7 +260,7 @@ public final class PayoutRoutes {
   }
 
   private void events(Exchange call) {
-    call.takesOnly("after", "wait_ms");
+
     Duration wait = waitOf(call.number("wait_ms", USUAL_EVENT_WAIT_MS));
     call.after(
         payouts.questions().events(cursor(call), wait, call::isAbandoned),

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.http.Routes.Access;
 
@@ -114,7 +115,11 @@ public final class RouteTable implements Routes {
   }
 
   @Override
-  public void add(String method, String path, Access access, Consumer<Exchange> handler) {
+  public void add(String method, String declared, Access access, Consumer<Exchange> handler) {
+    String path = Routes.bare(declared);
+    String[] query = Stream.of(declared.split("[?&]", 0)).skip(1).toArray(String[]::new);
+    // Links to pages, and probes, pick up parameters on their way.
+    Consumer<Exchange> check = path.contains("/v1/") ? call -> call.takesOnly(query) : _ -> {};
     var route =
         new Route(
             method + " " + path,
@@ -122,7 +127,7 @@ public final class RouteTable implements Routes {
             split(path),
             access,
             tokensInUse.computeIfAbsent(access.takesNamedCallers() ? Access.TOKEN : access, tokens),
-            handler);
+            check.andThen(handler));
     all.add(route);
     if (!path.contains("{")) {
       (method.equals("GET") ? fixedGets : fixedWrites).put(path, route);

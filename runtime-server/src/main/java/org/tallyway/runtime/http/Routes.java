@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
 
 /**
- * What a server answers. A path may hold parameters, as in {@code /v1/windows/{lane}/{n}}.
+ * What a server answers. A path may hold parameters, as in {@code /v1/windows/{lane}/{n}}. A route
+ * under {@code /v1/} refuses every parameter of a query that it has not declared by {@link
+ * #taking}.
  *
  * <p>A handler gets the whole body, and must respond exactly once. It may throw a {@link Problem}
  * or a {@code JsonException} or {@code InvalidException} (both 400) instead; anything else that it
@@ -81,6 +83,20 @@ public interface Routes {
 
   default void delete(String path, Access access, Consumer<Exchange> handler) {
     add("DELETE", path, access, handler);
+  }
+
+  /**
+   * A view whose routes take these parameters in a query, each once. It adds them to the path, as
+   * in {@code /v1/events?after&wait_ms}.
+   */
+  default Routes taking(String... names) {
+    return (method, path, access, handler) ->
+        add(method, path + "?" + String.join("&", names), access, handler);
+  }
+
+  /** The path that was given to {@link #add}, without what {@link #taking} adds. */
+  static String bare(String path) {
+    return path.split("\\?", 2)[0];
   }
 
   /** A view whose handlers run on the given loop, wherever the connection lives. */

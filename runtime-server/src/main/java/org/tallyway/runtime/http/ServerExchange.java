@@ -311,6 +311,9 @@ final class ServerExchange implements Exchange {
   }
 
   private Map<String, List<String>> query() {
+    if (turn.target().indexOf('?') < 0) {
+      return Map.of();
+    }
     try {
       // The library gives a character for each byte, and would end a value at a semicolon.
       String target = new String(turn.target().getBytes(ISO_8859_1), UTF_8);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.util.Objects;
+import java.util.Set;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -57,9 +58,20 @@ public record Act(long atMs, String caller, String action, Bytes details) implem
     return reason;
   }
 
-  /** The same for a request that needs no body. */
+  /** The same for a request that has nothing else, in its body or its query. */
   public static String reasonOf(Exchange call) {
-    return call.body().length == 0 ? reasonInQuery(call) : reason(call.json().get(REASON));
+    return call.body().length == 0
+        ? reasonInQuery(call)
+        : reason(call.json().only(Set.of(REASON)).get(REASON), call);
+  }
+
+  /** The same for a route that takes it in either place. */
+  public static String reason(JsonValue inBody, Exchange call) {
+    String inQuery = reasonInQuery(call);
+    if (!inQuery.isEmpty() && inBody.isPresent() && !inQuery.equals(reason(inBody))) {
+      throw Problem.badRequest("Give 'reason' in the body or in the query, and not in both.");
+    }
+    return inQuery.isEmpty() ? reason(inBody) : inQuery;
   }
 
   public static Act decode(Decoder in) {

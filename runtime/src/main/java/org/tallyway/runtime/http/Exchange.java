@@ -1,10 +1,10 @@
 package org.tallyway.runtime.http;
 
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.json.Json;
@@ -74,9 +74,14 @@ public interface Exchange {
   /** Throws a 400 if the query has any other parameter, or one of these twice. */
   default void takesOnly(String... names) {
     List<String> given = queryNames();
-    if (!List.of(names).containsAll(given) || Set.copyOf(given).size() < given.size()) {
-      throw Problem.badRequest(
-          "This request takes only these parameters, each once: " + String.join(", ", names) + ".");
+    for (String name : given) {
+      if (Stream.of(names).noneMatch(name::equalsIgnoreCase)) {
+        throw Problem.badRequest(
+            "'%s' is no parameter of this request's query, which takes %s."
+                .formatted(name, names.length == 0 ? "none" : "only " + String.join(", ", names)));
+      } else if (given.stream().filter(name::equalsIgnoreCase).count() > 1) {
+        throw Problem.badRequest("'" + name + "' is given twice.");
+      }
     }
   }
 

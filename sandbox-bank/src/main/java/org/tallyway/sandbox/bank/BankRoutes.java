@@ -73,7 +73,7 @@ public final class BankRoutes {
     routes.get("/v1/banks/{bank}", Access.TOKEN, this::probe);
     routes.post("/v1/banks/{bank}/transfers", Access.TOKEN, call -> handOver(call, bank(call)));
     routes.post("/v1/banks/{bank}/enquiries", Access.TOKEN, this::enquire);
-    routes.get("/v1/transfers", Access.TOKEN, this::list);
+    routes.taking("from").get("/v1/transfers", Access.TOKEN, this::list);
     routes.post("/v1/faults", Access.TOKEN, this::setFault);
     keyed.addTo(routes);
   }

@@ -54,8 +54,10 @@ final class KeyRoutes {
 
   void addTo(Routes routes) {
     routes.post("/v1/banks/{bank}/orders", Access.TOKEN, this::pay);
-    routes.get("/v1/banks/{bank}/orders", Access.TOKEN, this::lookUp);
-    routes.get("/v1/banks/{bank}/returns", Access.TOKEN, this::returns);
+    routes
+        .taking("reference", "attempt")
+        .get("/v1/banks/{bank}/orders", Access.TOKEN, this::lookUp);
+    routes.taking("after").get("/v1/banks/{bank}/returns", Access.TOKEN, this::returns);
     routes.post("/v1/faults/keys", Access.TOKEN, this::setTerms);
     routes.post("/v1/faults/returns", Access.TOKEN, this::sendBack);
   }

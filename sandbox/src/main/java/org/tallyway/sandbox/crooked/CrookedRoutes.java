@@ -36,23 +36,16 @@ final class CrookedRoutes implements Routes {
 
   @Override
   public void add(String method, String path, Access access, Consumer<Exchange> honest) {
-    server.add(method, path, access, honest);
-  }
-
-  @Override
-  public void get(String path, Access access, Consumer<Exchange> honest) {
-    server.get(path, access, path.equals(ArchivePaths.ENTRIES) ? withholding(honest) : honest);
-  }
-
-  @Override
-  public void post(String path, Access access, Consumer<Exchange> honest) {
-    server.post(
+    server.add(
+        method,
         path,
         access,
-        switch (path) {
-          case LogRoutes.DECISIONS_PATH, PayoutRoutes.PATH ->
+        switch (method + " " + Routes.bare(path)) {
+          case "GET " + ArchivePaths.ENTRIES -> withholding(honest);
+          case "POST " + LogRoutes.DECISIONS_PATH, "POST " + PayoutRoutes.PATH ->
               exchange -> honest.accept(exchange.amending(forger::withSecondReceipts));
-          case ArchivePaths.STATEMENTS -> exchange -> honest.accept(exchange.amending(statements));
+          case "POST " + ArchivePaths.STATEMENTS ->
+              exchange -> honest.accept(exchange.amending(statements));
           default -> honest;
         });
   }

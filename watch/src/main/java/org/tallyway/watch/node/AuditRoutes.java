@@ -63,7 +63,10 @@ public final class AuditRoutes {
   }
 
   public void addTo(Routes routes) {
-    routes.on(loop).get(HttpWatch.AUDIT_PATH, Routes.Access.PUBLIC, this::audit);
+    routes
+        .on(loop)
+        .taking("after", HttpWatch.PROCESSES)
+        .get(HttpWatch.AUDIT_PATH, Routes.Access.PUBLIC, this::audit);
     routes.on(loop).post(HttpWatch.CLEAR_PATH, Routes.Access.ADMIN, this::clear);
   }
 

@@ -79,10 +79,16 @@ final class BoardRelay {
   void addTo(Routes routes) {
     for (String path :
         List.of("/v1/status", "/v1/windows/{lane}/{n}", "/v1/convictions", "/v1/blocks")) {
-      routes.on(loop).get(PREFIX + path, Routes.Access.PUBLIC, call -> relay("GET", path, call));
+      routes
+          .on(loop)
+          .taking(QUERY.toArray(String[]::new))
+          .get(PREFIX + path, Routes.Access.PUBLIC, call -> relay("GET", path, call));
     }
     for (String path : List.of("/v1/demands", "/v1/evidence", "/v1/calls/{name}")) {
-      routes.on(loop).post(PREFIX + path, Routes.Access.PUBLIC, call -> relay("POST", path, call));
+      routes
+          .on(loop)
+          .taking("local")
+          .post(PREFIX + path, Routes.Access.PUBLIC, call -> relay("POST", path, call));
     }
   }
 

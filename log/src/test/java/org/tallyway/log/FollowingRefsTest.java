@@ -454,7 +454,7 @@ class FollowingRefsTest {
             CLAW_BACK,
             decision("self", Kind.PAY, "self"),
             decision("hen", Kind.HOLD, "egg"),
-            decision("egg", Kind.HOLD, "hen"));
+            decision("egg", Kind.PAY, "hen"));
     engine().send(stuck);
     rig.run((double) RigNode.MAX_PAYOUT_AGE.toSeconds() + 90);
     assertThat(engine().needingPerson())

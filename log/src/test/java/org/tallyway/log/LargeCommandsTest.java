@@ -101,7 +101,14 @@ class LargeCommandsTest {
             .toList();
     var order =
         new ReservationOrder(
-            slot, Link.REF, hold.body().key(), 0, Optional.empty(), List.of(), List.of());
+            slot,
+            Link.REF,
+            hold.body().key(),
+            0,
+            Optional.empty(),
+            List.of(),
+            List.of(),
+            List.of());
     rig.node(0)
         .group
         .append(

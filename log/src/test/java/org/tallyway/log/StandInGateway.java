@@ -171,7 +171,7 @@ final class StandInGateway {
   }
 
   /** For the first lane, it is the slot itself. */
-  private static long key(int lane, long slot) {
+  static long key(int lane, long slot) {
     return (long) lane << 53 | slot;
   }
 

@@ -107,7 +107,7 @@ public record Payout(
   public void writeFields(JsonGenerator out, long nowMs) throws IOException {
     writeFields(out);
     if (needsPerson()) {
-      out.writeStringField("awaited", remarks.reason().orElseThrow().awaited());
+      out.writeStringField("awaited", remarks.reason().orElseThrow().awaited(outcome));
       if (particulars.loggedAtMs() > 0) {
         out.writeNumberField("age_s", Math.max(0, nowMs - particulars.loggedAtMs()) / 1000);
       }

@@ -74,6 +74,13 @@ public enum WaitReason {
     };
   }
 
+  /** The same for a payout with this outcome. One that was only recorded moved no money. */
+  String awaited(PaymentOutcome outcome) {
+    return this == REF_RETURNED && outcome == PaymentOutcome.RECORDED
+        ? "an end to the worker's debt in your books, since no money was taken: then resume it"
+        : awaited();
+  }
+
   /** Whether the payout was never sent, so that it can be resumed. */
   public boolean isResumable() {
     return outcome() == PaymentOutcome.NOT_SENT && this != UNKNOWN;

@@ -188,11 +188,64 @@ public final class Book {
 
   public void take(long index, List<Note> notes, long utcMs) {
     if (isNew(index)) {
-      notes.forEach(note -> toChange(note.slot()).take(note, utcMs).ifPresent(this::announce));
+      notes.forEach(note -> take(note, utcMs));
       if (notes.size() == 1 && notes.getFirst().next() == Note.Next.TURN) {
         takeTurn(notes.getFirst().slot(), utcMs);
       }
       publish();
+    }
+  }
+
+  private void take(Note note, long utcMs) {
+    Page page = toChange(note.slot());
+    boolean mayFollow = page.mayFollow(note.slot());
+    Optional<Change> change = page.take(note, utcMs);
+    change.ifPresent(this::announce);
+    if (change.filter(now -> OutcomeRule.hasEnded(now.outcome())).isPresent()) {
+      if (mayFollow) {
+        noteOverturned(change.get());
+      } else if (note.next() == Note.Next.RESUME) {
+        stored
+            .grounds(note.slot())
+            .ifPresent(
+                grounds ->
+                    keep(change.get(), new Listing.Grounds(grounds.listed(), grounds.listed())));
+      }
+    }
+  }
+
+  /** It is written out at once, since a resumption reads the grounds from the store. */
+  public void relist(long index, List<Listing> listings) {
+    if (isNew(index)) {
+      for (Listing listing : listings) {
+        Change seen = listing.seen();
+        if (seen.outcome().isCarriedOut() && stands(seen)) {
+          toChange(seen.slot()).finish(seen.with(listing.reason())).ifPresent(this::announce);
+          keep(seen, listing.grounds());
+        }
+      }
+      publish();
+      writeOut();
+    }
+  }
+
+  /** The facts may have changed since the grounds were worked out, so they are reviewed again. */
+  private void keep(Change standing, Listing.Grounds grounds) {
+    unwritten.put(Keys.GROUNDS.of(standing.slot()), grounds.toBytes());
+    noteOverturned(standing);
+  }
+
+  private boolean stands(Change seen) {
+    return toChange(seen.slot())
+        .get(seen.slot())
+        .filter(now -> now.outcome() == seen.outcome() && now.remarks().equals(seen.remarks()))
+        .isPresent();
+  }
+
+  /** Keeps that these followers, which were logged over a limit, may have their whole receipts. */
+  public void give(long index, List<Long> slots) {
+    if (isNew(index)) {
+      slots.forEach(slot -> unwritten.put(Keys.GIVEN.of(slot), NOTHING));
     }
   }
 
@@ -331,26 +384,16 @@ public final class Book {
     }
   }
 
-  /** Money that came back matters only to those that took some. Older releases reserved none. */
+  /** The mark makes no event, so replicas that differ in it still number the feed alike. */
   private void noteOverturned(Change change) {
-    if (change.outcome() == PaymentOutcome.PAID
-        || change.slot() < reservingFrom
-        || stored.reservations(StoredReservations.keyOf(change.slot(), 0)).exists()) {
-      unwritten.put(Keys.OVERTURNED.of(change.slot()), NOTHING);
-    }
+    unwritten.put(Keys.OVERTURNED.of(change.slot()), NOTHING);
   }
 
   /** Ends the review of each decision that still stands as it was reviewed. */
   public void reviewed(long index, List<Change> standings) {
     if (isNew(index)) {
       for (Change seen : standings) {
-        if (toChange(seen.slot())
-            .get(seen.slot())
-            .filter(
-                now ->
-                    now.outcome() == seen.outcome()
-                        && now.remarks().returnedMinor() == seen.remarks().returnedMinor())
-            .isPresent()) {
+        if (stands(seen)) {
           unwritten.delete(Keys.OVERTURNED.of(seen.slot()));
         }
       }

@@ -2,8 +2,10 @@ package org.tallyway.log.book;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -19,6 +21,10 @@ public record Change(long slot, PaymentOutcome outcome, Remarks remarks) {
    */
   public static Change executionOf(long slot) {
     return new Change(slot, PaymentOutcome.UNKNOWN);
+  }
+
+  Change with(Optional<WaitReason> reason) {
+    return new Change(slot, outcome, remarks.with(reason));
   }
 
   boolean isExecution() {

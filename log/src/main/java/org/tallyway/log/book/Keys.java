@@ -35,9 +35,16 @@ enum Keys {
   /** One empty record, by the first slot that is known to be logged by a release that reserves. */
   RESERVING_FROM('Y'),
   /**
-   * By slot. Empty, and present from a change to a final outcome until the leader has reviewed it.
+   * By slot. Empty, and present from a change that may bear on a listing until the leader has
+   * reviewed it.
    */
   OVERTURNED('X'),
+  /** By slot: the {@link Listing.Grounds} of an executed decision that has been listed. */
+  GROUNDS('W'),
+  /**
+   * By slot. Empty, and present once a follower that was over a limit has had its whole receipt.
+   */
+  GIVEN('G'),
   /** See {@link BatchIndex}. */
   BATCHES('B'),
   /** The {@code ActList}. */

@@ -177,6 +177,11 @@ final class Page implements Wire {
     return states[index(slot)] == 0 ? Optional.empty() : Optional.of(tracked(index(slot)));
   }
 
+  /** Whether it is unfinished, and may name another decision. */
+  boolean mayFollow(long slot) {
+    return isUnfinished(index(slot)) && !plain.get(index(slot));
+  }
+
   boolean hasAll(BitSet offsets) {
     for (int at = offsets.nextSetBit(0); at >= 0; at = offsets.nextSetBit(at + 1)) {
       if (states[at] == 0) {
@@ -231,10 +236,10 @@ final class Page implements Wire {
           && outcome(at) == PaymentOutcome.PAID) {
         return finish(new Change(note.slot(), PaymentOutcome.PAID, remarks(at).with(listing)));
       }
-      // Whichever reason a finished decision had, the person agrees with the ledger that it is
-      // paid.
+      // Of a disputed return, the person agrees with the ledger that it is paid.
+      PaymentOutcome agreed = outcome(at).isCarriedOut() ? outcome(at) : PaymentOutcome.PAID;
       return note.next() == Note.Next.RESUME && isOpen(at)
-          ? finish(new Change(note.slot(), PaymentOutcome.PAID, remarks(at).with(Optional.empty())))
+          ? finish(new Change(note.slot(), agreed, remarks(at).with(Optional.empty())))
           : Optional.empty();
     }
     if (OutcomeRule.hasEnded(note.outcome())) {
@@ -340,10 +345,10 @@ final class Page implements Wire {
       if (fact.kind() == Fact.Kind.EXECUTED && isUnfinished(at) && !plain.get(at)) {
         executed.set(at);
       } else {
-        boolean hadEnded = !isUnfinished(at);
+        boolean bearsOnOthers = !isUnfinished(at) || !plain.get(at);
         finish(at, outcome, given);
         ended.set(at);
-        if (hadEnded) {
+        if (bearsOnOthers) {
           overturned.accept(standing(at));
         }
       }

@@ -20,9 +20,7 @@ public enum Stage {
   TO_HURRY,
   /** It has a final outcome, which a person must still see to. */
   FINISHED,
-  /**
-   * It was executed, and may have taken money for a payment that had come back. The leader looks.
-   */
+  /** A fact says that it was executed, and it may name another. The leader ends it by a note. */
   EXECUTED,
   /**
    * It is over a limit, and only a person moves it. One that waits for its batch is in no group.

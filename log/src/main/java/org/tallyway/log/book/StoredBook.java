@@ -12,9 +12,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Bytes;
@@ -165,6 +167,33 @@ public final class StoredBook {
 
   /** The last event of each of these slots, unless it has none or an earlier release entered it. */
   public Map<Long, DatedChange> lastChanges(List<Long> slots) {
+    Map<Long, DatedChange> last = new HashMap<>();
+    eachChange(slots, each -> last.put(each.change().slot(), each));
+    return last;
+  }
+
+  /**
+   * Those of these slots whose events show a listing that ended while they stood paid as before.
+   */
+  public Set<Long> resumedOnceExecuted(List<Long> slots) {
+    Map<Long, Change> last = new HashMap<>();
+    Set<Long> resumed = new HashSet<>();
+    eachChange(
+        slots,
+        each -> {
+          Change now = each.change();
+          Change before = last.put(now.slot(), now);
+          if (before != null
+              && before.outcome() == PaymentOutcome.PAID
+              && before.remarks().reason().isPresent()
+              && now.equals(before.with(Optional.empty()))) {
+            resumed.add(now.slot());
+          }
+        });
+    return resumed;
+  }
+
+  private void eachChange(List<Long> slots, Consumer<DatedChange> visitor) {
     Set<Long> records = new TreeSet<>();
     slots.stream()
         .map(Page::numberOf)
@@ -180,16 +209,14 @@ public final class StoredBook {
                       return true;
                     }));
     Set<Long> wanted = new HashSet<>(slots);
-    Map<Long, DatedChange> last = new HashMap<>();
     for (long record : records) {
       for (DatedChange each :
           Events.parse(Objects.requireNonNull(store.get(Keys.CHANGES.of(record))))) {
         if (each.utcMs() != Page.UNDATED && wanted.contains(each.change().slot())) {
-          last.put(each.change().slot(), each);
+          visitor.accept(each);
         }
       }
     }
-    return last;
   }
 
   /** A page beyond {@link #PAGES_IN_SEARCH} only shows where to go on. */
@@ -221,14 +248,27 @@ public final class StoredBook {
     return numbers(Keys.RESERVING_FROM, 0, 1).stream().findFirst().orElse(Long.MAX_VALUE);
   }
 
-  /**
-   * Up to {@code limit} decisions whose final outcome has changed since its last review, from a
-   * slot on.
-   */
-  public List<Tracked> overturned(long fromSlot, int limit) {
-    return get(numbers(Keys.OVERTURNED, fromSlot, limit)).stream()
-        .flatMap(Optional::stream)
-        .toList();
+  public boolean hasReservations(long slot) {
+    return IntStream.range(0, StoredReservations.LINKS)
+        .anyMatch(link -> reservations(StoredReservations.keyOf(slot, link)).exists());
+  }
+
+  public Optional<Listing.Grounds> grounds(long slot) {
+    return Optional.ofNullable(store.get(Keys.GROUNDS.of(slot)))
+        .map(bytes -> Decoder.parse(bytes, Listing.Grounds::decode));
+  }
+
+  /** See {@link Book#give}. */
+  public boolean wasGiven(long slot) {
+    return store.get(Keys.GIVEN.of(slot)) != null;
+  }
+
+  /** Up to {@code limit} decisions that are due for a review, from a slot on. */
+  public Found overturned(long fromSlot, int limit) {
+    List<Long> slots = numbers(Keys.OVERTURNED, fromSlot, limit);
+    return new Found(
+        get(slots).stream().flatMap(Optional::stream).toList(),
+        slots.size() < limit ? OptionalLong.empty() : OptionalLong.of(slots.getLast() + 1));
   }
 
   private List<Long> numbers(Keys kind, long from, int limit) {

@@ -70,7 +70,7 @@ final class Attention {
           case IN_DOUBT, LONG_AT_BANK -> "ask the bank, and settle each doubt";
           case UNKNOWN -> "and check the gateways and the ledger";
           case REF_RETURNED ->
-              "give each worker back what was taken, and run `tallyway payout --resume FILE` for those";
+              "give each worker back what was taken beyond what they kept, or drop that debt if it was only `recorded`, and run `tallyway payout --resume FILE` for those";
           case OVER_REF, PAID_AND_REPLACED ->
               "settle with each worker what is still paid or taken twice, and run `tallyway payout --resume FILE` for those";
           case RETURN_DISPUTED ->

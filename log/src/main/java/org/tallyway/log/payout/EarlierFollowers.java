@@ -123,8 +123,8 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
     List<ReservedPart> found =
         entries.stream()
             .flatMap(entry -> entry.open(passbook.bodyKey(entry.body().salt())).stream())
+            .filter(each -> Link.REF.binds(each, search.named()))
             .map(each -> new ReservedPart(each.id(), Link.REF.takenBy(each, search.named())))
-            .filter(each -> each.minor() > 0)
             .toList();
     return Optional.of(
         out -> {

@@ -4,9 +4,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.log.ref.Chain;
+import org.tallyway.protocol.decision.Decision;
 
 /**
  * What the lanes hold of some ids. An id that is in neither part was free when it was looked up.
@@ -18,6 +23,28 @@ public record FoundIds(Map<String, Payout> payouts, Set<String> barred) {
 
   boolean lacks(String id) {
     return !payouts.containsKey(id) && !barred.contains(id);
+  }
+
+  /** It opens each decision once, and one thread at a time may use it. */
+  Chain chain() {
+    Map<String, Optional<Decision>> opened = new HashMap<>();
+    return new Chain(
+        id ->
+            opened.computeIfAbsent(
+                id, _ -> Optional.ofNullable(payouts.get(id)).flatMap(Payout::decision)));
+  }
+
+  /** Looks ids up until {@code wanted} names no more, since each may lead to another. */
+  CompletableFuture<FoundIds> andAll(IdSearch search, Function<FoundIds, Stream<String>> wanted) {
+    return andAll(search, wanted, new HashSet<>());
+  }
+
+  private CompletableFuture<FoundIds> andAll(
+      IdSearch search, Function<FoundIds, Stream<String>> wanted, Set<String> asked) {
+    List<String> next = wanted.apply(this).filter(this::lacks).filter(asked::add).toList();
+    return next.isEmpty()
+        ? CompletableFuture.completedFuture(this)
+        : search.inAnyForm(next).thenCompose(more -> and(more).andAll(search, wanted, asked));
   }
 
   FoundIds and(FoundIds more) {

@@ -9,11 +9,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.payout.Particulars;
@@ -86,8 +88,15 @@ final class LaneAnswers {
     }
   }
 
-  /** What the book has of some slots, and their last events. */
-  private record Booked<T>(T entries, Map<Long, DatedChange> lastChanges) {}
+  /** What the book has of some slots, their last events, and which had {@link FirstReceipts}. */
+  private record Booked<T>(T entries, Map<Long, DatedChange> lastChanges, Set<Long> given) {
+    Booked(T entries, StoredBook book, List<Long> slots) {
+      this(
+          entries,
+          book.lastChanges(slots),
+          slots.stream().filter(book::wasGiven).collect(Collectors.toSet()));
+    }
+  }
 
   private record Listed(List<Stored> stored, OptionalLong next) {}
 
@@ -187,8 +196,7 @@ final class LaneAnswers {
                       request,
                       book ->
                           new Booked<>(
-                              book.get(slots),
-                              book.lastChanges(method.equals(LOOK_UP) ? slots : List.of())),
+                              book.get(slots), book, method.equals(LOOK_UP) ? slots : List.of()),
                       (store, booked) -> {
                         List<Stored> stored =
                             found(store, ids, places, booked.entries().iterator());
@@ -306,10 +314,15 @@ final class LaneAnswers {
         stored,
         each -> {
           DatedChange last = booked.lastChanges().get(each.slot());
+          boolean unjudged =
+              receipts.wasOverLimit(each.slot())
+                  && !receipts.isPlain(each.slot())
+                  && !booked.given().contains(each.slot())
+                  && each.tracked().filter(had -> !had.asked() && !had.isFinished()).isPresent();
           return new Stored(
               each.id(),
               each.slot(),
-              each.receipt(),
+              unjudged ? Receipt.withoutPrivatePart(each.receipt()) : each.receipt(),
               each.tracked(),
               receipts.particulars(each.slot(), last == null ? 0 : last.utcMs()));
         });
@@ -332,8 +345,7 @@ final class LaneAnswers {
               filter.needsPerson()
                   ? book.needingPerson(query.slot(), candidate, IN_PAGE)
                   : book.open(query.slot(), candidate, IN_PAGE);
-          return new Booked<>(
-              found, book.lastChanges(found.items().stream().map(Tracked::slot).toList()));
+          return new Booked<>(found, book, found.items().stream().map(Tracked::slot).toList());
         },
         this::listed,
         (listed, whole) -> {

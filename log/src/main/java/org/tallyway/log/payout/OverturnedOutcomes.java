@@ -1,23 +1,16 @@
 package org.tallyway.log.payout;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.tallyway.archive.pack.NotFetched;
-import org.tallyway.client.payout.Payout;
-import org.tallyway.client.payout.Remarks;
-import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Change;
-import org.tallyway.log.book.Note;
+import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
-import org.tallyway.log.ref.Link;
-import org.tallyway.log.ref.RefRule;
-import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
@@ -26,148 +19,157 @@ import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
- * Reviews the decisions whose final outcome has changed: a bank paid what it had rejected, money
- * came back, or a return was undone. Others may have been executed on the old outcome, in any lane,
- * and those go to a person. A review ends only once each of them reads as listed, so a new leader
- * takes it up.
+ * Reviews the decisions whose final outcome has changed, and those that name another and have just
+ * ended. Others may have been executed on an outcome that no longer holds, in any lane. So the
+ * listing of all that are linked to them is worked out afresh. A review ends only once a round
+ * finds nothing to change, so a new leader takes it up, and a stale finding is put right.
  */
 final class OverturnedOutcomes implements Errand {
-  private static final int AT_ONCE = 64;
+  private static final int AT_ONCE = 256;
 
-  private record Overturned(Change standing, Optional<Decision> decision) {}
+  /**
+   * @param isNamed whether another decision may depend on its outcome
+   */
+  private record Due(Change standing, boolean isNamed, Optional<Decision> decision) {
+    boolean standsAlone() {
+      return !isNamed && decision.filter(own -> !own.follows()).isPresent();
+    }
+  }
+
+  private record Lot(List<Due> all, OptionalLong next) {}
 
   private final PayoutWorld world;
   private final Lane lane;
   private final Notes notes;
-  private final RefLookUp refs;
+  private final Questions questions;
   private long nextSlot;
+
+  /** A new leader reviews once what is listed, which an older release may have left there. */
+  private OptionalLong nextListed = OptionalLong.of(0);
+
+  private boolean listedHadTurn;
 
   OverturnedOutcomes(PayoutWorld world, Lane lane, Notes notes, RefLookUp refs) {
     this.world = world;
     this.lane = lane;
     this.notes = notes;
-    this.refs = refs;
+    questions = refs.questions();
   }
 
   @Override
   public CompletableFuture<Step> step() {
-    long from = nextSlot;
+    listedHadTurn = nextListed.isPresent() && !listedHadTurn;
+    return listedHadTurn ? reviewListed(nextListed.getAsLong()) : reviewMarked(nextSlot);
+  }
+
+  private CompletableFuture<Step> reviewListed(long from) {
+    return read(
+            book -> book.needingPerson(from, each -> each.outcome().isCarriedOut(), AT_ONCE), from)
+        .thenCompose(
+            lot ->
+                review(lot.all())
+                    .thenApplyAsync(
+                        ended -> {
+                          nextListed = ended.size() == lot.all().size() ? lot.next() : nextListed;
+                          return new Step(false, true);
+                        },
+                        world.loop()));
+  }
+
+  private CompletableFuture<Step> reviewMarked(long from) {
+    return read(book -> book.overturned(from, AT_ONCE), 0)
+        .thenComposeAsync(
+            lot -> {
+              nextSlot = lot.next().orElse(0);
+              return review(lot.all())
+                  .thenCompose(
+                      ended ->
+                          ended.isEmpty()
+                              ? CompletableFuture.completedFuture(false)
+                              : notes.submit(new Command.EndReviews(ended)))
+                  .thenApply(entered -> new Step(entered, lot.next().isPresent()));
+            },
+            world.loop());
+  }
+
+  private CompletableFuture<Lot> read(
+      Function<StoredBook, StoredBook.Found> search, long ifUnread) {
     return lane.consult(
-            book -> book.written().overturned(from, AT_ONCE), this::open, world.readers())
-        .thenComposeAsync(found -> reviewAll(found.orElse(List.of())), world.loop());
+            book -> {
+              StoredBook stored = book.written();
+              StoredBook.Found found = search.apply(stored);
+              return new Lot(
+                  found.items().stream().map(each -> due(stored, each)).toList(), found.next());
+            },
+            this::open,
+            world.readers())
+        .thenApply(lot -> lot.orElse(new Lot(List.of(), OptionalLong.of(ifUnread))));
   }
 
-  private List<Overturned> open(LaneStore store, List<Tracked> found) {
+  /** Older releases reserved nothing, so their followers are searched for once money is back. */
+  private static Due due(StoredBook book, Tracked own) {
+    boolean cameBack =
+        own.outcome() == PaymentOutcome.RETURNED || own.remarks().returnedMinor() > 0;
+    return new Due(
+        new Change(own.slot(), own.outcome(), own.remarks()),
+        book.hasReservations(own.slot()) || (cameBack && own.slot() < book.reservingFrom()),
+        Optional.empty());
+  }
+
+  private Lot open(LaneStore store, Lot lot) {
     var receipts = new StoredReceipts(store, world.operator());
-    return NotFetched.each(
-        found,
-        each ->
-            new Overturned(
-                new Change(each.slot(), each.outcome(), each.remarks()),
-                receipts.body(each.slot()).map(KeyedBody::decrypt)));
+    return new Lot(
+        NotFetched.each(
+            lot.all(),
+            each ->
+                new Due(
+                    each.standing(),
+                    each.isNamed(),
+                    receipts.body(each.standing().slot()).map(KeyedBody::decrypt))),
+        lot.next());
   }
 
-  private CompletableFuture<Step> reviewAll(List<Overturned> all) {
-    boolean more = all.size() == AT_ONCE;
-    nextSlot = more ? all.getLast().standing().slot() + 1 : 0;
-    return Questions.all(all.stream().map(each -> review(each).exceptionally(_ -> false)).toList())
-        .thenApply(
-            ended ->
-                IntStream.range(0, all.size())
-                    .filter(ended::get)
-                    .mapToObj(i -> all.get(i).standing())
-                    .toList())
-        .thenCompose(
-            ended ->
-                ended.isEmpty()
-                    ? completedFuture(false)
-                    : notes.submit(new Command.EndReviews(ended)))
-        .thenApply(entered -> new Step(entered, more));
-  }
-
-  /** Says whether nothing is left to do. It fails if some lane or key is not to be had. */
-  private CompletableFuture<Boolean> review(Overturned overturned) {
-    return completedFuture(overturned.decision())
-        .thenCompose(decision -> find(List.of(decision.orElseThrow().id())))
-        .thenApply(List::getFirst)
-        .thenCompose(
-            own ->
-                holdersOf(own, Link.REPLACES)
-                    .thenCompose(
-                        successors ->
-                            holdersOf(own, Link.REF)
-                                .thenCompose(takers -> list(own, successors, takers))));
-  }
-
-  private CompletableFuture<List<Payout>> holdersOf(Payout named, Link link) {
-    return Reserving.holders(refs.questions(), named, link)
-        .thenCompose(ids -> find(ids.orElseThrow(Questions::noLeader)));
-  }
-
-  private CompletableFuture<List<Payout>> find(List<String> ids) {
-    return refs.questions()
-        .find(ids)
-        .thenApply(found -> ids.stream().map(found::get).filter(Objects::nonNull).toList());
-  }
-
-  private CompletableFuture<Boolean> list(
-      Payout own, List<Payout> successors, List<Payout> takers) {
-    List<Payout> all = Stream.of(List.of(own), successors, takers).flatMap(List::stream).toList();
-    // One that is executed later is judged then.
-    List<Payout> executed =
+  /** Gives those for which nothing is left to do. It never fails. */
+  private CompletableFuture<List<Change>> review(List<Due> all) {
+    List<String> linked =
         all.stream()
-            .filter(OverturnedOutcomes::isPaidAndUnlisted)
-            .filter(each -> each.decision().orElseThrow().follows())
+            .filter(each -> !each.standsAlone())
+            .flatMap(each -> each.decision().stream())
+            .map(Decision::id)
             .toList();
-    List<Decision> decisions =
-        executed.stream().map(each -> each.decision().orElseThrow()).toList();
-    boolean replaced =
-        isPaidAndUnlisted(own) && successors.stream().anyMatch(each -> replaces(each, own));
-    if (replaced) {
-      list(own, WaitReason.PAID_AND_REPLACED);
-    }
-    return refs.judge(decisions, List.of())
+    return Relatives.of(questions, linked)
+        .thenComposeAsync(relatives -> relist(linked, relatives), world.readers())
+        .exceptionally(_ -> Set.of())
         .thenApply(
-            verdicts -> {
-              boolean ended =
-                  !replaced
-                      && all.stream().noneMatch(each -> each.outcome() == PaymentOutcome.UNKNOWN);
-              for (int i = 0; i < executed.size(); i++) {
-                RefVerdict verdict = verdicts.each().get(i);
-                Optional<WaitReason> reason = RefRule.onceExecuted(decisions.get(i), verdict);
-                boolean isOwn = executed.get(i).equals(own);
-                if (reason.isPresent() && !(isOwn && replaced)) {
-                  // Nothing came back: its own part was given to another when it had failed.
-                  list(
-                      executed.get(i),
-                      isOwn && reason.get() == WaitReason.REF_RETURNED
-                          ? WaitReason.OVER_REF
-                          : reason.get());
-                }
-                ended &= reason.isEmpty() && !verdict.isUndecided();
-              }
-              return ended;
-            });
+            inStep ->
+                all.stream()
+                    .filter(
+                        each ->
+                            each.standsAlone()
+                                || each.decision()
+                                    .map(Decision::id)
+                                    .filter(inStep::contains)
+                                    .isPresent())
+                    .map(Due::standing)
+                    .toList());
   }
 
-  private void list(Payout payout, WaitReason reason) {
-    notes.send(
-        payout.lane(),
-        List.of(
-            new Note(
-                payout.slot(),
-                PaymentOutcome.UNKNOWN,
-                Note.Next.NO_CHANGE,
-                Remarks.waiting(reason))));
-  }
-
-  private static boolean isPaidAndUnlisted(Payout payout) {
-    return payout.outcome() == PaymentOutcome.PAID && !payout.needsPerson();
-  }
-
-  /** One that has failed counts too, since it may have a successor of its own. */
-  private static boolean replaces(Payout successor, Payout first) {
-    return Link.REPLACES.takenBy(successor.decision().orElseThrow(), first.decision().orElseThrow())
-        > 0;
+  /** Gives the ids whose reservations and listings were right already. */
+  private CompletableFuture<Set<String>> relist(List<String> ids, Relatives relatives) {
+    Set<String> known = new TreeSet<>();
+    for (String id : ids) {
+      if (!known.contains(id)) {
+        relatives.around(id).ifPresent(known::addAll);
+      }
+    }
+    List<Reserving.Need> unreserved = relatives.unreserved(known);
+    if (!unreserved.isEmpty()) {
+      return Reserving.restore(questions, unreserved).thenApply(_ -> Set.of());
+    }
+    return Questions.all(
+            relatives.findings(known).entrySet().stream()
+                .map(own -> ListingDesk.tell(questions, own.getKey(), own.getValue()))
+                .toList())
+        .thenApply(inStep -> inStep.contains(false) ? Set.of() : known);
   }
 }

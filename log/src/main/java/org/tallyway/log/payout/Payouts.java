@@ -62,6 +62,7 @@ public final class Payouts {
   private final BiConsumer<PayoutCall, List<Decision>> firstWay;
   private final Questions questions;
   private final Followers.Helpers following;
+  private final FirstReceipts firstReceipts;
   private final Resuming resuming;
   private final LanePages pages;
   private final Attention attention;
@@ -92,7 +93,7 @@ public final class Payouts {
     var awaited = new AwaitedFacts();
     var notes = new Notes(lane, replicaLoop, leaders, world.rules().clock(), awaited);
     questions = new Questions(working, leaders);
-    var refs = new RefLookUp(questions, world.operator(), leaders.loop());
+    var refs = new RefLookUp(questions, world.operator(), lane, leaders.loop());
     courier =
         new Courier(world.gateways(), notes, refs, world.rules().firstTry(), world.inHandLimit());
     firstWay =
@@ -128,6 +129,9 @@ public final class Payouts {
     pages = new LanePages(world, lane, leaders, barring, notes);
     new ReservationDesk(world, barring, notes, answers, leaders.loop()).serveOn(leaders);
     EarlierFollowers.serveOn(leaders, answers, world.operator());
+    new ListingDesk(world, notes, answers).serveOn(leaders);
+    firstReceipts = new FirstReceipts(world, questions, notes, courier);
+    firstReceipts.serveOn(leaders, answers);
     resuming = new Resuming(world, lane.number(), notes, questions, working);
     resuming.serveOn(leaders, answers);
     attention = new Attention(lane.number(), reconciler::sizes, metrics);
@@ -398,7 +402,7 @@ public final class Payouts {
 
   /** Puts the rule for a {@code ref} before a way to the lanes. */
   public Decisions behindRefs(Decisions lanes, Purpose purpose) {
-    return new RefDoor(following.refs(), purpose, lanes);
+    return new RefDoor(following.refs(), firstReceipts, purpose, lanes);
   }
 
   /** What a person must see to. */

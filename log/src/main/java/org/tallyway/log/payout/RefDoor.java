@@ -26,7 +26,8 @@ import org.tallyway.protocol.decision.Decision;
  * gives no receipt to carry for one that must wait. It keeps a list's order, and a list with no
  * {@code ref} passes straight through.
  */
-record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Decisions {
+record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Decisions lanes)
+    implements Decisions {
   /** The rest of the list waits too. A payout is then logged, and judged before it is sent. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -119,18 +120,41 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
                           merged));
         };
     refs.judgeAtDoor(followers, purpose, PATIENCE, PATIENCE_FOR_RESERVING)
-        .thenAcceptAsync(
-            verdicts -> pass(decisions, plans(decisions, verdicts), origin, front, answered),
-            front);
+        .thenCompose(
+            verdicts ->
+                firstReceipts
+                    .withheld(repeats(followers, verdicts))
+                    .thenApply(withheld -> plans(decisions, verdicts, withheld)))
+        .thenAcceptAsync(plans -> pass(decisions, plans, origin, front, answered), front);
   }
 
-  private List<Plan> plans(List<Decision> decisions, RefLookUp.Verdicts verdicts) {
+  /** Those that ask again for a receipt, which they may never have had. */
+  private List<FirstReceipts.Repeat> repeats(
+      List<Decision> followers, RefLookUp.Verdicts verdicts) {
+    List<FirstReceipts.Repeat> repeats = new ArrayList<>();
+    for (int i = 0; i < followers.size() && purpose != Purpose.PAYOUT; i++) {
+      Decision typed = followers.get(i);
+      Payout own = verdicts.found().orElse(FoundIds.NONE).payouts().get(typed.id());
+      if (own != null
+          && !own.asked()
+          && RefRule.withholdsReceipt(typed, own.outcome())
+          && own.decision()
+              .map(logged -> logged.equals(typed) || logged.equals(typed.inCapitals()))
+              .orElse(true)) {
+        repeats.add(new FirstReceipts.Repeat(own, verdicts.each().get(i)));
+      }
+    }
+    return repeats;
+  }
+
+  private List<Plan> plans(
+      List<Decision> decisions, RefLookUp.Verdicts verdicts, Set<String> withheld) {
     Iterator<RefVerdict> each = verdicts.each().iterator();
     FoundIds found = verdicts.found().orElse(FoundIds.NONE);
     List<Plan> plans = new ArrayList<>();
     Map<String, Plan> deferred = new HashMap<>();
     for (Decision decision : decisions) {
-      Plan own = !decision.follows() ? Plan.PASS : plan(decision, each.next(), found);
+      Plan own = !decision.follows() ? Plan.PASS : plan(decision, each.next(), found, withheld);
       // Of two decisions with one id, the later must not take it while the earlier waits.
       Plan plan = deferred.getOrDefault(decision.id(), own);
       if (plan.defers()) {
@@ -142,8 +166,11 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
   }
 
   /** An id that has its slot is never refused here, since it may have been executed. */
-  private Plan plan(Decision decision, RefVerdict verdict, FoundIds found) {
+  private Plan plan(Decision decision, RefVerdict verdict, FoundIds found, Set<String> withheld) {
     String id = decision.id();
+    if (withheld.contains(id)) {
+      return new Plan(true, Optional.of(retry(id, whyNotYet(verdict))), Optional.empty());
+    }
     if (verdict
         instanceof
         RefVerdict.Never(DecisionResult.Refusal reason, String detail, boolean mayChange)) {
@@ -162,11 +189,7 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
             && !(found.lacks(id) && mustReserveFirst(decision, verdict)))) {
       return Plan.PASS;
     }
-    String detail =
-        verdict instanceof RefVerdict.Wait wait
-            ? wait.detail()
-            : "It cannot follow the decision that ref names.";
-    DecisionResult retry = retry(id, detail);
+    DecisionResult retry = retry(id, whyNotYet(verdict));
     if (found.lacks(id)) {
       return Plan.answer(retry);
     }
@@ -174,6 +197,14 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
     return own != null && own.asked() && RefRule.withholdsReceipt(decision, own.outcome())
         ? new Plan(true, Optional.of(retry), Optional.empty())
         : Plan.PASS;
+  }
+
+  private static String whyNotYet(RefVerdict verdict) {
+    return switch (verdict) {
+      case RefVerdict.Wait wait -> wait.detail();
+      case RefVerdict.Never _ -> "It cannot follow the decision that it names.";
+      case RefVerdict.Go _ -> "Its lane has yet to record that it may have its receipt.";
+    };
   }
 
   /**

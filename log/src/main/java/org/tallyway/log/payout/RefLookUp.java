@@ -11,15 +11,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.log.issue.Purpose;
+import org.tallyway.log.ref.Chain;
 import org.tallyway.log.ref.Link;
 import org.tallyway.log.ref.Named;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.state.Banks;
+import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.decision.AccountForm;
+import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
@@ -29,9 +35,10 @@ import org.tallyway.spend.OutcomeRule;
  * Finds what {@link RefRule} needs, in whichever lanes, for decisions that all name another. None
  * may go until its part is reserved. Any thread may ask, and no future fails.
  *
+ * @param lane this node's, whose terms give the form of each bank's accounts
  * @param loop keeps the time
  */
-record RefLookUp(Questions questions, Operator operator, Loop loop) {
+record RefLookUp(Questions questions, Operator operator, Lane lane, Loop loop) {
   /**
    * @param found empty if some lane did not answer
    */
@@ -70,24 +77,40 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
   private CompletableFuture<Verdicts> reserve(
       List<Decision> followers, Verdicts alone, boolean evenIfWaiting) {
     List<RefVerdict> each = new ArrayList<>(alone.each());
-    Map<String, Payout> found = alone.found().orElse(FoundIds.NONE).payouts();
-    return reserve(Link.REPLACES, followers, found, each, evenIfWaiting)
-        .thenCompose(_ -> reserve(Link.REF, followers, found, each, evenIfWaiting))
-        .thenApply(_ -> new Verdicts(each, alone.found()));
+    FoundIds found = alone.found().orElse(FoundIds.NONE);
+    List<List<String>> sources = followers.stream().map(found.chain()::sourcesOf).toList();
+    CompletableFuture<?> done =
+        reserve(
+            Link.REPLACES,
+            i -> Link.REPLACES.in(followers.get(i)),
+            followers,
+            found,
+            each,
+            evenIfWaiting);
+    // Nearest first, so that two rivals do not each get one of the parts that both need.
+    for (int step = 0; step < sources.stream().mapToInt(List::size).max().orElse(0); step++) {
+      int up = step;
+      IntFunction<@Nullable String> source =
+          i -> up < sources.get(i).size() ? sources.get(i).get(up) : null;
+      done =
+          done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, evenIfWaiting));
+    }
+    return done.thenApply(_ -> new Verdicts(each, alone.found()));
   }
 
-  /** Changes the verdict of each that does not get its part. */
+  /** Changes the verdict of each that does not get its part of the source given for its place. */
   private CompletableFuture<?> reserve(
       Link link,
+      IntFunction<@Nullable String> source,
       List<Decision> followers,
-      Map<String, Payout> found,
+      FoundIds found,
       List<RefVerdict> verdicts,
       boolean evenIfWaiting) {
     Map<Integer, Reserving.Need> needs = new LinkedHashMap<>();
     for (int i = 0; i < followers.size(); i++) {
       RefVerdict verdict = verdicts.get(i);
-      String id = link.in(followers.get(i));
-      Payout named = id == null ? null : found.get(id);
+      String id = source.apply(i);
+      Payout named = id == null ? null : found.payouts().get(id);
       boolean wanted =
           verdict instanceof RefVerdict.Go
               || (evenIfWaiting && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
@@ -109,28 +132,17 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
   }
 
   private CompletableFuture<Verdicts> look(List<Decision> followers, List<String> beside) {
-    Stream<String> refs = followers.stream().flatMap(each -> each.namedIds().stream());
-    return questions
-        .search()
-        .inAnyForm(Stream.concat(refs, beside.stream()).toList())
-        .thenCompose(found -> withPredecessors(followers, found, Set.of()))
+    return FoundIds.NONE
+        .andAll(
+            questions.search(), found -> Stream.concat(needed(followers, found), beside.stream()))
         .handle((found, _) -> verdicts(followers, Optional.ofNullable(found)));
   }
 
-  /** Also finds what each replaced payout had replaced in its turn, and so on. */
-  private CompletableFuture<FoundIds> withPredecessors(
-      List<Decision> followers, FoundIds found, Set<String> justAsked) {
-    List<String> next =
-        followers.stream()
-            .flatMap(each -> predecessors(each, found).stream().skip(1))
-            .filter(found::lacks)
-            .toList();
-    return justAsked.containsAll(next)
-        ? CompletableFuture.completedFuture(found)
-        : questions
-            .search()
-            .inAnyForm(next)
-            .thenCompose(more -> withPredecessors(followers, found.and(more), Set.copyOf(next)));
+  private static Stream<String> needed(List<Decision> followers, FoundIds found) {
+    Chain chain = found.chain();
+    return followers.stream()
+        .flatMap(
+            each -> Stream.concat(chain.above(each).stream(), predecessors(each, found).stream()));
   }
 
   /** The ids that a decision stands in for, newest first, up to the first that was not found. */
@@ -191,9 +203,31 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
             .filter(verdict -> !(verdict instanceof RefVerdict.Go))
             .findFirst()
             .orElseGet(RefVerdict.Go::new);
-    return follower.ref() != null && asSuccessor instanceof RefVerdict.Go
-        ? RefRule.judge(follower, named.apply(follower.ref()))
-        : asSuccessor;
+    if (follower.ref() == null || !(asSuccessor instanceof RefVerdict.Go)) {
+      return asSuccessor;
+    }
+    RefVerdict verdict =
+        RefRule.judge(follower, named.apply(follower.ref()), formOf(follower.bank()));
+    Chain chain = found.orElse(FoundIds.NONE).chain();
+    for (String id : chain.above(follower).stream().skip(1).toList()) {
+      if (verdict instanceof RefVerdict.Go) {
+        verdict =
+            switch (named.apply(id)) {
+              case Named.Logged source when chain.sourcesOf(follower).contains(id) ->
+                  RefRule.against(follower, source);
+              case Named.Unheard _ -> Reserving.UNHEARD;
+              default -> verdict;
+            };
+      }
+    }
+    return verdict;
+  }
+
+  private AccountForm formOf(String bank) {
+    return lane.machine()
+        .flatMap(machine -> machine.terms().of(bank).form())
+        .or(() -> operator.bankKey(bank).map(BankKey::accounts))
+        .orElse(AccountForm.USUAL);
   }
 
   private Named named(Decision follower, String id, FoundIds found) {

@@ -19,7 +19,6 @@ import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
  * Applies the rule for a {@code ref} to what a leader is about to send. It goes by the decision
@@ -101,31 +100,9 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
             world.loop());
   }
 
-  /** The same news, as {@link LateTakings} lets it be entered. It never fails. */
+  /** The book marks an execution for review as it enters it. */
   CompletableFuture<List<Note>> withLateTakings(List<Note> news, LongPredicate overdue) {
-    List<Long> paid =
-        news.stream()
-            .filter(note -> note.outcome() == PaymentOutcome.PAID)
-            .map(Note::slot)
-            .toList();
-    if (paid.isEmpty()) {
-      return CompletableFuture.completedFuture(news);
-    }
-    return lane.consult(
-            _ -> paid,
-            (store, _) -> decisionsIn(store, notPlain(store, paid), Decision::follows),
-            world.readers())
-        .thenCompose(
-            found ->
-                found
-                    .map(takings -> new LateTakings(refs).checked(news, takings, overdue))
-                    // What could not be read comes round again.
-                    .orElseGet(
-                        () ->
-                            CompletableFuture.completedFuture(
-                                news.stream()
-                                    .filter(note -> note.outcome() != PaymentOutcome.PAID)
-                                    .toList())));
+    return CompletableFuture.completedFuture(news);
   }
 
   private CompletableFuture<Map<Long, Decision>> decisionsIn(
@@ -147,11 +124,6 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
           .ifPresent(decision -> followers.put(slot, decision));
     }
     return followers;
-  }
-
-  private List<Long> notPlain(LaneStore store, List<Long> slots) {
-    var receipts = new StoredReceipts(store, world.operator());
-    return slots.stream().filter(slot -> !receipts.isPlain(slot)).toList();
   }
 
   private CompletableFuture<Set<Long>> thatMayGo(Map<Long, Decision> followers) {

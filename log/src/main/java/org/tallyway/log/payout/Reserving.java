@@ -1,7 +1,5 @@
 package org.tallyway.log.payout;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,11 +14,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.log.ref.Chain;
 import org.tallyway.log.ref.Link;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.ref.ReservationOrder;
 import org.tallyway.log.ref.ReservedPart;
+import org.tallyway.log.ref.Standings;
+import org.tallyway.log.ref.Standings.Progress;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -28,10 +29,10 @@ import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.spend.OutcomeRule;
 
 /**
- * One attempt to reserve what some decisions need, in the lanes of those that they name. Where too
- * little is left, it first frees what can never be used: the parts of decisions that ended unpaid,
- * and of ids that are barred. No step is ever undone, so a crash between two loses nothing. Its
- * futures never fail.
+ * One attempt to reserve what some decisions need, in the lanes of their sources. Where too little
+ * is left, or a part that was freed may count again, it first brings the others' parts into line
+ * with their outcomes. Each step can be taken again, so a crash between two loses nothing. Its
+ * futures never fail, unless they say so.
  */
 final class Reserving {
   /** An id that is still not logged after this long is barred, if another needs its part. */
@@ -40,7 +41,7 @@ final class Reserving {
   /** The others wait for a later attempt. */
   private static final int SEARCHES_AT_ONCE = 64;
 
-  private static final RefVerdict UNHEARD =
+  static final RefVerdict UNHEARD =
       new RefVerdict.Wait(
           "What is left of the decision that it names could not be learned. See `tallyway status`.",
           RefVerdict.Cause.UNHEARD);
@@ -48,7 +49,7 @@ final class Reserving {
       new RefVerdict.Wait(
           "Another decision that names the same one is being logged.", RefVerdict.Cause.CONTESTED);
 
-  /** A decision, and one that it names and that the log can open. */
+  /** A decision, and one of its sources, which the log can open. */
   record Need(Decision follower, Link link, Payout named) {}
 
   private record Key(int lane, long slot, Link link) {
@@ -64,7 +65,8 @@ final class Reserving {
     final Hash secret;
     final long limit;
     final List<ReservedPart> wanted = new ArrayList<>();
-    final List<ReservedPart> lowered = new ArrayList<>();
+    final List<String> dropped = new ArrayList<>();
+    final List<ReservedPart> corrected = new ArrayList<>();
     Optional<List<ReservedPart>> earlier = Optional.empty();
     boolean needsSearch;
 
@@ -82,16 +84,20 @@ final class Reserving {
     }
 
     ReservationOrder order() {
-      return new ReservationOrder(key.slot(), key.link(), secret, limit, earlier, lowered, wanted);
+      return new ReservationOrder(
+          key.slot(), key.link(), secret, limit, earlier, dropped, corrected, wanted);
     }
 
+    /** Whether it has its part whatever has become of the others. */
     boolean covers(ReservedPart want) {
-      return held.filter(all -> ReservedPart.sum(all) <= limit).stream()
-          .flatMap(List::stream)
-          .anyMatch(each -> each.id().equals(want.id()) && each.minor() >= want.minor());
+      List<ReservedPart> all = held.orElse(List.of());
+      return ReservedPart.sum(all) <= limit
+          && all.stream()
+              .anyMatch(each -> each.id().equals(want.id()) && each.minor() >= want.minor())
+          && (want.minor() == 0 || all.stream().allMatch(each -> each.minor() > 0));
     }
 
-    /** Those that stand in the way of what is wanted. */
+    /** Those that may stand in the way of what is wanted. */
     List<ReservedPart> rivals() {
       return wanted.stream().allMatch(this::covers) ? List.of() : held.orElse(List.of());
     }
@@ -104,47 +110,76 @@ final class Reserving {
 
   private final Questions questions;
   private final Map<Key, Source> sources = new LinkedHashMap<>();
+
+  /** Empty unless the lanes of all that were {@link #sought} have answered. */
   private Optional<FoundIds> rivals = Optional.empty();
+
+  private Set<String> sought = Set.of();
+  private Chain chain = FoundIds.NONE.chain();
 
   private Reserving(Questions questions) {
     this.questions = questions;
   }
 
-  /** A verdict for each, in order. One that takes nothing may go. */
+  /** A verdict for each, in order. */
   static CompletableFuture<List<RefVerdict>> reserve(Questions questions, List<Need> needs) {
     var attempt = new Reserving(questions);
     List<Supplier<RefVerdict>> verdicts = needs.stream().map(attempt::add).toList();
-    List<Source> asked =
-        attempt.sources.values().stream().filter(source -> !source.wanted.isEmpty()).toList();
+    List<Source> asked = List.copyOf(attempt.sources.values());
     return attempt
         .order(asked)
         .thenCompose(_ -> attempt.searchEarlier(asked))
-        .thenCompose(_ -> attempt.freeUnused(asked))
+        .thenCompose(_ -> attempt.correctRivals(asked))
         .thenApply(_ -> verdicts.stream().map(Supplier::get).toList());
   }
 
-  /** The ids that hold a part of a decision that the log can open, if its lane answers. */
-  static CompletableFuture<Optional<List<String>>> holders(
-      Questions questions, Payout named, Link link) {
-    var source = new Source(named, link);
+  /**
+   * By their ids, the parts of decisions that the log can open. It fails unless it has them all.
+   */
+  static CompletableFuture<Map<String, List<ReservedPart>>> parts(
+      Questions questions, List<Payout> named, Link link) {
     var attempt = new Reserving(questions);
-    return attempt
-        .order(List.of(source))
-        .thenCompose(_ -> attempt.searchEarlier(List.of(source)))
-        .thenApply(_ -> source.held.map(all -> all.stream().map(ReservedPart::id).toList()));
+    List<Source> all = named.stream().map(each -> new Source(each, link)).toList();
+    CompletableFuture<?> done = CompletableFuture.completedFuture(true);
+    for (List<Source> some :
+        all.stream().gather(Gatherers.windowFixed(SEARCHES_AT_ONCE)).toList()) {
+      done =
+          done.thenCompose(_ -> attempt.order(some)).thenCompose(_ -> attempt.searchEarlier(some));
+    }
+    return done.thenApply(
+        _ ->
+            all.stream()
+                .collect(
+                    Collectors.toMap(
+                        source -> source.named.id(),
+                        source -> source.held.orElseThrow(Questions::noLeader))));
+  }
+
+  /** Gives decisions that were executed their parts, whether or not those fit. */
+  static CompletableFuture<?> restore(Questions questions, List<Need> needs) {
+    var attempt = new Reserving(questions);
+    for (Need need : needs) {
+      Source source = attempt.sourceOf(need);
+      source.corrected.add(partOf(need, source));
+    }
+    return attempt.order(List.copyOf(attempt.sources.values()));
   }
 
   private Supplier<RefVerdict> add(Need need) {
-    Source source =
-        sources.computeIfAbsent(
-            Key.of(need.named(), need.link()), _ -> new Source(need.named(), need.link()));
-    var want =
-        new ReservedPart(need.follower().id(), need.link().takenBy(need.follower(), source.named));
-    if (want.minor() == 0) {
-      return RefVerdict.Go::new;
-    }
+    Source source = sourceOf(need);
+    ReservedPart want = partOf(need, source);
     source.wanted.add(want);
     return () -> verdict(source, want);
+  }
+
+  private Source sourceOf(Need need) {
+    return sources.computeIfAbsent(
+        Key.of(need.named(), need.link()), _ -> new Source(need.named(), need.link()));
+  }
+
+  private static ReservedPart partOf(Need need, Source source) {
+    return new ReservedPart(
+        need.follower().id(), need.link().takenBy(need.follower(), source.named));
   }
 
   private CompletableFuture<?> order(List<Source> some) {
@@ -196,19 +231,41 @@ final class Reserving {
             _ -> order(old.stream().filter(source -> source.earlier.isPresent()).toList()));
   }
 
-  private CompletableFuture<?> freeUnused(List<Source> asked) {
+  private CompletableFuture<?> correctRivals(List<Source> asked) {
     List<String> ids =
         asked.stream().flatMap(source -> source.rivals().stream()).map(ReservedPart::id).toList();
+    sought = Set.copyOf(ids);
     return questions
         .search()
         .exactly(ids)
         .thenCompose(found -> barStale(asked, found))
+        .thenCompose(found -> withChains(ids, found))
         .handle((found, _) -> rivals = Optional.ofNullable(found))
         .thenCompose(
             found -> {
-              found.ifPresent(known -> asked.forEach(source -> lower(source, known)));
-              return order(asked.stream().filter(source -> !source.lowered.isEmpty()).toList());
+              found.ifPresent(known -> asked.forEach(source -> correct(source, known)));
+              return order(
+                  asked.stream()
+                      .filter(source -> !source.dropped.isEmpty() || !source.corrected.isEmpty())
+                      .toList());
             });
+  }
+
+  private CompletableFuture<FoundIds> withChains(List<String> ids, FoundIds found) {
+    List<Decision> logged =
+        ids.stream().map(found.chain().known()).flatMap(Optional::stream).toList();
+    return found
+        .andAll(
+            questions.search(), all -> logged.stream().map(all.chain()::above).flatMap(Set::stream))
+        .thenAccept(
+            all -> {
+              // A leader that lacks a key gives no receipt, and so would seem to break a chain.
+              if (all.payouts().values().stream().anyMatch(each -> each.receipt().isEmpty())) {
+                throw Questions.noLeader();
+              }
+              chain = all.chain();
+            })
+        .thenApply(_ -> found);
   }
 
   /** Gives as barred only the ids whose bars are known to last. */
@@ -227,33 +284,49 @@ final class Reserving {
     return questions.search().orBar(ids).thenApply(new FoundIds(found.payouts(), Set.of())::and);
   }
 
-  private static void lower(Source source, FoundIds found) {
-    for (ReservedPart rival : source.rivals()) {
+  /** An id that is logged in another Unicode form can get no slot. */
+  private void correct(Source source, FoundIds found) {
+    List<ReservedPart> all = source.rivals();
+    boolean isFull = all.size() >= ReservationOrder.MAX_RESERVATIONS;
+    for (ReservedPart rival : all) {
       Payout logged = found.payouts().get(rival.id());
-      long most = rival.minor();
-      if (found.barred().contains(rival.id())
-          || (logged != null && isSpentUnpaid(source, rival, logged))) {
-        most = 0;
-      } else if (logged != null) {
-        // Another decision may have won the id.
-        most =
-            logged.decision().map(it -> source.key.link().takenBy(it, source.named)).orElse(most);
-      }
-      if (most < rival.minor()) {
-        source.lowered.add(new ReservedPart(rival.id(), most));
+      if (logged == null
+          ? found.barred().contains(rival.id())
+          : !logged.id().equals(rival.id())
+              || isStranger(source, rival)
+              || (isFull && isFreed(source, logged))) {
+        source.dropped.add(rival.id());
+      } else if (logged != null && logged.outcome() != PaymentOutcome.UNKNOWN) {
+        long most = isFreed(source, logged) ? 0 : takenBy(source, rival);
+        if (most < rival.minor() || (most > rival.minor() && logged.outcome().isCarriedOut())) {
+          source.corrected.add(new ReservedPart(rival.id(), most));
+        }
       }
     }
   }
 
-  /**
-   * A successor that fails keeps its place, and is replaced in its turn. An id that is logged in
-   * another Unicode form can get no slot.
-   */
-  private static boolean isSpentUnpaid(Source source, ReservedPart rival, Payout logged) {
-    return !logged.id().equals(rival.id())
-        || (source.key.link() == Link.REF
-            && OutcomeRule.hasEnded(logged.outcome())
-            && !logged.outcome().isCarriedOut());
+  /** Whether a decision that takes nothing of this source has won the id. */
+  private boolean isStranger(Source source, ReservedPart rival) {
+    return chain
+        .known()
+        .apply(rival.id())
+        .filter(logged -> !chain.leadsTo(logged, source.key.link(), source.named))
+        .isPresent();
+  }
+
+  private long takenBy(Source source, ReservedPart rival) {
+    return chain
+        .known()
+        .apply(rival.id())
+        .map(logged -> source.key.link().takenBy(logged, source.named))
+        .orElse(rival.minor());
+  }
+
+  /** A successor that fails keeps its place, and is replaced in its turn. */
+  private static boolean isFreed(Source source, Payout logged) {
+    return source.key.link() == Link.REF
+        && OutcomeRule.hasEnded(logged.outcome())
+        && !logged.outcome().isCarriedOut();
   }
 
   private RefVerdict verdict(Source source, ReservedPart want) {
@@ -263,8 +336,9 @@ final class Reserving {
       return UNHEARD;
     }
     Map<String, Payout> logged = rivals.get().payouts();
+    List<ReservedPart> held = source.held.get();
     List<ReservedPart> others =
-        source.held.get().stream()
+        held.stream()
             .filter(each -> !each.id().equals(want.id()) && logged.containsKey(each.id()))
             .toList();
     if (source.key.link() == Link.REPLACES) {
@@ -275,18 +349,37 @@ final class Reserving {
               "replaces names a payout that " + others.getFirst().id() + " has replaced",
               false);
     }
-    List<ReservedPart> sure =
-        others.stream()
-            .filter(
-                each -> requireNonNull(logged.get(each.id())).outcome() != PaymentOutcome.UNKNOWN)
-            .toList();
-    long left =
-        sure.size() >= ReservationOrder.MAX_RESERVATIONS
-            ? 0
-            : Math.max(0, source.limit - ReservedPart.sum(sure));
-    if (want.minor() > left) {
-      return RefRule.overRef(left, true);
+    List<Standings.Part> parts = held.stream().map(each -> standing(source, each, logged)).toList();
+    boolean hasNoPlace =
+        parts.stream().noneMatch(part -> part.id().equals(want.id()))
+            && parts.stream().filter(part -> part.doubt().isEmpty()).count()
+                >= ReservationOrder.MAX_RESERVATIONS;
+    return hasNoPlace
+        ? RefRule.overRef(0, true)
+        : new Standings(source.limit, parts).judge(want, CONTESTED);
+  }
+
+  private Standings.Part standing(Source source, ReservedPart part, Map<String, Payout> logged) {
+    String id = part.id();
+    Payout payout = logged.get(id);
+    if (payout == null) {
+      // One that has come since the look-up may have been executed long ago.
+      Progress progress = sought.contains(id) ? Progress.UNSENT : Progress.EXECUTED;
+      return new Standings.Part(id, part.minor(), progress, Optional.of(CONTESTED));
     }
-    return sure.size() < others.size() ? UNHEARD : CONTESTED;
+    return switch (payout.outcome()) {
+      case UNKNOWN ->
+          new Standings.Part(id, takenBy(source, part), Progress.EXECUTED, Optional.of(UNHEARD));
+      case NOT_SENT ->
+          new Standings.Part(
+              id,
+              part.minor(),
+              payout.asked() || payout.needsPerson() ? Progress.UNSENT : Progress.OUT_OF_REACH,
+              Optional.empty());
+      case AT_BANK, IN_DOUBT ->
+          new Standings.Part(id, part.minor(), Progress.OUT_OF_REACH, Optional.empty());
+      case PAID, RECORDED, CANCELLED, REJECTED, RETURNED ->
+          new Standings.Part(id, part.minor(), Progress.EXECUTED, Optional.empty());
+    };
   }
 }

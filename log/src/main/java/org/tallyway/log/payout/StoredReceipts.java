@@ -88,6 +88,10 @@ final class StoredReceipts {
         : store.archive().record(Windows.windowOf(slot)).map(WindowRecord::sealedUtcMs).orElse(0L);
   }
 
+  boolean wasOverLimit(long slot) {
+    return span(slot).filter(span -> span.handling(slot).overLimit()).isPresent();
+  }
+
   boolean isPlain(long slot) {
     return span(slot).filter(span -> span.handling(slot).plain()).isPresent();
   }

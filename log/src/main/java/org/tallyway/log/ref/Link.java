@@ -22,22 +22,25 @@ public enum Link {
     return this == REF ? Math.max(0, named.amountMinor() - returnedMinor) : 1;
   }
 
-  /** How much of that {@code follower} takes. It is zero unless it names it in this way. */
-  public long takenBy(Decision follower, Decision named) {
+  /** Whether {@code follower} names that decision in this way, and depends on its outcome. */
+  public boolean binds(Decision follower, Decision named) {
     String id = in(follower);
-    if (id == null
-        || !IdForms.composed(id).equals(IdForms.composed(named.id()))
-        || follower.id().equals(named.id())) {
-      return 0;
-    } else if (this == REPLACES) {
+    return id != null
+        && IdForms.composed(id).equals(IdForms.composed(named.id()))
+        && !follower.id().equals(named.id())
+        && (this == REPLACES || !follower.kind().paysWorker() || named.kind() == Kind.HOLD);
+  }
+
+  /** How much {@code follower} takes of a decision that it {@linkplain Chain#leadsTo leads to}. */
+  public long takenBy(Decision follower, Decision source) {
+    if (this == REPLACES) {
       return 1;
-    } else if (follower.kind() == Kind.HOLD
-        || (follower.kind().paysWorker() && named.kind() != Kind.HOLD)) {
+    } else if (follower.kind() == Kind.HOLD) {
       return 0;
     }
     // The log knows no rates of exchange.
-    return follower.currency().equals(named.currency())
+    return follower.currency().equals(source.currency())
         ? follower.amountMinor()
-        : named.amountMinor();
+        : source.amountMinor();
   }
 }

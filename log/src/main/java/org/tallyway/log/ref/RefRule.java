@@ -1,10 +1,10 @@
 package org.tallyway.log.ref;
 
-import java.util.Optional;
 import org.tallyway.client.log.DecisionResult.Refusal;
-import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.ref.RefVerdict.Cause;
+import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Ibans;
 import org.tallyway.protocol.decision.IdForms;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -61,19 +61,12 @@ public final class RefRule {
     return new RefVerdict.Never(Refusal.NOT_REPLACEABLE, "replaces leads to " + what, mayChange);
   }
 
-  /** Why a person must see to a decision that was executed, if it is judged thus now. */
-  public static Optional<WaitReason> onceExecuted(Decision decision, RefVerdict verdict) {
-    if (!(verdict instanceof RefVerdict.Never never && never.mayChange())) {
-      return Optional.empty();
-    } else if (never.reason() == Refusal.NOT_REPLACEABLE) {
-      return Optional.of(WaitReason.PAID_AND_REPLACED);
-    }
-    return Optional.of(
-        decision.kind().paysWorker() ? WaitReason.OVER_REF : WaitReason.REF_RETURNED);
-  }
-
-  /** Judges a decision that has a {@code ref}. */
-  public static RefVerdict judge(Decision follower, Named named) {
+  /**
+   * Judges a decision that has a {@code ref}, which may still be as the engine typed it.
+   *
+   * @param form that of its bank's accounts
+   */
+  public static RefVerdict judge(Decision follower, Named named, AccountForm form) {
     boolean tied = isTiedToRef(follower);
     return switch (named) {
       case Named.Absent _ -> later("No decision has the id that ref names yet.");
@@ -94,6 +87,11 @@ public final class RefRule {
         } else if (follower.kind() == Kind.RELEASE && first.kind() != Kind.HOLD) {
           yield new RefVerdict.Never(
               "a release must name a hold, and ref names a " + first.kind().code());
+        } else if (follower.kind() == Kind.HOLD && first.kind() != Kind.PAY) {
+          yield new RefVerdict.Never(
+              "a hold may name only a payment, and ref names a " + first.kind().code());
+        } else if (tied && first.kind() == Kind.CLAWBACK) {
+          yield new RefVerdict.Never("ref names a clawback, which left nothing to take");
         } else if (!tied) {
           if (first.kind() != Kind.HOLD) {
             yield GO;
@@ -104,12 +102,35 @@ public final class RefRule {
           yield forAnother("account");
         } else if (!first.currency().equals(follower.currency())) {
           yield forAnother("currency");
+        } else if (!isSpeltAlike(follower, first.account(), form)) {
+          // The bank's form can change.
+          yield new RefVerdict.Never(
+              Refusal.INVALID,
+              "ref names a decision for another account, since letter case counts at this bank",
+              true);
         }
-        long left = Link.REF.limitOf(first, returnedMinor);
-        long taken = Link.REF.takenBy(follower, first);
-        yield taken > left ? overRef(left, taken <= first.amountMinor()) : after(outcome);
+        yield against(follower, new Named.Logged(first, outcome, returnedMinor));
       }
     };
+  }
+
+  /** Judges a decision by the money of one of its {@linkplain Chain#sourcesOf sources}. */
+  public static RefVerdict against(Decision follower, Named.Logged source) {
+    long left = Link.REF.limitOf(source.decision(), source.returnedMinor());
+    long needed =
+        follower.kind() == Kind.HOLD
+            ? follower.amountMinor()
+            : Link.REF.takenBy(follower, source.decision());
+    return needed > left
+        ? overRef(left, needed <= source.decision().amountMinor())
+        : after(source.outcome());
+  }
+
+  /** Of two accounts that differ at most in case. Older releases logged an IBAN as it was typed. */
+  private static boolean isSpeltAlike(Decision follower, String account, AccountForm form) {
+    return follower.account().equals(account)
+        || form.spell(follower).account().equals(account)
+        || Ibans.isValid(follower.inCapitals().account());
   }
 
   public static RefVerdict overRef(long left, boolean mayChange) {

@@ -5,9 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.tallyway.log.book.StoredReservations;
-import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.decision.BodyCipher;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -19,7 +18,8 @@ import org.tallyway.protocol.wire.Wire;
  *
  * @param secret the key of the decision's body, under which the lane stores them
  * @param earlier what an older release let follow the decision, if that has been searched for
- * @param lowered amounts that these ids can never exceed
+ * @param dropped ids that give up their places
+ * @param corrected what these logged ids take as things stand, whether or not it fits
  * @param wanted taken in order, each if it fits under the limit
  */
 public record ReservationOrder(
@@ -28,7 +28,8 @@ public record ReservationOrder(
     Hash secret,
     long limit,
     Optional<List<ReservedPart>> earlier,
-    List<ReservedPart> lowered,
+    List<String> dropped,
+    List<ReservedPart> corrected,
     List<ReservedPart> wanted)
     implements Wire {
   /** Of one decision. Each change writes them all again. */
@@ -41,6 +42,7 @@ public record ReservationOrder(
         Hash.decode(in),
         in.number(),
         in.optional(ReservedPart::decodeAll),
+        in.list(in.remaining(), from -> from.text(Decision.MAX_ID_BYTES)),
         ReservedPart.decodeAll(in),
         ReservedPart.decodeAll(in));
   }
@@ -52,7 +54,8 @@ public record ReservationOrder(
         .put(secret)
         .number(limit)
         .optional(earlier.<Wire>map(all -> to -> to.list(all)))
-        .list(lowered)
+        .list(dropped, Encoder::text)
+        .list(corrected)
         .list(wanted);
   }
 
@@ -68,17 +71,21 @@ public record ReservationOrder(
   public List<ReservedPart> applyTo(List<ReservedPart> before, long utcMs) {
     Map<String, ReservedPart> byId = new LinkedHashMap<>();
     before.forEach(each -> byId.put(each.id(), each));
-    for (ReservedPart most : lowered) {
-      byId.computeIfPresent(
-          most.id(),
-          (id, had) -> new ReservedPart(id, Math.min(had.minor(), most.minor()), had.utcMs()));
+    dropped.forEach(byId::remove);
+    for (ReservedPart now : corrected) {
+      // One that is paid after it had failed comes after those that took its part.
+      byId.computeIfPresent(now.id(), (_, had) -> had.minor() < now.minor() ? null : had);
+      byId.merge(
+          now.id(),
+          new ReservedPart(now.id(), now.minor(), utcMs),
+          (had, _) -> new ReservedPart(now.id(), now.minor(), had.utcMs()));
     }
-    byId.values().removeIf(each -> each.minor() == 0);
     long taken = ReservedPart.sum(byId.values());
     for (ReservedPart want : wanted) {
       ReservedPart had = byId.get(want.id());
       long more = want.minor() - (had == null ? 0 : had.minor());
-      if (more > 0 && taken + more <= limit && (had != null || byId.size() < MAX_RESERVATIONS)) {
+      boolean hasPlace = had == null ? byId.size() < MAX_RESERVATIONS : more > 0;
+      if (hasPlace && (more == 0 || taken + more <= limit)) {
         byId.put(want.id(), new ReservedPart(want.id(), want.minor(), utcMs));
         taken += more;
       }
@@ -86,23 +93,11 @@ public record ReservationOrder(
     return List.copyOf(byId.values());
   }
 
-  /**
-   * A lane's disk shows no id and no amount. The salt follows from the content, so no key is used
-   * for two.
-   */
   public Bytes encrypt(List<ReservedPart> all) {
-    byte[] plain = ((Wire) out -> out.list(all)).toBytes();
-    Hash salt = Domain.SALT.hmac(secret, plain);
-    return Bytes.wrap(
-        new Encoder()
-            .put(salt)
-            .raw(BodyCipher.encrypt(Domain.KEY.hmac(secret, salt.raw()), plain))
-            .toArray());
+    return new RefCipher(secret).encrypt(out -> out.list(all));
   }
 
   public List<ReservedPart> decrypt(Bytes stored) {
-    var in = new Decoder(stored.array());
-    Hash key = Domain.KEY.hmac(secret, Hash.decode(in).raw());
-    return Decoder.parse(BodyCipher.decrypt(key, in.raw(in.remaining())), ReservedPart::decodeAll);
+    return new RefCipher(secret).decrypt(stored, ReservedPart::decodeAll);
   }
 }

@@ -10,6 +10,7 @@ import org.tallyway.protocol.wire.Wire;
 /**
  * The part of one decision that is set aside for another, whose id may not be logged yet.
  *
+ * @param minor 0 for a hold, and for a decision that has failed but could be paid after all
  * @param utcMs when it was made, by its lane's calendar
  */
 public record ReservedPart(String id, long minor, long utcMs) implements Wire {

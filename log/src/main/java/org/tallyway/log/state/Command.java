@@ -8,6 +8,7 @@ import org.tallyway.log.book.Change;
 import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Figures.Form;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Listing;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.book.StoredReservations;
@@ -64,6 +65,8 @@ public sealed interface Command extends Wire {
 
       case Reserve.KIND -> new Reserve(in.list(in.remaining(), StoredReservations::decode));
       case EndReviews.KIND -> new EndReviews(Change.decodeAll(in));
+      case Relist.KIND -> new Relist(in.list(in.remaining(), Listing::decode));
+      case Give.KIND -> new Give(in.list(in.remaining(), Decoder::number));
       case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
       case RecordAct.KIND -> new RecordAct(Act.decode(in));
       case Agree.KIND -> new Agree(Terms.decode(in));
@@ -475,6 +478,36 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       Change.encodeAll(out.u8(KIND), standings);
+    }
+  }
+
+  /** See {@link Book#relist}. */
+  record Relist(List<Listing> listings) implements ForBook {
+    private static final int KIND = 50;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.relist(index, listings);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).list(listings);
+    }
+  }
+
+  /** See {@link Book#give}. */
+  record Give(List<Long> slots) implements ForBook {
+    private static final int KIND = 51;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.give(index, slots);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).list(slots, Encoder::number);
     }
   }
 

@@ -7,6 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.log.DecisionResult.Refusal;
+import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -24,14 +25,16 @@ class RefRuleTest {
         };
     for (Kind following : Kind.ALL) {
       for (Kind named : Kind.ALL) {
-        assertThat(RefRule.judge(follower(following), new Named.Logged(first(named), outcome, 0)))
+        assertThat(judge(follower(following), new Named.Logged(first(named), outcome, 0)))
             .as("a %s after a %s", following, named)
             .isInstanceOf(
-                named == Kind.HOLD || !following.paysWorker()
+                (following.paysWorker()
+                        ? named == Kind.HOLD
+                        : following == Kind.HOLD ? named == Kind.PAY : named != Kind.CLAWBACK)
                     ? expected
                     : following == Kind.PAY ? RefVerdict.Go.class : RefVerdict.Never.class);
       }
-      assertThat(RefRule.judge(follower(following), new Named.Unopened(true, outcome)))
+      assertThat(judge(follower(following), new Named.Unopened(true, outcome)))
           .isInstanceOf(following == Kind.RELEASE ? RefVerdict.Never.class : expected);
     }
   }
@@ -40,9 +43,7 @@ class RefRuleTest {
   @CsvSource({"bank-1, A1, EUR, bank", "bank-0, A2, EUR, account", "bank-0, A1, USD, currency"})
   void moneyIsTakenOnlyWhereItWent(String bank, String account, String currency, String what) {
     var other = new Decision("first", "w", Kind.PAY, 1, currency, bank, account, null, null, null);
-    assertThat(
-            RefRule.judge(
-                follower(Kind.CLAWBACK), new Named.Logged(other, PaymentOutcome.NOT_SENT, 0)))
+    assertThat(judge(follower(Kind.CLAWBACK), new Named.Logged(other, PaymentOutcome.NOT_SENT, 0)))
         .isEqualTo(new RefVerdict.Never("ref names a decision for another " + what));
   }
 
@@ -51,8 +52,7 @@ class RefRuleTest {
   void aClawBackTakesNoMoreThanIsLeft(long paid, long returned, boolean mayChange) {
     var first = new Decision("first", "w", Kind.PAY, paid, "EUR", "bank-0", "A1", null, null, null);
     assertThat(
-            RefRule.judge(
-                follower(Kind.CLAWBACK), new Named.Logged(first, PaymentOutcome.PAID, returned)))
+            judge(follower(Kind.CLAWBACK), new Named.Logged(first, PaymentOutcome.PAID, returned)))
         .isInstanceOfSatisfying(
             RefVerdict.Never.class,
             never -> {
@@ -64,15 +64,26 @@ class RefRuleTest {
   @Test
   void whatIsNotKnownWaitsAndWhatCanNeverBeDoesNot() {
     for (Kind kind : Kind.ALL) {
-      assertThat(RefRule.judge(follower(kind), new Named.Absent()))
-          .isInstanceOf(RefVerdict.Wait.class);
-      assertThat(RefRule.judge(follower(kind), new Named.Unheard()))
-          .isInstanceOf(RefVerdict.Wait.class);
-      assertThat(RefRule.judge(follower(kind), new Named.Barred()))
-          .isInstanceOf(RefVerdict.Never.class);
+      assertThat(judge(follower(kind), new Named.Absent())).isInstanceOf(RefVerdict.Wait.class);
+      assertThat(judge(follower(kind), new Named.Unheard())).isInstanceOf(RefVerdict.Wait.class);
+      assertThat(judge(follower(kind), new Named.Barred())).isInstanceOf(RefVerdict.Never.class);
     }
-    assertThat(RefRule.judge(follower(Kind.HOLD), new Named.Unopened(false, PaymentOutcome.PAID)))
+    assertThat(judge(follower(Kind.HOLD), new Named.Unopened(false, PaymentOutcome.PAID)))
         .isInstanceOf(RefVerdict.Never.class);
+  }
+
+  @Test
+  void letterCaseCountsWhereTheBanksFormKeepsIt() {
+    var hold = new Named.Logged(first(Kind.HOLD), PaymentOutcome.PAID, 0);
+
+    assertThat(RefRule.judge(follower(Kind.RELEASE), hold, AccountForm.WORD))
+        .isInstanceOf(RefVerdict.Never.class);
+    assertThat(RefRule.judge(follower(Kind.RELEASE), hold, AccountForm.ALPHANUMERIC))
+        .isInstanceOf(RefVerdict.Go.class);
+  }
+
+  private static RefVerdict judge(Decision follower, Named named) {
+    return RefRule.judge(follower, named, AccountForm.USUAL);
   }
 
   private static Decision first(Kind kind) {

@@ -1,0 +1,189 @@
+package org.tallyway.log.payout;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.payout.Payout;
+import org.tallyway.log.ref.Chain;
+import org.tallyway.log.ref.Family;
+import org.tallyway.log.ref.Link;
+import org.tallyway.log.ref.Named;
+import org.tallyway.log.ref.ReservedPart;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+
+/**
+ * One search for all decisions that are linked to some others, in any lane: up by the ids that they
+ * name, and down by their reservations. One step at a time changes it.
+ */
+final class Relatives {
+  private final Questions questions;
+  private final Map<String, Payout> payouts = new HashMap<>();
+
+  /** By each id that leads to them, which may be another Unicode form of their own. */
+  private final Map<String, Named.Logged> opened = new HashMap<>();
+
+  private final Set<String> asked = new HashSet<>();
+  private final Map<String, List<ReservedPart>> reserved = new HashMap<>();
+  private final Map<String, Set<String>> neighbours = new HashMap<>();
+
+  private Relatives(Questions questions) {
+    this.questions = questions;
+  }
+
+  /** It fails as {@link Questions} does. */
+  static CompletableFuture<Relatives> of(Questions questions, List<String> ids) {
+    var search = new Relatives(questions);
+    return search.find(ids.stream()).thenApply(_ -> search.linked());
+  }
+
+  /**
+   * All that are linked to one of the first ids, with itself. Empty unless each one's outcome is
+   * known.
+   */
+  Optional<Set<String>> around(String id) {
+    Set<String> ids = new TreeSet<>(Set.of(id));
+    var next = new ArrayDeque<>(ids);
+    while (!next.isEmpty()) {
+      neighbours.getOrDefault(next.remove(), Set.of()).stream().filter(ids::add).forEach(next::add);
+    }
+    return Optional.of(ids)
+        .filter(all -> all.stream().map(payouts::get).allMatch(Relatives::isKnown));
+  }
+
+  /** By lane, what is wrong with each of these that was executed. */
+  Map<Integer, List<ListingDesk.Finding>> findings(Set<String> ids) {
+    List<Named.Logged> members = ids.stream().flatMap(id -> named(id).stream()).toList();
+    var family = new Family(members, this::named, this::partsOf);
+    Map<Integer, List<ListingDesk.Finding>> byLane = new TreeMap<>();
+    for (Named.Logged member : executed(ids)) {
+      Payout payout = payoutOf(member.decision().id());
+      byLane
+          .computeIfAbsent(payout.lane(), _ -> new ArrayList<>())
+          .add(new ListingDesk.Finding(payout.slot(), family.excessOf(member)));
+    }
+    return byLane;
+  }
+
+  /** The parts that those of these which were executed lack, as after they had once failed. */
+  List<Reserving.Need> unreserved(Set<String> ids) {
+    var chain = new Chain(id -> named(id).map(Named.Logged::decision));
+    List<Reserving.Need> needs = new ArrayList<>();
+    for (Named.Logged member : executed(ids)) {
+      Decision taker = member.decision();
+      for (String id : chain.sourcesOf(taker)) {
+        Decision source = named(id).orElseThrow().decision();
+        long taken = Link.REF.takenBy(taker, source);
+        if (partsOf(source.id()).stream()
+            .noneMatch(part -> part.id().equals(taker.id()) && part.minor() >= taken)) {
+          needs.add(new Reserving.Need(taker, Link.REF, payoutOf(id)));
+        }
+      }
+    }
+    return needs;
+  }
+
+  private CompletableFuture<?> find(Stream<String> ids) {
+    List<String> fresh = ids.filter(asked::add).toList();
+    if (fresh.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return questions
+        .find(fresh)
+        .thenCompose(
+            found -> {
+              List<Payout> more = keep(new TreeMap<>(found));
+              List<String> next = new ArrayList<>();
+              more.forEach(
+                  each -> next.addAll(named(each.id()).orElseThrow().decision().namedIds()));
+              return Reserving.parts(questions, more, Link.REF)
+                  .thenCombine(
+                      Reserving.parts(questions, more, Link.REPLACES),
+                      (takers, successors) -> {
+                        reserved.putAll(takers);
+                        return Stream.concat(takers.values().stream(), successors.values().stream())
+                            .flatMap(List::stream)
+                            .map(ReservedPart::id);
+                      })
+                  .thenCompose(below -> find(Stream.concat(next.stream(), below)));
+            });
+  }
+
+  /** Gives those that are new, and that the log can open. */
+  private List<Payout> keep(Map<String, Payout> found) {
+    List<Payout> more = new ArrayList<>();
+    found.forEach(
+        (id, payout) -> {
+          if (payouts.putIfAbsent(payout.id(), payout) == null && payout.hasWholeReceipt()) {
+            more.add(payout);
+            opened.put(
+                payout.id(),
+                new Named.Logged(
+                    payout.decision().orElseThrow(),
+                    payout.outcome(),
+                    payout.remarks().returnedMinor()));
+          }
+          payouts.put(id, payoutOf(payout.id()));
+          named(payout.id()).ifPresent(member -> opened.put(id, member));
+        });
+    return more;
+  }
+
+  private Relatives linked() {
+    for (Named.Logged member : opened.values()) {
+      String own = member.decision().id();
+      for (String id : member.decision().namedIds()) {
+        if (payouts.containsKey(id)) {
+          String other = payoutOf(id).id();
+          neighbours.computeIfAbsent(own, _ -> new HashSet<>()).add(other);
+          neighbours.computeIfAbsent(other, _ -> new HashSet<>()).add(own);
+        }
+      }
+    }
+    // A taker that cannot be opened shows only here.
+    reserved.forEach(
+        (id, parts) ->
+            parts.stream()
+                .map(ReservedPart::id)
+                .filter(taker -> payouts.containsKey(taker) && !opened.containsKey(taker))
+                .forEach(neighbours.computeIfAbsent(id, _ -> new HashSet<>())::add));
+    return this;
+  }
+
+  /** A leader that lacks a key gives no receipt at all. */
+  private static boolean isKnown(@Nullable Payout payout) {
+    return payout != null
+        && payout.outcome() != PaymentOutcome.UNKNOWN
+        && !payout.receipt().isEmpty();
+  }
+
+  private List<Named.Logged> executed(Set<String> ids) {
+    return ids.stream()
+        .flatMap(id -> named(id).stream())
+        .filter(member -> member.outcome().isCarriedOut())
+        .toList();
+  }
+
+  private Optional<Named.Logged> named(String id) {
+    return Optional.ofNullable(opened.get(id));
+  }
+
+  private Payout payoutOf(String id) {
+    return Objects.requireNonNull(payouts.get(id));
+  }
+
+  private List<ReservedPart> partsOf(String id) {
+    return reserved.getOrDefault(id, List.of());
+  }
+}

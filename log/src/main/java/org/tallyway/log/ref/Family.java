@@ -1,0 +1,156 @@
+package org.tallyway.log.ref;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.spend.OutcomeRule;
+
+/**
+ * Decisions that are linked by {@code ref} or {@code replaces}, as they stand now. It puts each sum
+ * that was moved too much down to one of them.
+ */
+public final class Family {
+  private final Map<String, Named.Logged> members = new TreeMap<>();
+  private final Function<String, Optional<Named.Logged>> named;
+  private final Function<String, List<ReservedPart>> reserved;
+  private final Chain chain;
+
+  /** By source, its executed takers. */
+  private final Map<String, List<Named.Logged>> takers = new HashMap<>();
+
+  private final Map<String, Long> beyond = new HashMap<>();
+
+  /** By each member, those that it stands in for and those that stand in for it. */
+  private final Map<String, List<Named.Logged>> earlier = new HashMap<>();
+
+  private final Map<String, List<Named.Logged>> later = new HashMap<>();
+
+  /**
+   * @param named the member that an id leads to, in whichever Unicode form
+   * @param reserved the parts of a member, in the order of their reservation
+   */
+  public Family(
+      Collection<Named.Logged> all,
+      Function<String, Optional<Named.Logged>> named,
+      Function<String, List<ReservedPart>> reserved) {
+    this.named = named;
+    this.reserved = reserved;
+    chain = new Chain(id -> named.apply(id).map(Named.Logged::decision));
+    all.forEach(member -> members.put(idOf(member), member));
+    members.values().forEach(this::link);
+    // What a claw-back must give back of a release, it no longer takes of the payment above.
+    members.values().stream()
+        .filter(member -> takers.containsKey(idOf(member)))
+        .sorted(Comparator.comparingInt(source -> -lineOf(source, Link.REF).size()))
+        .forEach(this::share);
+  }
+
+  /** For a member that was executed. */
+  public Excess excessOf(Named.Logged member) {
+    String id = idOf(member);
+    List<Named.Logged> successors = later.getOrDefault(id, List.of());
+    return new Excess(
+        beyond.getOrDefault(id, 0L),
+        sourcesOf(member).stream()
+            .mapToLong(source -> source.decision().amountMinor() - kept(source))
+            .reduce(0, (sum, more) -> Math.min(sum + more, Decoder.MAX_NUMBER)),
+        Stream.concat(earlier.getOrDefault(id, List.of()).stream(), successors.stream())
+            .filter(other -> other.outcome().isCarriedOut())
+            .map(Family::idOf)
+            .toList(),
+        successors.stream().anyMatch(other -> !OutcomeRule.hasEnded(other.outcome())));
+  }
+
+  private void link(Named.Logged member) {
+    earlier.put(idOf(member), lineOf(member, Link.REPLACES));
+    for (Named.Logged first : lineOf(member, Link.REPLACES)) {
+      later.computeIfAbsent(idOf(first), _ -> new ArrayList<>()).add(member);
+    }
+    if (member.outcome().isCarriedOut()) {
+      for (Named.Logged source : sourcesOf(member)) {
+        takers.computeIfAbsent(idOf(source), _ -> new ArrayList<>()).add(member);
+      }
+    }
+  }
+
+  /** Holds reserve nothing, so they come last, and are at fault only once money has come back. */
+  private void share(Named.Logged source) {
+    Map<String, Integer> places = new HashMap<>();
+    reserved.apply(idOf(source)).stream()
+        .filter(part -> part.minor() > 0)
+        .forEach(part -> places.put(part.id(), places.size()));
+    List<Named.Logged> inOrder =
+        takersOf(source).stream()
+            .filter(taker -> !isHold(taker) || kept(source) < source.decision().amountMinor())
+            .sorted(
+                Comparator.comparing(Family::isHold)
+                    .thenComparing(taker -> places.getOrDefault(idOf(taker), Integer.MAX_VALUE)))
+            .toList();
+    long left = kept(source);
+    for (Named.Logged taker : inOrder) {
+      long taken = takenBy(taker, source) - beyond.getOrDefault(idOf(taker), 0L);
+      beyond.merge(idOf(taker), Math.max(0, taken - left), Long::sum);
+      left = Math.max(0, left - taken);
+    }
+  }
+
+  /** What was released or clawed back of a hold is no longer the hold's to give back. */
+  private long takenBy(Named.Logged taker, Named.Logged source) {
+    if (isHold(taker)) {
+      return takersOf(taker).stream()
+          .filter(next -> !isHold(next))
+          .mapToLong(next -> takenBy(next, taker))
+          .reduce(kept(taker), (held, ended) -> Math.max(0, held - ended));
+    }
+    return taker.decision().currency().equals(source.decision().currency())
+        ? kept(taker)
+        : Link.REF.takenBy(taker.decision(), source.decision());
+  }
+
+  private List<Named.Logged> takersOf(Named.Logged source) {
+    return takers.getOrDefault(idOf(source), List.of());
+  }
+
+  private List<Named.Logged> sourcesOf(Named.Logged member) {
+    return chain.sourcesOf(member.decision()).stream()
+        .map(named)
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /** The member that it names in this way, the one that that names, and so on. */
+  private List<Named.Logged> lineOf(Named.Logged member, Link link) {
+    Set<Named.Logged> line = new LinkedHashSet<>();
+    Optional<Named.Logged> next = Optional.of(member);
+    while (next.filter(line::add).isPresent()) {
+      next = next.map(each -> link.in(each.decision())).flatMap(named);
+    }
+    return line.stream().skip(1).toList();
+  }
+
+  /** The part of its amount that has neither failed nor come back. */
+  private static long kept(Named.Logged member) {
+    return OutcomeRule.hasEnded(member.outcome()) && !member.outcome().isCarriedOut()
+        ? 0
+        : Link.REF.limitOf(member.decision(), member.returnedMinor());
+  }
+
+  private static boolean isHold(Named.Logged member) {
+    return member.decision().kind() == Kind.HOLD;
+  }
+
+  private static String idOf(Named.Logged member) {
+    return member.decision().id();
+  }
+}

@@ -1,0 +1,50 @@
+package org.tallyway.log.ref;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Says which parts of one decision may be used when they come to more than it has, as after a
+ * return. Money that has left counts first, and then each part in the order of its reservation.
+ */
+public record Standings(long limit, List<Part> parts) {
+  /** How far a part has got, in the order in which they count. */
+  public enum Progress {
+    EXECUTED,
+    /** A bank has it, or the engine has its receipt. */
+    OUT_OF_REACH,
+    UNSENT
+  }
+
+  /** {@code doubt} is why it may turn out to take nothing. */
+  public record Part(String id, long minor, Progress progress, Optional<RefVerdict> doubt) {}
+
+  /**
+   * A part that fits only without an earlier one that does not waits until that has ended.
+   * Otherwise both could go, should a third be cancelled meanwhile.
+   *
+   * @param contested the verdict for one that waits so, or has yet to get its place
+   */
+  public RefVerdict judge(ReservedPart want, RefVerdict contested) {
+    long left = limit;
+    long leftAtWorst = limit;
+    RefVerdict waiting = contested;
+    for (Part part : parts.stream().sorted(Comparator.comparing(Part::progress)).toList()) {
+      if (!part.id().equals(want.id())) {
+        leftAtWorst = Math.max(0, leftAtWorst - part.minor());
+        if (part.doubt().isPresent()) {
+          waiting = waiting.equals(contested) ? part.doubt().get() : waiting;
+        } else if (part.progress() != Progress.UNSENT || part.minor() <= left) {
+          left = Math.max(0, left - part.minor());
+        }
+      } else if (part.progress() == Progress.EXECUTED && part.doubt().isPresent()) {
+        return part.doubt().get();
+      } else if (part.minor() >= want.minor()) {
+        waiting = want.minor() <= leftAtWorst ? new RefVerdict.Go() : waiting;
+        break;
+      }
+    }
+    return want.minor() > left ? RefRule.overRef(left, true) : waiting;
+  }
+}

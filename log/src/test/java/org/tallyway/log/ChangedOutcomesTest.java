@@ -1,0 +1,229 @@
+package org.tallyway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallyway.log.RefRig.decision;
+import static org.tallyway.log.RefRig.successor;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
+import org.tallyway.log.book.Note;
+import org.tallyway.log.state.Command;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+
+/** What may still be taken of a wage, and what a person is told, as money comes back. */
+class ChangedOutcomesTest {
+  private static final Decision WAGE = decision("wage", Kind.PAY, 100, null);
+  private static final Decision BACK = decision("back", Kind.CLAWBACK, 40, "wage");
+
+  private final RefRig log = new RefRig(1, 1);
+
+  @BeforeEach
+  void payTheWage() {
+    log.pay(WAGE);
+  }
+
+  @Test
+  void nothingNamesAClawBackAndAHoldNamesOnlyAPayment() {
+    log.pay(BACK);
+    log.pay("hold", Kind.HOLD, 10, null);
+
+    assertThat(log.pay("a", Kind.CLAWBACK, 10, "back")).isEqualTo("invalid");
+    assertThat(log.pay("b", Kind.HOLD, 10, "back")).isEqualTo("invalid");
+    assertThat(log.pay("c", Kind.HOLD, 10, "hold")).isEqualTo("invalid");
+    assertThat(log.pay("d", Kind.HOLD, 101, "wage")).isEqualTo("over_ref");
+  }
+
+  @Test
+  void clawBacksThroughHoldsAndReleasesTakeNoMoreThanTheWage() {
+    log.pay("first", Kind.HOLD, 100, "wage");
+    log.pay("second", Kind.HOLD, 100, "wage");
+    log.pay("freed", Kind.RELEASE, 100, "second");
+
+    assertThat(log.pay("a", Kind.CLAWBACK, 60, "first")).isEqualTo("paid");
+    assertThat(log.pay("b", Kind.CLAWBACK, 41, "freed")).isEqualTo("over_ref");
+    assertThat(log.pay("c", Kind.CLAWBACK, 40, "freed")).isEqualTo("paid");
+    assertThat(log.pay("d", Kind.CLAWBACK, 1, "wage")).isEqualTo("over_ref");
+    assertThat(log.pay("e", Kind.CLAWBACK, 40, "first")).isEqualTo("over_ref");
+    assertThat(log.pay("f", Kind.RELEASE, 40, "first")).isEqualTo("paid");
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void aReleaseCountsAgainFromTheMomentThatItsReturnIsUndone() {
+    log.pay("hold", Kind.HOLD, 60, null);
+    log.pay("first", Kind.RELEASE, 60, "hold");
+    log.giveBack("first");
+    log.turnedAway.add("second");
+    log.pay("second", Kind.RELEASE, 30, "hold");
+    log.rig.run(5);
+
+    log.undo("first");
+    log.pay("third", Kind.RELEASE, 30, "hold");
+    log.rig.run(0.5);
+    log.turnedAway.clear();
+
+    assertThat(log.listed()).isEmpty();
+    assertThat(log.pay("fourth", Kind.RELEASE, 1, "hold")).isEqualTo("over_ref");
+    assertThat(log.executed).containsExactly("wage", "hold", "first");
+  }
+
+  @Test
+  void aPartReturnStopsOnlyTheClawBacksThatNoLongerFit() {
+    log.turnedAway.addAll(List.of("a", "b", "c"));
+    log.pay("a", Kind.CLAWBACK, 30, "wage");
+    log.pay("b", Kind.CLAWBACK, 30, "wage");
+    log.pay("c", Kind.CLAWBACK, 10, "wage");
+    log.pay("gone", Kind.CLAWBACK, 30, "wage");
+
+    log.giveBack("wage", 20);
+    assertThat(log.listed()).isEmpty();
+    log.turnedAway.clear();
+
+    assertThat(log.listed()).isEmpty();
+    assertThat(List.of("a", "b", "c"))
+        .map(log::outcome)
+        .containsExactly("paid", "cancelled", "paid");
+  }
+
+  @Test
+  void ofAnOlderReleasesWaitingClawBacksTheOneThatFitsIsExecuted() {
+    var old = new RefRig(1, 1);
+    old.turnedAway.add("wage");
+    List.of(
+            WAGE,
+            decision("a", Kind.CLAWBACK, 60, "wage"),
+            decision("b", Kind.CLAWBACK, 60, "wage"))
+        .forEach(new Caller(old.rig)::issueUnreserved);
+    old.pay(Rig.decision("new"));
+    old.turnedAway.clear();
+    old.rig.run(45);
+
+    assertThat(List.of("a", "b")).map(old::outcome).containsExactly("paid", "cancelled");
+  }
+
+  @Test
+  void aRefundIsAskedForOnceAndAgainOnlyIfMoreIsOwed() {
+    log.pay(BACK);
+    log.giveBack("wage", 70);
+    assertThat(log.listed()).containsExactly("back ref_returned");
+    log.resume("back");
+    log.rig.replaceLeader(0);
+
+    log.report("wage", PaymentReport.of(PaymentOutcome.PAID, 70, "AC04"));
+    assertThat(log.listed()).isEmpty();
+
+    log.giveBack("wage");
+    assertThat(log.listed()).containsExactly("back ref_returned");
+  }
+
+  @Test
+  void aRefundThatAnOlderReleaseAskedForIsNotAskedForAgain() {
+    log.pay(BACK);
+    log.rig.run(5);
+    var listing =
+        new Note(
+            log.keyOf("back"),
+            PaymentOutcome.UNKNOWN,
+            Note.Next.NO_CHANGE,
+            Remarks.waiting(WaitReason.REF_RETURNED));
+    var both =
+        new Command.TakeNotes(0, List.of(listing, new Note(listing.slot(), Note.Next.RESUME)));
+    log.rig.clock.await(log.rig.node(0).core.lane().replica().submit(both.toBytes()));
+
+    log.giveBack("wage");
+
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void anUndoEndsTheListingWithAnEvent() {
+    log.pay(BACK);
+    log.giveBack("wage");
+    assertThat(log.listed()).containsExactly("back ref_returned");
+
+    log.undo("wage");
+
+    assertThat(log.listed()).isEmpty();
+    assertThat(log.engine().events().getLast().id()).isEqualTo("back");
+    assertThat(log.engine().events().getLast().remarks()).isEqualTo(Remarks.NONE);
+  }
+
+  @Test
+  void aPersonHearsOfAnUndoThatComesAfterTheRefund() {
+    log.pay(BACK);
+    log.giveBack("wage");
+    log.listed();
+    log.resume("back");
+
+    log.undo("wage");
+    assertThat(log.listed()).containsExactly("back over_ref");
+
+    log.giveBack("wage");
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void aLateExecutionIsNotListedForAnOutage() {
+    log.end(BACK, PaymentOutcome.AT_BANK);
+    log.rig.run((double) RigNode.MAX_PAYOUT_AGE.toSeconds() + 1);
+    log.rig.gateway.reports.put(log.keyOf("wage"), PaymentReport.UNKNOWN);
+    log.rig.gateway.recordExecution(log.keyOf("back"));
+    assertThat(log.listed()).isEmpty();
+
+    log.rig.gateway.reports.remove(log.keyOf("wage"));
+
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void aHoldOfAReturnedWageIsListedWhileItHoldsAnything() {
+    log.pay("hold", Kind.HOLD, 60, "wage");
+    log.pay("kept", Kind.CLAWBACK, 20, "hold");
+    log.giveBack("wage");
+    assertThat(log.listed()).containsExactly("hold ref_returned", "kept ref_returned");
+
+    assertThat(log.pay("more", Kind.CLAWBACK, 20, "hold")).isEqualTo("invalid");
+    assertThat(log.pay("freed", Kind.RELEASE, 40, "hold")).isEqualTo("paid");
+    assertThat(log.listed()).containsExactly("kept ref_returned");
+  }
+
+  @Test
+  void everyPaymentInALineOfReplacementsIsListedUntilOneComesBack() {
+    log.giveBack("wage");
+    Decision second = successor("second", WAGE);
+    log.end(second, PaymentOutcome.REJECTED);
+    log.pay(successor("third", second));
+    log.rig.run(5);
+
+    log.undo("wage");
+    assertThat(log.listed()).containsExactly("third paid_and_replaced", "wage paid_and_replaced");
+
+    log.giveBack("third");
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void aRecordedClawBackIsListedAndStaysRecorded() {
+    Decision late = decision("late", Kind.CLAWBACK, 10, "wage");
+    log.end(BACK, PaymentOutcome.RECORDED);
+    log.end(late, PaymentOutcome.NOT_SENT);
+    log.giveBack("wage");
+    assertThat(log.listed()).containsExactly("back ref_returned");
+    log.end(late, PaymentOutcome.RECORDED);
+    assertThat(log.listed()).containsExactly("back ref_returned", "late ref_returned");
+
+    log.resume("back", "late");
+
+    assertThat(log.listed()).isEmpty();
+    assertThat(log.engine().events())
+        .filteredOn(event -> !event.id().equals("wage"))
+        .hasSize(6)
+        .allMatch(event -> event.outcome() == PaymentOutcome.RECORDED);
+  }
+}

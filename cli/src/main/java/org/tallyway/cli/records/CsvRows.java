@@ -14,12 +14,12 @@ import org.tallyway.csv.SpreadsheetText;
 final class CsvRows {
   private static final String LINE_END = "\r\n";
 
+  static final String HEADER = SpreadsheetText.BYTE_ORDER_MARK + ExportColumn.ALL.stream().map(ExportColumn::name).collect(Collectors.joining(","));
+
   private CsvRows() {}
 
   static RowWriter open(OutputStream out) throws IOException {
-    String header =
-        ExportColumn.ALL.stream().map(ExportColumn::name).collect(Collectors.joining(","));
-    out.write((SpreadsheetText.BYTE_ORDER_MARK + header + LINE_END).getBytes(UTF_8));
+    out.write((HEADER + LINE_END).getBytes(UTF_8));
     return RowWriter.ofLines(out, CsvRows::lines);
   }
 

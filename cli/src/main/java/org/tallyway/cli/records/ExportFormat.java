@@ -1,5 +1,9 @@
 package org.tallyway.cli.records;
 
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.client.records.ExportColumn;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -17,24 +21,36 @@ import org.tallyway.runtime.json.Json;
 
 /** The kinds of file that an export can be. */
 enum ExportFormat {
-  CSV(SpreadsheetText.BYTE_ORDER_MARK + "row,at,"),
-  JSONL("{\"row\":"),
-  PARQUET("PAR1");
+  CSV, JSONL, PARQUET;
 
-  private final String beginning;
-
-  ExportFormat(String beginning) {
-    this.beginning = beginning;
-  }
+  /** More than a row takes, even with every character escaped. */
+  private static final int LONGEST_LINE_BYTES = 16 << 10;
 
   /** A mistyped name must not cost anyone a payroll file. */
   boolean mayReplace(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       return !Files.exists(file);
     }
-    byte[] own = beginning.getBytes(UTF_8);
+    return Files.size(file) == 0 || switch (this) {
+      case CSV -> firstLine(file).equals(CsvRows.HEADER);
+      case JSONL -> isRow(firstLine(file));
+      case PARQUET -> ParquetRows.hasItsSchema(file);
+    };
+  }
+
+  private static String firstLine(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      return Files.size(file) == 0 || Arrays.equals(in.readNBytes(own.length), own);
+      return new String(in.readNBytes(LONGEST_LINE_BYTES), UTF_8).lines().findFirst().orElse("");
+    }
+  }
+
+  /** A row leaves out its empty columns, but never its first or its last ones. */
+  private static boolean isRow(String line) {
+    try {
+      JsonValue row = Json.parse(line.getBytes(UTF_8)).only(ExportColumn.ALL.stream().map(ExportColumn::name).collect(Collectors.toSet()));
+      return line.startsWith("{\"row\":") && Stream.of("at", "logged_at_ms", "outcome_at_ms", "lane", "slot").allMatch(row::has);
+    } catch (JsonException another) {
+      return false;
     }
   }
 

@@ -1,5 +1,7 @@
 package org.tallyway.cli.records;
 
+import blue.strategic.parquet.ParquetReader;
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
@@ -66,6 +68,15 @@ final class ParquetRows implements RowWriter {
       endGroup();
     }
     file.end(Map.of());
+  }
+
+  static boolean hasItsSchema(Path file) {
+    try {
+      return ParquetReader.readMetadata(file.toFile()).getFileMetaData().getSchema().equals(schemaOf(ExportColumn.ALL));
+    } catch (IOException | RuntimeException unreadable) {
+      // The library throws a bare RuntimeException for a file of another kind.
+      return false;
+    }
   }
 
   private void endGroup() throws IOException {

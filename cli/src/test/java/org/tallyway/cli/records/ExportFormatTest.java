@@ -1,5 +1,6 @@
 package org.tallyway.cli.records;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,8 +70,9 @@ class ExportFormatTest {
     }
 
     assertThat(format.mayReplace(folder.resolve("export"))).isTrue();
-    assertThat(format.mayReplace(Files.writeString(folder.resolve("payroll"), "id,worker\n")))
-        .isFalse();
+    assertThat(format.mayReplace(Files.writeString(folder.resolve("payroll"), "id,worker\n"))).isFalse();
+    String otherColumns = Files.readString(folder.resolve("export"), ISO_8859_1).replace("outcome_at_ms", "hours_on_duty");
+    assertThat(format.mayReplace(Files.writeString(folder.resolve("alike"), otherColumns, ISO_8859_1))).isFalse();
   }
 
   private static ExportRow row(String reason) {

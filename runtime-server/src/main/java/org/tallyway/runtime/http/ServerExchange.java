@@ -1,5 +1,7 @@
 package org.tallyway.runtime.http;
 
+import java.nio.charset.CharacterCodingException;
+import java.net.URLDecoder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -315,11 +317,13 @@ final class ServerExchange implements Exchange {
       return Map.of();
     }
     try {
-      // The library gives a character for each byte, and would end a value at a semicolon.
+      // The library would replace what is not UTF-8, and end a value at a semicolon.
+      String unescaped = URLDecoder.decode(turn.target().substring(turn.target().indexOf('?')), ISO_8859_1);
+      var _ = UTF_8.newDecoder().decode(ISO_8859_1.encode(unescaped));
       String target = new String(turn.target().getBytes(ISO_8859_1), UTF_8);
       return QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target).parameters();
-    } catch (IllegalArgumentException badEscape) {
-      throw Problem.badRequest("The query is not properly percent-encoded.");
+    } catch (IllegalArgumentException | CharacterCodingException unreadable) {
+      throw Problem.badRequest("The query is not properly percent-encoded UTF-8.");
     }
   }
 

@@ -86,6 +86,12 @@ class Http1Test {
     assertThat(ask("GET /word?is=" + word + " HTTP/1.0\r\n\r\n")).endsWith("<" + word + ">");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"m%FCller", "m%C3", "%ED%A0%80"})
+  void aQueryThatIsNotUtf8IsRefused(String word) throws IOException {
+    assertThat(ask("GET /word?is=" + word + " HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.0 400").contains("UTF-8");
+  }
+
   @Test
   void aCallerThatExpectsLeaveToSendItsBodyGetsIt() throws IOException {
     send(POST + "Expect: 100-continue\r\nContent-Length: 3\r\n\r\n");

@@ -14,7 +14,9 @@ import org.tallyway.csv.SpreadsheetText;
 final class CsvRows {
   private static final String LINE_END = "\r\n";
 
-  static final String HEADER = SpreadsheetText.BYTE_ORDER_MARK + ExportColumn.ALL.stream().map(ExportColumn::name).collect(Collectors.joining(","));
+  static final String HEADER =
+      SpreadsheetText.BYTE_ORDER_MARK
+          + ExportColumn.ALL.stream().map(ExportColumn::name).collect(Collectors.joining(","));
 
   private CsvRows() {}
 

@@ -1,9 +1,5 @@
 package org.tallyway.cli.records;
 
-import org.tallyway.runtime.json.JsonException;
-import org.tallyway.runtime.json.JsonValue;
-import org.tallyway.client.records.ExportColumn;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -11,17 +7,21 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
-import org.tallyway.csv.SpreadsheetText;
+import org.tallyway.client.records.ExportColumn;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
 
 /** The kinds of file that an export can be. */
 enum ExportFormat {
-  CSV, JSONL, PARQUET;
+  CSV,
+  JSONL,
+  PARQUET;
 
   /** More than a row takes, even with every character escaped. */
   private static final int LONGEST_LINE_BYTES = 16 << 10;
@@ -31,11 +31,12 @@ enum ExportFormat {
     if (!Files.isRegularFile(file)) {
       return !Files.exists(file);
     }
-    return Files.size(file) == 0 || switch (this) {
-      case CSV -> firstLine(file).equals(CsvRows.HEADER);
-      case JSONL -> isRow(firstLine(file));
-      case PARQUET -> ParquetRows.hasItsSchema(file);
-    };
+    return Files.size(file) == 0
+        || switch (this) {
+          case CSV -> firstLine(file).equals(CsvRows.HEADER);
+          case JSONL -> isRow(firstLine(file));
+          case PARQUET -> ParquetRows.hasItsSchema(file);
+        };
   }
 
   private static String firstLine(Path file) throws IOException {
@@ -47,8 +48,11 @@ enum ExportFormat {
   /** A row leaves out its empty columns, but never its first or its last ones. */
   private static boolean isRow(String line) {
     try {
-      JsonValue row = Json.parse(line.getBytes(UTF_8)).only(ExportColumn.ALL.stream().map(ExportColumn::name).collect(Collectors.toSet()));
-      return line.startsWith("{\"row\":") && Stream.of("at", "logged_at_ms", "outcome_at_ms", "lane", "slot").allMatch(row::has);
+      JsonValue row =
+          Json.parse(line.getBytes(UTF_8))
+              .only(ExportColumn.ALL.stream().map(ExportColumn::name).collect(Collectors.toSet()));
+      return line.startsWith("{\"row\":")
+          && Stream.of("at", "logged_at_ms", "outcome_at_ms", "lane", "slot").allMatch(row::has);
     } catch (JsonException another) {
       return false;
     }

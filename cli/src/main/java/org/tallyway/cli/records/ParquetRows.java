@@ -1,12 +1,12 @@
 package org.tallyway.cli.records;
 
-import blue.strategic.parquet.ParquetReader;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blue.strategic.parquet.ParquetReader;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +72,10 @@ final class ParquetRows implements RowWriter {
 
   static boolean hasItsSchema(Path file) {
     try {
-      return ParquetReader.readMetadata(file.toFile()).getFileMetaData().getSchema().equals(schemaOf(ExportColumn.ALL));
+      return ParquetReader.readMetadata(file.toFile())
+          .getFileMetaData()
+          .getSchema()
+          .equals(schemaOf(ExportColumn.ALL));
     } catch (IOException | RuntimeException unreadable) {
       // The library throws a bare RuntimeException for a file of another kind.
       return false;

@@ -70,9 +70,14 @@ class ExportFormatTest {
     }
 
     assertThat(format.mayReplace(folder.resolve("export"))).isTrue();
-    assertThat(format.mayReplace(Files.writeString(folder.resolve("payroll"), "id,worker\n"))).isFalse();
-    String otherColumns = Files.readString(folder.resolve("export"), ISO_8859_1).replace("outcome_at_ms", "hours_on_duty");
-    assertThat(format.mayReplace(Files.writeString(folder.resolve("alike"), otherColumns, ISO_8859_1))).isFalse();
+    assertThat(format.mayReplace(Files.writeString(folder.resolve("payroll"), "id,worker\n")))
+        .isFalse();
+    String otherColumns =
+        Files.readString(folder.resolve("export"), ISO_8859_1)
+            .replace("outcome_at_ms", "hours_on_duty");
+    assertThat(
+            format.mayReplace(Files.writeString(folder.resolve("alike"), otherColumns, ISO_8859_1)))
+        .isFalse();
   }
 
   private static ExportRow row(String reason) {

@@ -1,7 +1,5 @@
 package org.tallyway.runtime.http;
 
-import java.nio.charset.CharacterCodingException;
-import java.net.URLDecoder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +8,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.URLDecoder;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -318,7 +318,8 @@ final class ServerExchange implements Exchange {
     }
     try {
       // The library would replace what is not UTF-8, and end a value at a semicolon.
-      String unescaped = URLDecoder.decode(turn.target().substring(turn.target().indexOf('?')), ISO_8859_1);
+      String unescaped =
+          URLDecoder.decode(turn.target().substring(turn.target().indexOf('?')), ISO_8859_1);
       var _ = UTF_8.newDecoder().decode(ISO_8859_1.encode(unescaped));
       String target = new String(turn.target().getBytes(ISO_8859_1), UTF_8);
       return QueryStringDecoder.builder().semicolonIsNormalChar(true).build(target).parameters();

@@ -89,7 +89,9 @@ class Http1Test {
   @ParameterizedTest
   @ValueSource(strings = {"m%FCller", "m%C3", "%ED%A0%80"})
   void aQueryThatIsNotUtf8IsRefused(String word) throws IOException {
-    assertThat(ask("GET /word?is=" + word + " HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.0 400").contains("UTF-8");
+    assertThat(ask("GET /word?is=" + word + " HTTP/1.0\r\n\r\n"))
+        .startsWith("HTTP/1.0 400")
+        .contains("UTF-8");
   }
 
   @Test

@@ -1,5 +1,5 @@
 // Finds the receipts in pasted text, such as a whole email.
-import { privatePartLength } from "../verify/receipt.ts";
+import { privatePartLength, publicPartLength } from "../verify/receipt.ts";
 
 /** What mail and chat programs put into a long word: breaks, quote marks and invisible characters. */
 const BREAK = String.raw`(?:[\s\p{Cf}>]|=\r?\n)`;
@@ -20,13 +20,17 @@ export function findReceipts(text: string): Pasted {
   let position = 0;
   for (let found = pattern.exec(text); found; found = pattern.exec(text)) {
     const [whole, publicPart = "", after = ""] = found;
-    const letters = after.replace(BREAKS, "");
     // Whatever follows a receipt looks like more of it, so its own length says where it ends.
-    const privatePart = letters.slice(0, privatePartLength(letters));
-    pasted.receipts.push(`tw1.${publicPart.replace(BREAKS, "")}.${privatePart}`);
+    const publicLetters = publicPart.replace(BREAKS, "");
+    const own = publicLetters.slice(0, publicPartLength(publicLetters));
+    const letters = own === publicLetters ? after.replace(BREAKS, "") : "";
+    const receipt = ["tw1", own, letters.slice(0, privatePartLength(letters))]
+      .filter(Boolean)
+      .join(".");
+    pasted.receipts.push(receipt);
     pasted.rest += `${text.slice(position, found.index)}\n`;
-    const own = new RegExp(String.raw`^(?:${BREAK}*[\w-]){${privatePart.length}}`, "u").exec(after);
-    position = found.index + whole.length - after.length + (own?.[0].length ?? 0);
+    const span = new RegExp(String.raw`^(?:${BREAK}*[\w.-]){${receipt.length}}`, "u").exec(whole);
+    position = found.index + (span?.[0] ?? whole).length;
     pattern.lastIndex = position;
   }
   return { receipts: [...new Set(pasted.receipts)], rest: pasted.rest + text.slice(position) };

@@ -95,10 +95,28 @@ export function privatePartLength(text: string): number {
   return Math.min(text.length, Math.ceil(((reader.position + ciphertextBytes) * 4) / 3));
 }
 
-export interface Receipt {
-  text: string;
+/** How many characters of `text` are a public part, or all of them if it begins with none. */
+export function publicPartLength(text: string): number {
+  try {
+    const whole = text.padEnd(Math.ceil(text.length / 4) * 4, "A");
+    const reader = new Reader(fromBase64(whole, base64urlnopad));
+    reader.u8();
+    readPublicPart(reader);
+    return Math.min(text.length, Math.ceil((reader.position * 4) / 3));
+  } catch (error) {
+    if (error instanceof Invalid) return text.length;
+    throw error;
+  }
+}
+
+/** The log gives no more than this for a payout that still waits. */
+export interface PublicReceipt {
   part: PublicPart;
   leaf: Leaf;
+}
+
+export interface Receipt extends PublicReceipt {
+  text: string;
   decision: Decision;
 }
 
@@ -109,20 +127,26 @@ export class NotSigned extends Invalid {
   }
 }
 
-/** Shows that the operator signed this decision. That it was sealed is a separate question. */
-export function checkReceipt(text: string, genesis: Genesis, status?: Status): Receipt {
-  const [prefix, publicText, privateText, ...more] = text.split(".");
-  ensure(
-    prefix === "tw1" && publicText && privateText && more.length === 0,
-    "a receipt is three parts with dots between, and starts with tw1",
-  );
+const FORM = "a receipt is three parts with dots between, and starts with tw1";
+
+/** Shows that the operator signed a receipt's leaf, with or without its private part. */
+export function checkPublicPart(text: string, genesis: Genesis, status?: Status): PublicReceipt {
+  const [prefix, publicText] = text.split(".");
+  ensure(prefix === "tw1" && publicText, FORM);
   const part = parse(fromBase64(publicText, base64urlnopad), readPublicPart);
   const signed = tagged("batch", logId(genesis, part.lane), part.header.raw);
   const key = signingKeyFor(genesis, status, part.lane, part.header.window);
   if (!verifies(key, signed, part.signature)) throw new NotSigned(part);
+  return { part, leaf: leafAt(part.leaf, part.slot) };
+}
+
+/** Shows that the operator signed this decision. That it was sealed is a separate question. */
+export function checkReceipt(text: string, genesis: Genesis, status?: Status): Receipt {
+  const [, , privateText, ...more] = text.split(".");
+  ensure(privateText && more.length === 0, FORM);
+  const { part, leaf } = checkPublicPart(text, genesis, status);
   const secret = parse(fromBase64(privateText, base64urlnopad), readPrivatePart);
   const body = { ...secret, keyHash: sha256(secret.key) };
-  const leaf = leafAt(part.leaf, part.slot);
   checkBody(body, leaf.commitment);
   return { text, part, leaf, decision: openBody(body, secret.key) };
 }

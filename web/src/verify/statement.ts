@@ -6,7 +6,7 @@ import { type Entry, type Gap, type LaneHistory, outcomeOf, returnedOf } from ".
 import { leftOfHolds } from "./holds.ts";
 import { WINDOW_SIZE } from "./merkle.ts";
 import { isSignedByLeavers, latestStatus } from "./moment.ts";
-import type { Receipt } from "./receipt.ts";
+import type { PublicReceipt, Receipt } from "./receipt.ts";
 import { type Bytes, same } from "./wire.ts";
 import { OUTCOMES, type Outcome, type RelevantConvictions } from "./word.ts";
 
@@ -119,7 +119,7 @@ function concerns({ proven }: CertifiedConviction, statement: Statement): boolea
 }
 
 /** The entry in a receipt's slot, and whether it is the receipt's own. */
-export function findReceipt(statement: Statement, { part, leaf }: Receipt) {
+export function findReceipt(statement: Statement, { part, leaf }: PublicReceipt) {
   const history = same(statement.tag, leaf.tag) ? historyOf(statement, part.lane) : undefined;
   const inSlot = history?.entries.find((entry) => entry.leaf.slot === part.slot);
   const isOwn =

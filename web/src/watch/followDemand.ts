@@ -45,7 +45,7 @@ export function certified(
 
 type Progress =
   ReturnType<typeof certified> | { state: "queued" } | { state: "refused"; detail: string };
-export type Pending = Extract<Progress, { state: "queued" | "open" }>;
+export type Pending = Extract<Progress, { state: "queued" | "open" }> | { state: "unreachable" };
 export type Settled = Exclude<Progress, Pending>;
 
 async function ask(watch: Watch, asked: Demand): Promise<Progress> {
@@ -74,7 +74,10 @@ export async function followDemand(
       .catch((error: unknown) => {
         if (!(error instanceof Unreachable)) throw error;
       });
-    if (!heard) continue;
+    if (!heard) {
+      if (!filed) report({ state: "unreachable" });
+      continue;
+    }
     const { watch, progress } = heard;
     if (progress.state === "answered" || progress.state === "convicted") return progress;
     if (progress.state === "refused") {

@@ -4,7 +4,13 @@ import { findReferences } from "../paste/references.ts";
 import { type Genesis, referenceOf, type Status } from "../verify/board.ts";
 import type { Entry } from "../verify/history.ts";
 import { latestStatus } from "../verify/moment.ts";
-import { checkReceipt, NotSigned, type Receipt } from "../verify/receipt.ts";
+import {
+  checkPublicPart,
+  checkReceipt,
+  NotSigned,
+  type PublicReceipt,
+  type Receipt,
+} from "../verify/receipt.ts";
 import { findReceipt, type Statement } from "../verify/statement.ts";
 import { button, type Child, card, element, fill } from "../view/dom.ts";
 import { isStale } from "../view/standing.ts";
@@ -33,7 +39,7 @@ export interface Checking {
   /** The board's status of this moment, if it can be had. */
   currentStatus(): Promise<Status | undefined>;
   /** A button that shows its progress in `place`. */
-  offerDemand(receipt: Receipt, place: HTMLElement): Child;
+  offerDemand(receipt: PublicReceipt, place: HTMLElement): Child;
   /** Is told of a receipt that the sealed log contradicts. */
   onBroken(receipt: Receipt): void;
   /** Is told that a newer statement may give another result. */
@@ -73,18 +79,33 @@ export function checkCards(text: string, checking: Checking): HTMLElement[] {
   return cards.length > 1 ? [summary(cards), ...cards] : cards;
 }
 
-/** Takes back each tick whose outcome has grown old. */
-export function expireTicks(results: HTMLElement): void {
-  for (const tick of results.querySelectorAll<HTMLElement>("[data-ticked-at]"))
-    if (isStale({ utcMs: Number(tick.dataset.tickedAt) }))
-      tick.replaceWith(
-        card(
-          "warn",
-          "This result is out of date",
-          "The money may have come back since. Check it again.",
-          tick.querySelector(".quoted") ?? undefined,
-        ),
+/** What each result's entry had come to when it was drawn. */
+const drawnFrom = new WeakMap<Element, { entry: Entry; meaning: string }>();
+
+function about(entry: Entry, result: HTMLElement): HTMLElement {
+  drawnFrom.set(result, { entry, meaning: entryWords(entry).meaning });
+  return result;
+}
+
+/** Takes back each tick that has grown old, and each result whose outcome has changed. */
+export function expireResults(results: HTMLElement): void {
+  for (const result of results.querySelectorAll<HTMLElement>(".card:not(.wait)")) {
+    const why = whyOutOfDate(result);
+    const quote = result.querySelector(".quoted") ?? undefined;
+    if (why)
+      result.replaceWith(
+        card("warn", "This result is out of date", `${why} Check it again.`, quote),
       );
+  }
+}
+
+function whyOutOfDate(result: HTMLElement): string | undefined {
+  const then = drawnFrom.get(result);
+  const { tickedAt } = result.dataset;
+  if (then && entryWords(then.entry).meaning !== then.meaning) return "Its outcome has changed.";
+  return tickedAt && isStale({ utcMs: Number(tickedAt) })
+    ? "The money may have come back since."
+    : undefined;
 }
 
 /** @param quoted what the worker knows it by: their line, or the receipt's reference */
@@ -101,7 +122,8 @@ function linePlace(line: Line, checking: Checking): HTMLElement {
   if ("fault" in line) return findingCard(line.fault, line.text);
   const { entry, text } = line;
   const result = element("div", "");
-  const draw = (found: Finding) => fill(result, findingCard(found, text, rowLink(entry, checking)));
+  const draw = (found: Finding) =>
+    fill(result, about(entry, findingCard(found, text, rowLink(entry, checking))));
   let current = false;
   /** Counts the worker's steps, so that a late answer is not shown for values that have changed. */
   let step = 0;
@@ -153,8 +175,8 @@ function receiptPlace(text: string, checking: Checking): HTMLElement {
   const place = element("div", "");
   const draw = (status: Status | undefined, isCurrent: boolean) => {
     try {
-      const receipt = checkReceipt(text, checking.genesis, status);
-      showReceipt(receipt, checking, place);
+      const check = text.split(".").length === 2 ? checkPublicPart : checkReceipt;
+      showReceipt(check(text, checking.genesis, status), checking, place);
     } catch (error) {
       if (isCurrent || !mayHaveNewerKey(error, status)) return fill(place, failureCard(error));
       fill(
@@ -180,32 +202,43 @@ function mayHaveNewerKey(error: unknown, status: Status | undefined): boolean {
   );
 }
 
-function showReceipt(receipt: Receipt, checking: Checking, place: HTMLElement): void {
-  const { part, decision } = receipt;
+function showReceipt(
+  receipt: Receipt | PublicReceipt,
+  checking: Checking,
+  place: HTMLElement,
+): void {
+  const { part } = receipt;
   const { statement } = checking;
   const reference = referenceOf(checking.genesis, part.lane, part.slot);
-  const draw = (found: Finding) =>
-    fill(place, findingCard(found, reference, checking.offerDemand(receipt, place)));
   const { sealed, expected, broken } = statement ? findReceipt(statement, receipt) : {};
+  const decision = "decision" in receipt ? receipt.decision : sealed?.opened?.decision;
+  const what = decision ? describe(decision) : "A decision whose details are not in this receipt";
+  // A demand shows only that it is sealed, so it has a place of its own beside the outcome.
+  const [result, demand] = [element("div", ""), element("div", "")];
+  fill(demand, checking.offerDemand(receipt, demand));
+  fill(place, result, demand);
   if (sealed) {
-    fill(place, findingCard(ASKING, reference));
-    checking.askAgain(sealed).then((current) => draw(judgeReceipt(receipt, sealed, current)));
+    fill(result, findingCard(ASKING, reference));
+    checking
+      .askAgain(sealed)
+      .then((current) =>
+        fill(result, about(sealed, findingCard(judgeReceipt(what, sealed, current), reference))),
+      );
     return;
   }
-  if (broken) checking.onBroken(receipt);
-  draw(
-    finding(
-      expected ? "bad" : "warn",
-      expected ? "This receipt is not in your statement" : "Signed, but not yet proven",
-      `The operator signed this: ${describe(decision)}.`,
-      "A demand makes the operator prove that it recorded this, or lose its bond.",
-    ),
+  if (broken && "decision" in receipt) checking.onBroken(receipt);
+  const found = finding(
+    expected ? "bad" : "warn",
+    expected ? "This receipt is not in your statement" : "Signed, but not yet proven",
+    `The operator signed this: ${what}.`,
+    "A demand makes the operator prove that it recorded this, or lose its bond.",
   );
+  fill(result, findingCard(found, reference));
 }
 
 /** @param current whether the entry's outcome has just been fetched */
-function judgeReceipt({ decision }: Receipt, entry: Entry, current: boolean): Finding {
-  const decided = `${describe(decision)}, sealed on ${when(entry.window.sealedUtcMs)}.`;
+function judgeReceipt(what: string, entry: Entry, current: boolean): Finding {
+  const decided = `${what}, sealed on ${when(entry.window.sealedUtcMs)}.`;
   if (standsPaid(entry) && !current) return notAskedAgain(decided);
   return finding(
     standsPaid(entry) ? "good" : "warn",

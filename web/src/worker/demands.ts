@@ -55,7 +55,13 @@ async function follow(
             "Your demand is filed",
             `The operator has about ${Math.max(1, Math.ceil(pending.msLeft / 60_000))} min left to answer, or it loses its bond. You can close this page, and open it again later to see how that went.`,
           )
-        : sending(),
+        : pending.state === "unreachable"
+          ? card(
+              "warn",
+              "No watch can be reached",
+              "Your demand may not be filed. Check your connection, and keep this page open.",
+            )
+          : sending(),
     ),
   );
   forgetDemand(tag, asked);
@@ -82,10 +88,10 @@ export async function demandInclusion(
   }
   fill(
     out,
-    card(
-      "good",
-      "Your demand was answered",
-      "The board has a proof that this decision is sealed in the log, exactly as on your receipt.",
+    element(
+      "p",
+      "summary",
+      "Your demand was answered. The board has a proof that this decision is sealed in the log, exactly as on your receipt. That does not say whether it was paid.",
     ),
   );
   return undefined;

@@ -2,17 +2,17 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Status } from "../verify/board.ts";
 import { type Entry, outcomeOf } from "../verify/history.ts";
-import type { Receipt } from "../verify/receipt.ts";
+import type { PublicReceipt } from "../verify/receipt.ts";
 import { saveStatement } from "../verify/saved.ts";
 import { entriesOf, noteConvictions, verdictOn } from "../verify/statement.ts";
-import { ensure } from "../verify/wire.ts";
+import { ensure, Invalid } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
 import { button, byId, type Child, card, download, element, fill } from "../view/dom.ts";
 import { entryWords } from "../view/words.ts";
 import { fetchOutcomesAgain } from "../watch/fetchOutcomes.ts";
 import { confirm, fetchCertificate, fetchRecord } from "../watch/fetchStatement.ts";
 import { noAnswer, Unreachable } from "../watch/watch.ts";
-import { checkCards, expireTicks } from "./check.ts";
+import { checkCards, expireResults } from "./check.ts";
 import { demandInclusion, demandMissing, resumeDemands } from "./demands.ts";
 import { EntryList } from "./entries.ts";
 import { readLink } from "./link.ts";
@@ -53,6 +53,7 @@ function show(): void {
   );
   fill(byId("sources"), ...(opened ? sourcesView(opened, fragment) : []));
   showVerdict();
+  expireResults(byId("checked"));
   const offences = statement ? verdictOn(statement).offences : [opened?.conviction ?? []].flat();
   fill(byId("offences"), ...offences.slice(-OFFENCES_SHOWN).reverse().map(convictionCard));
   for (const part of ["entries", "totals"]) fill(byId(part));
@@ -71,7 +72,7 @@ function showVerdict(): void {
 
 /** A page that stays open takes back its green verdict and its ticks once they are old. */
 function judgeAge(): void {
-  expireTicks(byId("checked"));
+  expireResults(byId("checked"));
   if (opened && isOutOfDate(opened) !== shownOutOfDate) showVerdict();
 }
 
@@ -106,6 +107,10 @@ async function load(open: (opening: Opening) => Promise<Opened>): Promise<void> 
       failure.append(
         ...otherAddresses(knownOrigins(readLink(linkText)), `#${passbook}`),
         button("Try again", () => loadLink(linkText)),
+      );
+    if (error instanceof Invalid)
+      failure.append(
+        element("p", "", "Open the whole link from your bank, or ask your bank to send it again."),
       );
     say(failure);
   }
@@ -187,7 +192,7 @@ async function pursue(current: Opened, place: HTMLElement, demand: () => Promise
   if (opened === current) show();
 }
 
-function receiptButton(current: Opened, receipt: Receipt, place: HTMLElement): Child {
+function receiptButton(current: Opened, receipt: PublicReceipt, place: HTMLElement): Child {
   const demand = async () => {
     const { part, leaf } = receipt;
     const conviction = await demandInclusion(current.watches, part, leaf.tag, place);

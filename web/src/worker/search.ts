@@ -24,14 +24,19 @@ export function folded(text: string): string {
     .toLowerCase();
 }
 
-const ISO_DATE = /(?<![\w-])(\d{4})-(\d\d)-(\d\d)(?![\w-])/g;
+const YEAR_FIRST_DATE = /(?<![\w-])(\d{4})([./-])(\d\d?)\2(\d\d?)(?![\w-])/g;
 const NUMERIC_DATE = /(?<![\w.,-])(\d\d?)([./-])(\d\d?)\2(\d{4}|\d\d)(?![\w-])/g;
 const DAY_THEN_MONTH = /(?<![\w.,])(\d\d?)\.?\s+(\p{L}{3,})\.?(?:,?\s+(\d{4}))?(?!\w)/gu;
 const MONTH_THEN_DAY = /(?<!\p{L})(\p{L}{3,})\.?\s+(\d\d?)(?:,?\s+(\d{4}))?(?![\w.,])/gu;
 const MONTH_THEN_YEAR = /(?<!\p{L})(\p{L}{3,})\.?,?\s+(?:de\s+)?(\d{4})(?![\w.,])/gu;
-const ISO_MONTH = /(?<![\w-])(\d{4})-(\d\d)(?![\w-])/g;
+const YEAR_FIRST_MONTH = /(?<![\w-])(\d{4})[/-](\d\d?)(?![\w-])/g;
+const NUMERIC_MONTH = /(?<![\w/-])(\d\d?)\/(\d{4})(?![\w/-])/g;
+const NUMERIC_DAY = /(?<![\w/-])(\d\d?)\/(\d\d?)(?![\w/-])/g;
 const THOUSANDS_SPACE = /(?<=\d)\s(?=\d{3}(?!\d))/g;
 const SIGNED_AMOUNT = /(\p{Sc})\s?(\d[\d.,]*)|(\d[\d.,]*)\s?(\p{Sc})/gu;
+const UNIT_AFTER_AMOUNT = /(?<=\d\s?)[円元원]/g;
+/** With both marks, the last is the decimal one in any language. */
+const GROUPED = /^(\d{1,3}([.,])\d{3}(?:\2\d{3})*)(?!\2)[.,](\d+)$/;
 const NUMBER = /^\d+([.,]\d+)*$/;
 
 /** So many digits may be the end of a reference or an id. */
@@ -90,7 +95,9 @@ function isAmount(typed: string, { decision }: Searched): boolean {
   if (!decision) return false;
   const plain = majorUnits(decision.amount_minor, decision.currency);
   const shown = money(decision.amount_minor, decision.currency).slice(0, -" EUR".length);
-  const bare = typed.replace(",", ".");
+  const bare = typed
+    .replace(GROUPED, (_, whole, mark, cents) => `${whole.replaceAll(mark, "")}.${cents}`)
+    .replace(",", ".");
   const readsAsPlain = /^\d+(\.\d\d?)?$/.test(bare) && Number(bare) === Number(plain);
   return readsAsPlain || bare === plain || typed === shown.replace(/\s/g, "");
 }
@@ -125,21 +132,25 @@ function readTerms(typed: string): Test[] {
     const month = monthNamed(name);
     return month ? taken(onDay(all, year, month, Number(day))) : all;
   };
+  const numeric = (all: string, first: string, second: string, year: string | undefined) => {
+    const [month, day] = MONTH_COMES_FIRST ? [first, second] : [second, first];
+    return taken(onDay(all, year, Number(month), Number(day)));
+  };
   const rest = typed
-    .replace(ISO_DATE, (all, year, month, day) =>
+    .replace(UNIT_AFTER_AMOUNT, (unit) => (unit === "원" ? "₩" : "¥"))
+    .replace(YEAR_FIRST_DATE, (all, year, _, month, day) =>
       taken(onDay(all, year, Number(month), Number(day))),
     )
-    .replace(NUMERIC_DATE, (all, first, _, second, year) => {
-      const [month, day] = MONTH_COMES_FIRST ? [first, second] : [second, first];
-      return taken(onDay(all, year, Number(month), Number(day)));
-    })
+    .replace(NUMERIC_DATE, (all, first, _, second, year) => numeric(all, first, second, year))
+    .replace(NUMERIC_DAY, (all, first, second) => numeric(all, first, second, undefined))
+    .replace(NUMERIC_MONTH, (all, month, year) => taken(inMonth(all, year, Number(month))))
     .replace(DAY_THEN_MONTH, (all, day, name, year) => named(all, name, day, year))
     .replace(MONTH_THEN_DAY, (all, name, day, year) => named(all, name, day, year))
     .replace(MONTH_THEN_YEAR, (all, name, year) => {
       const month = monthNamed(name);
       return month ? taken(inMonth(all, year, month)) : all;
     })
-    .replace(ISO_MONTH, (all, year, month) => taken(inMonth(all, year, Number(month))))
+    .replace(YEAR_FIRST_MONTH, (all, year, month) => taken(inMonth(all, year, Number(month))))
     .replace(SIGNED_AMOUNT, (_, signBefore, numberAfter, numberBefore, signAfter) =>
       taken(
         (entry) =>

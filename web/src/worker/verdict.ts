@@ -29,10 +29,12 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
       "This statement is too old to check",
       "Nearly all of the keys that signed it have since left the board, so it cannot be told from a forgery. Open your link to get a new one.",
     );
-  const old = record && isOutOfDate(opened);
+  const old = isOutOfDate(opened);
   const oldText = record?.boardSilent
     ? "The board is not answering, so later decisions would not show."
-    : "Later decisions would not show. Check again. If it stays so, check your phone's clock.";
+    : record
+      ? "Later decisions would not show. Check again. If it stays so, check your phone's clock."
+      : "Later decisions and returns would not show. Open your link to get a new one.";
   if (wrongs.length > 0) {
     const listed =
       holes.length > 0
@@ -57,7 +59,7 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
     );
   if (!verdict.whole || statement.unlistedSigner)
     return card("bad", NOT_COMPLETE, ...holes, old && oldText, ...rest);
-  if (old)
+  if (old && statement.version > 1)
     return card(
       "warn",
       "This statement is out of date",

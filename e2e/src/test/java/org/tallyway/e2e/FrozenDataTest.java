@@ -1,5 +1,6 @@
 package org.tallyway.e2e;
 
+import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -176,8 +177,10 @@ class FrozenDataTest {
     assertThat(json.readTree(fromLog(cluster, "/v1/audit-events").body()).get("events"))
         .containsAll(json.readTree(cluster.file("acts.json").toFile()).get("events"));
     cluster.run("prove", "packed.receipts").expect(0);
-    assertThat(cluster.run("reconcile", "--bank", "bank-9", "booked.csv").expect(3).err())
-        .contains("1 matched");
+    String booked = Files.readString(cluster.file("booked.csv"));
+    LocalDate day = LocalDate.parse(booked.lines().toList().getLast().substring(0, 10));
+    Files.writeString(cluster.file("next.csv"), booked.replace("" + day, "" + day.plusDays(1)));
+    assertThat(cluster.run("reconcile", "--bank", "bank-9", "next.csv").expect(1).out()).contains("repeated");
   }
 
   private static void assertRefusalsStand(Cluster cluster) throws Exception {

@@ -1,0 +1,124 @@
+// What the worker's page says of one payment must agree everywhere, and claim no more than is known.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import type { Page } from "playwright-core";
+import { Cluster } from "./cluster.ts";
+import {
+  COMPLETE,
+  check,
+  enter,
+  newPage,
+  OFFLINE_FILE,
+  open,
+  results,
+  save,
+  shows,
+  texts,
+  unfold,
+} from "./phone.ts";
+
+const LISTED = "This receipt is in your statement";
+
+const cluster = new Cluster();
+
+before(() => cluster.up());
+after(() => cluster.close());
+
+async function openWith(
+  account: string,
+  step?: "pay" | "cancel",
+): Promise<{ page: Page; receipt: string }> {
+  const [receipt = ""] = await cluster.decide(account, [{ amount_minor: 6600 }]);
+  if (step) await cluster.present(step, [receipt]);
+  const page = await open(await cluster.link(account));
+  await shows(page, "#verdict", COMPLETE);
+  return { page, receipt };
+}
+
+test("an answered demand stands beside a cancelled payment's warning, and is no tick", async () => {
+  const { page, receipt } = await openWith("CANCELLED", "cancel");
+  await check(page, receipt);
+  await page.getByRole("button", { name: "Demand proof" }).click();
+  await shows(page, "#checked", "Your demand was answered");
+  assert.deepEqual(await results(page), [`warn: ${LISTED}`]);
+});
+
+test("a receipt loses its tick when its bank line finds that the money came back", async () => {
+  const { page, receipt } = await openWith("CAMEBACK", "pay");
+  const [reference = ""] = await texts(page, "#entries .reference");
+  assert.equal((await check(page, `${receipt}\n${reference}`))[0], `good: ${LISTED}`);
+  await cluster.run("returned", reference);
+  assert.deepEqual(await enter(page, "66.00 EUR in"), [
+    "warn: This result is out of date",
+    "warn: This money came back",
+  ]);
+});
+
+test("the public part of a payout that waits is genuine, whatever follows it", async () => {
+  const { page, receipt } = await openWith("WAITING");
+  const publicPart = receipt.slice(0, receipt.lastIndexOf("."));
+  for (const text of [publicPart, `Here it is: ${publicPart}\n\nKind regards. Payroll`]) {
+    assert.deepEqual(await check(page, text), [`warn: ${LISTED}`]);
+    await shows(page, "#checked", "It has not been sent to the bank");
+  }
+  assert.deepEqual(await check(page, publicPart.slice(0, -8)), ["bad: This could not be verified"]);
+});
+
+test("a saved statement that is an hour old says so", async () => {
+  const saved = cluster.write(
+    "old.json",
+    await save((await openWith("SAVED")).page, "Save as evidence"),
+  );
+  const page = await newPage({ offline: true });
+  await page.clock.setFixedTime(Date.now() + 3_600_000);
+  await page.goto(OFFLINE_FILE);
+  await page.setInputFiles("#files", [saved, cluster.trustFile]);
+  assert.match(
+    await page.locator("#verdict .card:not(.wait)").innerText(),
+    /out of date[\s\S]*goes up to/,
+  );
+});
+
+test("dates and amounts find their rows as people type them", async () => {
+  await cluster.decide("TYPED", [
+    { amount_minor: 15028, currency: "JPY", reason: "Yen" },
+    { amount_minor: 106553, reason: "Euros" },
+  ]);
+  const link = await cluster.link("TYPED");
+  const statement = await cluster.run("statement", "--passbook", link);
+  const [, year, month = "", day = ""] = /(\d{4})-(\d\d)-(\d\d)T/.exec(statement) ?? [];
+  const both = ["Euros", "Yen"];
+  for (const [locale, typed, wanted] of [
+    ["ja-JP", `${year}/${Number(month)}/${Number(day)}`, both],
+    ["ja-JP", `${year}/${month}/${day}`, both],
+    ["ja-JP", `1999/${month}/${day}`, []],
+    ["ja-JP", "15,028円", ["Yen"]],
+    ["fr-FR", `${day}/${month}`, both],
+    ["fr-FR", `${month}/${year}`, both],
+    ["fr-FR", "1.065,53", ["Euros"]],
+    ["de-CH", "1,065.53", ["Euros"]],
+    ["fr-FR", "1.065", []],
+  ] as const) {
+    const page = await newPage({ locale, timezoneId: "UTC" });
+    await page.goto(link);
+    await page.locator("#entries li").first().waitFor();
+    await unfold(page, "Search");
+    await page.fill("#search", typed);
+    assert.deepEqual(await texts(page, "#entries .reason"), wanted, typed);
+  }
+});
+
+test("a demand that reaches no watch says so, and goes on once one answers", async () => {
+  const { page, receipt } = await openWith("OFFLINE");
+  await check(page, receipt);
+  await page.route("**/v1/demands", (route) => route.abort());
+  await page.getByRole("button", { name: "Demand proof" }).click();
+  await shows(page, "#checked", "No watch can be reached");
+  await page.unroute("**/v1/demands");
+  await shows(page, "#checked", "Your demand was answered");
+});
+
+test("a damaged link says what to do next", async () => {
+  const page = await open((await cluster.link("DAMAGED")).slice(0, -4));
+  assert.match(await page.locator("#verdict .bad").innerText(), /ask your bank/);
+});

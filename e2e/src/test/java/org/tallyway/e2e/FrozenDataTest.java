@@ -1,6 +1,5 @@
 package org.tallyway.e2e;
 
-import java.time.LocalDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -180,7 +180,8 @@ class FrozenDataTest {
     String booked = Files.readString(cluster.file("booked.csv"));
     LocalDate day = LocalDate.parse(booked.lines().toList().getLast().substring(0, 10));
     Files.writeString(cluster.file("next.csv"), booked.replace("" + day, "" + day.plusDays(1)));
-    assertThat(cluster.run("reconcile", "--bank", "bank-9", "next.csv").expect(1).out()).contains("repeated");
+    assertThat(cluster.run("reconcile", "--bank", "bank-9", "next.csv").expect(1).out())
+        .contains("repeated");
   }
 
   private static void assertRefusalsStand(Cluster cluster) throws Exception {

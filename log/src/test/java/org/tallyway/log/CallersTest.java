@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -355,6 +356,75 @@ class CallersTest {
     assertThat(ok(0, "GET", "/v1/audit-events", OPERATOR, "").get("events").list()).isEmpty();
   }
 
+  @Test
+  void aCallThatWaitsGetsNoDataOnceItsTokenIsRevoked() {
+    String engine = create("engine", "'pay', 'read', 'admin'");
+    String end = ok(1, "GET", "/v1/events?wait_ms=0", engine, "").text("next");
+    var following = begin(1, "GET", "/v1/events?wait_ms=15000&after=" + end, engine, "");
+    rig.run(0.5);
+
+    ok(0, "DELETE", "/v1/tokens/engine", engine, "");
+    send(0, "/v1/payouts", OPERATOR, "later");
+
+    assertThat(rig.clock.await(following).status()).isEqualTo(401);
+  }
+
+  @Test
+  void aPayoutWhoseTokenEndsWhileItWaitsIsUnknownAndHasNoReceipt() {
+    create("first", "'read'");
+    long now =
+        ok(0, "GET", "/v1/tokens", OPERATOR, "")
+            .get("tokens")
+            .list()
+            .getFirst()
+            .number("created_at_ms");
+    String brief =
+        ok(
+                0,
+                "POST",
+                "/v1/tokens",
+                OPERATOR,
+                "{'name': 'brief', 'scopes': ['pay'], 'expires_at_ms': " + (now + 900) + "}")
+            .text("token");
+    List.of(0, 3).forEach(node -> rig.node(node).group.stall());
+    var paying =
+        begin(
+            1,
+            "POST",
+            "/v1/payouts",
+            brief,
+            new String(
+                Json.list("decisions", List.of(Rig.decision("a")), DecisionJson::write), UTF_8));
+    rig.run(1);
+    List.of(0, 3).forEach(node -> rig.node(node).group.flow());
+
+    Response answer = rig.clock.await(paying);
+    assertThat(answer.status()).isEqualTo(503);
+    assertThat(Problem.from(answer).reason()).isEqualTo("unknown");
+    ok(0, "GET", "/v1/payouts?id=a", OPERATOR, "");
+  }
+
+  @Test
+  void ofTokensThatAreCreatedAtOnceOnlyOneGetsAName() {
+    var answers =
+        IntStream.range(0, 6)
+            .mapToObj(
+                node ->
+                    begin(
+                        node,
+                        "POST",
+                        "/v1/tokens",
+                        OPERATOR,
+                        "{'name': 'sam', 'scopes': ['read']}"))
+            .toList();
+
+    assertThat(answers)
+        .map(answer -> rig.clock.await(answer).status())
+        .containsOnly(200, 409)
+        .containsOnlyOnce(200);
+    assertThat(ok(0, "GET", "/v1/tokens", OPERATOR, "").get("tokens").list()).hasSize(1);
+  }
+
   private void cutOff(String prefix) {
     rig.network.setReachable((from, to) -> from.startsWith(prefix) == to.startsWith(prefix));
   }
@@ -387,6 +457,11 @@ class CallersTest {
   }
 
   private Response call(int number, String method, String path, String token, String json) {
+    return rig.clock.await(begin(number, method, path, token, json));
+  }
+
+  private CompletableFuture<Response> begin(
+      int number, String method, String path, String token, String json) {
     RigNode node = rig.node(number);
     LogRoutes.addTo(
         node.core.controls().addTo(http.listen(node.name, node.loop)), node.core, node.operator);
@@ -398,7 +473,8 @@ class CallersTest {
             Map.of(),
             json.replace('\'', '"').getBytes(UTF_8),
             Duration.ofSeconds(20));
-    return ((HttpResult.Answered) rig.clock.await(client.send(request.withToken(token))))
-        .response();
+    return client
+        .send(request.withToken(token))
+        .thenApply(result -> ((HttpResult.Answered) result).response());
   }
 }

@@ -52,7 +52,7 @@ public final class Controls {
     settings = new SettingsExchange(parts);
     acts = new Acts(parts, settings::lanes);
     callers = new NamedCallers(settings, clock);
-    tokens = new TokenRoutes(settings, callers, acts, clock);
+    tokens = new TokenRoutes(settings, new TokenRegistrar(parts), callers, acts, clock);
     freezing = new Freezing(parts, settings, acts);
     payouts = parts.payouts().datedBy(new FreezeCalendar(clock, freezing::known));
   }
@@ -78,10 +78,11 @@ public final class Controls {
   /** Lets named callers in. Add every other route to the routes that this gives. */
   public Routes addTo(Routes server) {
     server.recognise(callers::find);
-    tokens.addTo(server);
-    acts.addTo(server);
-    freezing.addTo(server);
-    return new WithoutPayableReceipts(server);
+    var routes = new WhileTokenLasts(server, callers);
+    tokens.addTo(routes);
+    acts.addTo(routes);
+    freezing.addTo(routes);
+    return new WithoutPayableReceipts(routes);
   }
 
   static <T> CompletableFuture<Optional<T>> ask(

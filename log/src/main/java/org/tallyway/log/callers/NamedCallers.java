@@ -26,7 +26,7 @@ final class NamedCallers {
   private static final long REVOKED = 2;
 
   record Stored(Hash secretsHash, NamedToken token) implements Wire {
-    private static Stored decode(Decoder in) {
+    static Stored decode(Decoder in) {
       return new Stored(Hash.decode(in), NamedToken.decode(in));
     }
 

@@ -24,7 +24,11 @@ import org.tallyway.runtime.store.Settings;
 
 /** Creates, lists and revokes callers' tokens. */
 record TokenRoutes(
-    SettingsExchange settings, NamedCallers callers, Acts acts, InstantSource clock) {
+    SettingsExchange settings,
+    TokenRegistrar registrar,
+    NamedCallers callers,
+    Acts acts,
+    InstantSource clock) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final Pattern SECRET =
       Pattern.compile(Pattern.quote(NamedToken.PREFIX) + "[A-Za-z0-9_-]{43}");
@@ -88,7 +92,7 @@ record TokenRoutes(
                                       token.scopeCodes(),
                                       JsonGenerator::writeString);
                                 })
-                            .thenApply(_ -> stored.asSetting()))
+                            .thenCompose(_ -> register(stored)))
             .thenCompose(
                 news ->
                     announce(
@@ -97,6 +101,25 @@ record TokenRoutes(
                           out.writeStringField("name", token.name());
                           out.writeStringField("token", secret);
                         })));
+  }
+
+  /** Lane 0 first hears of any revocation that has freed the name. */
+  private CompletableFuture<Settings> register(NamedCallers.Stored token) {
+    return settings
+        .spread(Settings.NONE)
+        .thenCompose(_ -> registrar.add(token))
+        .thenApply(
+            added -> {
+              if (!added.orElseThrow(SettingsExchange::unknown)) {
+                throw nameTaken();
+              }
+              return token.asSetting();
+            });
+  }
+
+  private static Problem nameTaken() {
+    return new Problem(
+        409, "conflict", "A valid token has that name. Revoke it, or choose another name.");
   }
 
   /** Throws the 409 if it is neither a repeat nor may be added. */
@@ -114,8 +137,7 @@ record TokenRoutes(
       }
       throw new Problem(409, "conflict", "That secret has been used before.");
     } else if (valid.stream().anyMatch(each -> each.name().equalsIgnoreCase(token.name()))) {
-      throw new Problem(
-          409, "conflict", "A valid token has that name. Revoke it, or choose another name.");
+      throw nameTaken();
     } else if (valid.size() >= MAX_VALID) {
       throw new Problem(409, "conflict", "There are " + MAX_VALID + " valid tokens. Revoke some.");
     } else if (settings.known().isFull(NamedCallers.PREFIX)) {

@@ -62,11 +62,7 @@ public final class RouteTable implements Routes {
 
   /** Who calls a route that takes a token, by the request's header. Throws the 401 or 403. */
   public Caller admit(Route route, @Nullable String authorization) {
-    if (authorization == null
-        || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-      throw unauthorized();
-    }
-    String token = authorization.substring(BEARER.length()).strip();
+    String token = tokenIn(authorization);
     if (route.acceptsToken().test(token)) {
       return Caller.OPERATOR;
     }
@@ -81,7 +77,16 @@ public final class RouteTable implements Routes {
     return caller;
   }
 
-  private static Problem unauthorized() {
+  /** Throws the 401 if the header has none. */
+  public static String tokenIn(@Nullable String authorization) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw unauthorized();
+    }
+    return authorization.substring(BEARER.length()).strip();
+  }
+
+  public static Problem unauthorized() {
     return new Problem(
         401,
         "unauthorized",

@@ -64,7 +64,12 @@ record AmendedExchange(Exchange inner, UnaryOperator<Response> amendment) implem
 
   @Override
   public void respondInPart(Response part) {
-    inner.respondInPart(amendment.apply(part));
+    Response amended = amendment.apply(part);
+    if (amended.status() == part.status()) {
+      inner.respondInPart(amended);
+    } else {
+      inner.respond(amended);
+    }
   }
 
   @Override

@@ -208,6 +208,25 @@ class LostEntryTest {
   }
 
   @Test
+  void aFalseCountThatIsSealedBeforeTheLossIsPassedCostsTheNextBond() {
+    Rig rig = rig(1);
+    rig.lose(rig.log.decide(QUIET));
+    rig.runHonestly(30);
+    rig.board.postBond();
+    long window = rig.board.sealedWindows(0);
+    rig.log.put(RawEntry.of(rig.log.entry(QUIET + 2, 0)), VOID);
+    rig.runHonestly(1);
+    rig.log.decide(QUIET + 2);
+    rig.runHonestly(1);
+
+    assertTrue(rig.clock.await(rig.watch.clear()));
+    rig.runHonestly(90);
+
+    assertEquals(OptionalLong.of(window), rig.report().stoppedAt());
+    assertTrue(rig.board.offences().contains(Offence.COUNT_TOO_LOW));
+  }
+
+  @Test
   void theCountsAreStillAuditedAfterwards() {
     Rig rig = rig(1);
     rig.lose(rig.log.decide(QUIET));

@@ -259,6 +259,9 @@ final class Audit {
     } else if (!loss.isStillRereadAfter(window)) {
       judge(window, countsAgree);
       saveIfIdle();
+    } else if (!loss.slots.anyAfter(window)) {
+      // Between two losses, nobody knows which of them held a lost ordinal.
+      judge(window, countsAgree);
     }
   }
 

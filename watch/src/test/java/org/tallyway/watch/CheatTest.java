@@ -1,5 +1,6 @@
 package org.tallyway.watch;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -217,6 +218,42 @@ class CheatTest {
     rig.runHonestly(20);
 
     assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
+  }
+
+  /** Expected to fail: the watch meets the false root once it is too old to be named. */
+  @Test
+  void aFalseCountBehindAWindowThatIsGivenOnlyByLateAnswersConvicts() {
+    Rig rig = rig(1);
+    for (int i = 0; i < 40 * Demand.Range.MAX_SLOTS; i++) {
+      long slot = rig.log.decide(VICTIM).leaf().slot();
+      rig.servers.forEach(server -> server.lostSlots.add(slot));
+    }
+    rig.runHonestly(1);
+    undercountForOneSeal(rig);
+    for (int round = 0; round < 70; round++) {
+      rig.log.answering = false;
+      rig.runHonestly(1);
+      rig.run(14);
+      rig.log.answering = true;
+      rig.log.answerDemands();
+    }
+
+    assertEquals(OptionalLong.of(4), rig.report().stoppedAt());
+    assertThrows(AssertionError.class, () -> assertFalse(rig.board.bondStands()));
+  }
+
+  /** Expected to fail: the watch waits at the old window, which costs no second bond. */
+  @Test
+  void aFalseCountBehindAWindowThatHasCostABondCostsTheNext() {
+    Rig rig = rig(1);
+    rig.lose(rig.log.decide(VICTIM));
+    rig.runHonestly(30);
+    assertConvictedOf(Offence.MISSED_DEMAND, rig);
+    rig.board.postBond();
+    undercountForOneSeal(rig);
+    rig.runHonestly(120);
+
+    assertThrows(AssertionError.class, () -> assertFalse(rig.board.bondStands()));
   }
 
   /** The account's next entry puts its count right again. */

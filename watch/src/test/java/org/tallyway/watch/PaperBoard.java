@@ -283,7 +283,10 @@ final class PaperBoard implements BoardApi, BoardFacts {
       DemandEligibility.check(filing, this, genesis);
     } catch (InvalidException refusal) {
       // Only a seal that has grown too old is no fault of the watch.
-      return demand.namedSeal().map(_ -> new Progress.Refused(refusal.getMessage())).orElseThrow(() -> refusal);
+      return demand
+          .namedSeal()
+          .map(_ -> new Progress.Refused(refusal.getMessage()))
+          .orElseThrow(() -> refusal);
     }
     if (demand.namedSeal().isPresent() && !takesNamedSeals) {
       return new Progress.Refused("the lane has not pledged");

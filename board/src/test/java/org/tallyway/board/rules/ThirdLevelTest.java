@@ -1,7 +1,7 @@
 package org.tallyway.board.rules;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.OptionalLong;
@@ -93,7 +93,8 @@ class ThirdLevelTest {
     var madeUp = new ReservedWindow(7, 0, Hash.ZERO, cast.signing.publicKey(), 1, 0, 0);
     chain.report(new Evidence.ReceiptOutsideWindow(cast.fill(madeUp, 1).receipt(0)));
 
-    assertThatThrownBy(() -> assertThat(chain.convictions()).hasSize(1)).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThat(chain.convictions()).hasSize(1))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Expected to fail: with the true block hash, the receipt does not count as outside. */
@@ -107,7 +108,8 @@ class ThirdLevelTest {
     ReservedWindow window = chain.status().lane(0).openWindow(0).orElseThrow();
     chain.report(new Evidence.ReceiptOutsideWindow(cast.fill(window, 1).receipt(0)));
 
-    assertThatThrownBy(() -> assertThat(chain.convictions()).hasSize(1)).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThat(chain.convictions()).hasSize(1))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -12,7 +12,7 @@ are not: each leaf must be under the board's root, each body must be its leaf's,
 **Not taken.** Padding the file with zeros. After a restart only the scrub would find what was still missing, which takes weeks, whereas a short file shows at once. Fetching ordinary pages of entries: they lack the links,
 and the first link of each account could be found only by reading all earlier history.
 
-**What remains.** An entry that no watch had copied is lost for good. The spare holds an open window of up to 16 MiB, and a lane does not open if a larger one is lost everywhere. A watch that has itself given up an entry has other links from there on, and cannot refill those.
+**What remains.** An entry that no watch had copied is lost for good. A watch that has itself given up an entry has other links from there on, and cannot refill those.
 Tiles come back only from a peer or a backup.
 
 **Test.** `SalvageTest.aWindowIsSealedThoughAFileOfHistoryIsCutShortOrLost` and the three after it, `DamageTest.aLaneWhoseEntriesAreCutShortOrLostEverywhereSealsAndRefillsFromAWatch`, and `LostHistoryTest`.

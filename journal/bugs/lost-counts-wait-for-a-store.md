@@ -23,6 +23,6 @@ The sums also prove a link whose entry is lost, so the counts no longer wait for
 
 **Cost.** Two short hashes a decision. Checking a link by its sum borrows 32 buckets in place of one: 13 KB at 9 million accounts, and 290 KB at 200 million.
 
-**What remains.** If the counts of release 0.2.1 are already damaged when they are converted, nothing can be summed. That replica checks links by their entries until it is replaced by a copy of a peer.
+**What remains.** If the counts of release 0.2.1 are already damaged when they are converted, nothing can be summed. See [converted-counts-had-no-link-sums](converted-counts-had-no-link-sums.md).
 
 **Test.** `PackingTest.aLaneThatLostItsCountsSealsWhileItsStoreIsDownAndTakesNoFalseLink`. `CountsMapTest.damageAndCrashesInAnyOrderChangeNoCount` now proves every borrowed link by the sums alone.

@@ -1,5 +1,6 @@
 package org.tallyway.archive;
 
+import org.tallyway.archive.window.LastResort;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -262,8 +263,12 @@ public final class Archive implements AutoCloseable {
    * never be put back, so only a person may decide it.
    */
   public Archive giveUpEntriesBefore(long window) {
-    packing.orElseThrow().packer.giveUpBelow(window);
+    windows.lastResort.giveUpBelow(window);
     return this;
+  }
+
+  public LastResort lastResort() {
+    return windows.lastResort;
   }
 
   public PackedWindows packed() {
@@ -690,7 +695,9 @@ public final class Archive implements AutoCloseable {
                   then.run();
                   long settled =
                       Math.min(manifest.windows().sealedWindows(), manifest.mirror().windows());
-                  packing.ifPresent(its -> its.reach(settled));
+                  if (!repair.needsEntriesAtHand()) {
+                    packing.ifPresent(its -> its.reach(settled));
+                  }
                 },
                 background);
     saving = saved;
@@ -700,7 +707,10 @@ public final class Archive implements AutoCloseable {
   private void record(Manifest manifest) {
     if (keepsSpare) {
       manifest.save(index, ++saves);
-      new Spare(saves, manifest, windows.neededToOpen(manifest.windows())).save(directory);
+      WindowStore.Mark mark = manifest.windows();
+      windows.spareEntries.keep(mark.openAt(), mark.entriesSize());
+      new Spare(saves, manifest, windows.neededToOpen(mark)).save(directory);
+      windows.spareEntries.dropAllBut(mark.openAt());
     } else {
       manifest.save(index);
     }

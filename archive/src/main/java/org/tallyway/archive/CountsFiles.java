@@ -1,5 +1,6 @@
 package org.tallyway.archive;
 
+import org.tallyway.archive.counts.Links;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.CountsMark;
 import org.tallyway.archive.counts.OldJournal;
@@ -17,6 +18,18 @@ final class CountsFiles {
 
   /** An old journal is read in pieces of one part in this many of the heap. */
   private static final int HEAP_SHARES = 6;
+
+  private record LinksOf(WindowStore windows) implements Links {
+    @Override
+    public boolean leadsTo(long link, Hash tag, long ordinal) {
+      return windows.leadsToLocalEntry(link, tag, ordinal);
+    }
+
+    @Override
+    public boolean isAcceptedWithoutSums(long link, Hash tag, long ordinal) {
+      return windows.accepts(link, tag, ordinal);
+    }
+  }
 
   private CountsFiles() {}
 
@@ -40,7 +53,7 @@ final class CountsFiles {
               root,
               sealed,
               undo,
-              paged.hasLinkSums() ? windows::leadsToLocalEntry : windows::accepts);
+              new LinksOf(windows));
       case CountsMark.Journal journal -> {
         var counts =
             new CountsMap(
@@ -49,7 +62,7 @@ final class CountsFiles {
                 CountsTree.EMPTY_ROOT,
                 sealed,
                 undo,
-                windows::leadsToLocalEntry);
+                new LinksOf(windows));
         try {
           OldJournal.copy(
               directory, journal, counts, Runtime.getRuntime().maxMemory() / HEAP_SHARES);

@@ -46,6 +46,10 @@ public final class CountsRepair {
   private final Runnable onIndexFilled;
   private final UnaryOperator<Executor> whileOpen;
   private volatile boolean owesIndex;
+
+  /** The counts of an earlier release were lost before their links could be summed. */
+  private volatile boolean owesLinkSums;
+
   private volatile @Nullable Recount recount;
   private volatile @Nullable Later later;
   private volatile CompletableFuture<Boolean> fetching = CompletableFuture.completedFuture(true);
@@ -63,6 +67,7 @@ public final class CountsRepair {
     this.counts = counts;
     this.windows = windows;
     this.owesIndex = owesIndex;
+    owesLinkSums = !counts.hasLinkSums();
     this.recounts = recounts;
     this.onIndexFilled = onIndexFilled;
     this.whileOpen = whileOpen;
@@ -70,7 +75,15 @@ public final class CountsRepair {
 
   /** Any thread. It reads nothing. */
   public boolean isNeeded() {
-    return lacksCounts() || owesIndex || recount != null;
+    return lacksCounts() || owesIndex || owesLinkSums || recount != null;
+  }
+
+  /**
+   * Whether nothing may be packed yet. Without sums only its entry proves a borrowed link, and no
+   * seal may wait for a store to give that.
+   */
+  boolean needsEntriesAtHand() {
+    return owesLinkSums && windows.packed.saved().windows() == 0;
   }
 
   /** Any thread. It reads nothing. */
@@ -145,7 +158,7 @@ public final class CountsRepair {
   }
 
   private CompletableFuture<Boolean> recount(Executor disk) {
-    if (!lacksCounts() && !owesIndex) {
+    if (!lacksCounts() && !owesIndex && !owesLinkSums) {
       close();
       return CompletableFuture.completedFuture(false);
     }
@@ -153,7 +166,7 @@ public final class CountsRepair {
       return CompletableFuture.completedFuture(false);
     }
     // The index needs every entry, and the lane needs only the counts.
-    boolean fillsIndex = owesIndex && !(lacksCounts() && windows.lost.areGivenUp());
+    boolean fillsIndex = owesIndex && !((lacksCounts() || owesLinkSums) && windows.lost.areGivenUp());
     Recount earlier = recount;
     if (earlier != null && isUseless(earlier, fillsIndex)) {
       close();
@@ -169,6 +182,10 @@ public final class CountsRepair {
       if (owesIndex && running.fillsIndex() && running.hasFilledIndex()) {
         onIndexFilled.run();
         owesIndex = false;
+      }
+      if (owesLinkSums && !lacksCounts() && running.isLevel()) {
+        takeLinkSums(running);
+        return CompletableFuture.completedFuture(!wasLevel);
       }
       return running.isLevel()
           ? borrow(request -> CompletableFuture.completedFuture(running.lend(request)), disk)
@@ -186,8 +203,16 @@ public final class CountsRepair {
     }
   }
 
+  /** If an account's newest entry is lost, the counts differ. The next opening then tries again. */
+  private void takeLinkSums(Recount level) {
+    if (level.giveLinkSumsTo(counts) || level.countedWindows() == counts.sealedWindows()) {
+      owesLinkSums = false;
+      close();
+    }
+  }
+
   private boolean isUseless(Recount running, boolean fillsIndex) {
-    if (!lacksCounts()) {
+    if (!lacksCounts() && !owesLinkSums) {
       return !running.fillsIndex();
     }
     return running.hasFilledIndex()

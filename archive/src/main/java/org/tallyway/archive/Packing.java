@@ -10,7 +10,7 @@ import org.tallyway.runtime.store.DamagedException;
 final class Packing {
   private static final System.Logger LOG = System.getLogger(Packing.class.getName());
 
-  final Packer packer;
+  private final Packer packer;
   private final WindowStore windows;
   private final Executor worker;
   private final AtomicBoolean busy = new AtomicBoolean();

@@ -153,6 +153,15 @@ final class Recount implements AutoCloseable {
     return leaves.size() + (int) (end - first);
   }
 
+  long countedWindows() {
+    return tally.window();
+  }
+
+  /** See {@link CountsMap#adoptLinkSums}. After a success, only close it. */
+  boolean giveLinkSumsTo(CountsMap other) {
+    return other.adoptLinkSums(counts);
+  }
+
   Loan lend(Loan.Request request) {
     return counts.lend(request);
   }

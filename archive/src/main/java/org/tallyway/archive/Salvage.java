@@ -147,6 +147,7 @@ public final class Salvage {
     WindowStore.Mark mark = point.manifest().windows();
     try (var windows = new WindowStore(directory, SegmentedFile.LARGE_SEGMENT_BYTES, mark)) {
       point.excerpts().forEach(excerpt -> excerpt.mend(windows.files()));
+      windows.spareEntries.mendFrom(mark.openAt());
       windows.checkNeededToOpen(mark);
       return windows.neededToOpen(mark);
     }

@@ -1,11 +1,15 @@
 package org.tallyway.archive;
 
+import org.tallyway.testkit.MemoryFolders;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.objects.StoredObjects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.archive.TestLane.tag;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -121,6 +125,11 @@ class OldCountsTest {
   @Test
   void theSumsOfAMigratedJournalProveBorrowedLinks() {
     lane.archive = Archive.open(0, directory, index, Runnable::run);
+
+    assertSumsProveBorrowedLinks();
+  }
+
+  private void assertSumsProveBorrowedLinks() {
     Hash root = lane.seal().countsRoot();
     lane.archive.persist(MARKER).join();
     var counts =
@@ -154,6 +163,30 @@ class OldCountsTest {
     TestLane.repairAlone(lane.archive);
 
     assertGoesOn();
+  }
+
+  @Test
+  void countsThatWereBorrowedForADamagedJournalAreSummedBeforeAnythingIsPacked() {
+    var peer = new OldCountsTest();
+    Archive sound = Archive.open(0, peer.directory, peer.index, Runnable::run);
+    List<Borrowing.Lender> lenders =
+        List.of(request -> CompletableFuture.completedFuture(sound.lend(request).orElseThrow()));
+    directory.open(JOURNAL).damage(100);
+    var objects = StoredObjects.localOnly(LocalFolder.withoutSyncs(MemoryFolders.create()));
+    lane.archive =
+        TestLane.salvage(directory, () -> index, () -> {})
+            .keepHistoryIn(objects, Runnable::run, PackedLane.LEAST_TILE_BYTES);
+    while (lane.archive.repair().lacksCounts()) {
+      assertThat(lane.archive.repair().step(lenders, Runnable::run).join())
+          .isEqualTo(CountsRepair.Progress.BORROWED);
+    }
+
+    lane.archive.persist(MARKER).join();
+    assertThat(lane.archive.packed().added().objects()).isZero();
+    TestLane.repairAlone(lane.archive);
+    assertSumsProveBorrowedLinks();
+
+    assertThat(lane.archive.packed().added().objects()).isPositive();
   }
 
   private void assertGoesOn() {

@@ -170,6 +170,18 @@ class SalvageTest {
   }
 
   @Test
+  void aLargeOpenWindowIsSealedThoughItsFileIsLost() {
+    while (directory.open(ENTRIES).size() < 17 << 20) {
+      lane.fill(20_000, 500);
+      lane.archive.persist(MARKER).join();
+    }
+    Seal sound = lane.archive.closeWindow().join();
+    directory.delete(ENTRIES);
+
+    assertThat(open().closeWindow().join()).isEqualTo(sound);
+  }
+
+  @Test
   void aMirrorWhoseEntriesAreCutShortDoesNotOpen() {
     lane.seal();
     lane.archive.persist(MARKER).join();

@@ -183,6 +183,7 @@ class RecordsFeedTest {
     rig.nodes.forEach(node -> node.files.open("entries-0000000000000000.seg").damage(40));
     rig.node(0).lead();
     rig.run(5);
+    rig.watch.lacksEntries = true;
     rig.node(0).core.lane().archive().orElseThrow().giveUpEntriesBefore(Long.MAX_VALUE);
     for (int saves = 0; saves < 3; saves++) {
       rig.node(0).persist();

@@ -36,6 +36,9 @@ final class StandInWatch {
   boolean running = true;
   boolean givesEntries = true;
 
+  /** It then answers that it has none, where one that gives none is silent. */
+  boolean lacksEntries;
+
   /** Stands between the copy and a lane that asks for it. */
   UnaryOperator<List<JournalPiece>> spoiler = pieces -> pieces;
 
@@ -119,6 +122,9 @@ final class StandInWatch {
   }
 
   private List<Bytes> recordsFrom(int lane, long slot) {
+    if (lacksEntries) {
+      return List.of();
+    }
     try (Archive archive =
         Archive.open(lane, new MemoryDirectory(), new MemoryKeyValue(), Runnable::run)) {
       for (List<RawEntry> window : windowsOf(lane)) {

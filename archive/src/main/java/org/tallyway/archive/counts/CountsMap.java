@@ -70,7 +70,7 @@ public final class CountsMap implements Stored {
   private final BucketStore store;
   private final UndoLog undo;
   private final Links links;
-  private final Optional<LinkSums> linkSums;
+  private volatile Optional<LinkSums> linkSums;
 
   /** The lowest tiles whose links have added up since a bucket of theirs was last borrowed. */
   private final Set<Page> addedUp = ConcurrentHashMap.newKeySet();
@@ -224,7 +224,7 @@ public final class CountsMap implements Stored {
 
   Latest checked(Hash tag, Latest stored) {
     long link = Links.plain(stored.link());
-    if (!Links.isUnchecked(stored.link()) || links.leadsTo(link, tag, stored.count())) {
+    if (!Links.isUnchecked(stored.link()) || leadsToItsEntry(link, tag, stored.count())) {
       return new Latest(stored.count(), link);
     }
     LinkSums sums = linkSums.orElseThrow(() -> falseLinkIn(List.of(Page.of(tag))));
@@ -239,6 +239,29 @@ public final class CountsMap implements Stored {
     } finally {
       version.readLock().unlock();
     }
+  }
+
+  private boolean leadsToItsEntry(long link, Hash tag, long ordinal) {
+    return hasLinkSums()
+        ? links.leadsTo(link, tag, ordinal)
+        : links.isAcceptedWithoutSums(link, tag, ordinal);
+  }
+
+  public boolean hasLinkSums() {
+    return linkSums.isPresent();
+  }
+
+  /**
+   * Takes over the sums of a map that was counted from the entries, and is not used again.
+   *
+   * @return false, with nothing changed, unless that map holds the same counts
+   */
+  public synchronized boolean adoptLinkSums(CountsMap counted) {
+    boolean same = counted.root().equals(root());
+    if (same) {
+      linkSums = counted.linkSums;
+    }
+    return same;
   }
 
   /** It throws {@link MissingPages} unless every link under a lowest tile is held and right. */

@@ -12,6 +12,11 @@ import org.tallyway.protocol.crypto.Hash;
 public interface Links {
   boolean leadsTo(long link, Hash tag, long ordinal);
 
+  /** The same, for a map that has no other proof. It may need an object store. */
+  default boolean isAcceptedWithoutSums(long link, Hash tag, long ordinal) {
+    return leadsTo(link, tag, ordinal);
+  }
+
   static boolean isUnchecked(long stored) {
     return stored < 0;
   }

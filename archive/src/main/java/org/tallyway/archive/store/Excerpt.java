@@ -9,15 +9,13 @@ import org.tallyway.runtime.store.DamagedException;
 
 /** A copy of some records of a stream, which can mend a flaw that begins at the first. */
 public record Excerpt(Flaw start, List<byte[]> records) implements Wire {
-  /** Several seconds of the design load. */
+  /** Earlier releases kept this much of the open window's entries in one. */
   private static final int MAX_BYTES = 16 << 20;
 
-  /** Empty if the span is too long, or is damaged already. */
+  /** Empty if the span is damaged already. */
   public static Optional<Excerpt> of(SegmentedFile file, long from, long to) {
     try {
-      return to - from > MAX_BYTES
-          ? Optional.empty()
-          : Optional.of(new Excerpt(new Flaw(file.name(), from), file.readAll(from, to)));
+      return Optional.of(new Excerpt(new Flaw(file.name(), from), file.readAll(from, to)));
     } catch (DamagedException noted) {
       return Optional.empty();
     }

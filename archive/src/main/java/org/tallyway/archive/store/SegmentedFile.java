@@ -156,6 +156,11 @@ public final class SegmentedFile implements AutoCloseable {
     return position >= segment.getKey() + segment.getValue().size();
   }
 
+  /** Whether its files lack every position from the first to the last. It reads nothing. */
+  public boolean isInOneGap(long first, long last) {
+    return isInGap(first) && segmentAt(last).getKey() <= first;
+  }
+
   /** Notes the first missing record of each gap as a flaw. It may read a whole file for each. */
   public void locateGaps() {
     for (long start : shortSegments()) {

@@ -39,7 +39,9 @@ public final class Packer {
 
   private final WindowStore store;
   private final long leastTileBytes;
-  private volatile long givenUpBelow;
+
+  /** Whether the object in hand lacks an entry that another copy may have. */
+  private boolean awaitsOthers;
 
   public Packer(WindowStore store, long leastTileBytes) {
     this.store = store;
@@ -64,6 +66,7 @@ public final class Packer {
                 windows - before.windows(),
                 later -> store.sealed(before.windows() + later).tilesAt() >= full);
     long entriesEnd = before.entriesEnd();
+    awaitsOthers = false;
     try (PackedWindows.Draft object = store.packed.draft()) {
       for (long window = before.windows(); window < end; window++) {
         SealedWindow sealed = store.sealed(window);
@@ -76,19 +79,18 @@ public final class Packer {
           entriesEnd = packBlock(Windows.firstSlot(window) + first, sealed, tree, object);
         }
       }
+      if (awaitsOthers) {
+        throw new DamagedException(
+            "Some entries cannot be read, and are given up only once every peer and watch has been asked for them.");
+      }
       object.finish(end, entriesEnd, store.sealed(end).tilesAt());
     }
     return true;
   }
 
-  /** Has the entries that cannot be read in the windows before this one packed as hashes alone. */
-  public void giveUpBelow(long window) {
-    givenUpBelow = window;
-  }
-
   /** False while it would only meet a flaw that is known. */
   public boolean mayGoOn() {
-    return !store.hasRecentFlaws() || store.packed.added().windows() < givenUpBelow;
+    return !store.hasRecentFlaws() || (store.lastResort.isAllowedIn(store.packed.added().windows()) && store.lastResort.wanted().isEmpty());
   }
 
   /** Where the object that begins at a window ends, if every window has so many entries. */
@@ -121,12 +123,12 @@ public final class Packer {
     return tiles.getLast().end();
   }
 
-  /** Empty if some are bad, and have been given up. */
+  /** Empty if some are bad, and may be given up. */
   private Optional<List<byte[]>> recordsOf(long window, long from, long to) {
     try {
       return Optional.of(store.entries.readAll(from, to));
     } catch (DamagedException damage) {
-      if (window >= givenUpBelow) {
+      if (!store.lastResort.isAllowedIn(window)) {
         throw new DamagedException("An entry of window " + window + " cannot be read.", damage);
       }
       return Optional.empty();
@@ -142,6 +144,7 @@ public final class Packer {
         if (next != null && next.slot() == slot) {
           block.add(checked(store.entries.read(readable.remove().position()), tile.hash(index)));
         } else {
+          awaitsOthers |= !store.lastResort.isBeyondHelp(slot - index);
           block.addHash(tile.hash(index), next == null ? tile.end() : next.position());
         }
       }

@@ -127,7 +127,7 @@ public final class WindowReader {
     return withTree(List.of(used), tree -> Frontier.of(used, tree));
   }
 
-  private List<PlacedEntry> held(int from, int to) {
+  List<PlacedEntry> held(int from, int to) {
     return from < to ? read(() -> slots.held(from, to)) : List.of();
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.archive.window;
 
+import org.tallyway.archive.store.SpareTail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,8 @@ public final class WindowStore implements Stored {
     }
   }
 
+  static final String ENTRIES = "entries";
+
   /** A recent file goes once all of it is packed. This is half a second at the highest load. */
   private static final long ENTRIES_FILE_BYTES = 32 << 20;
 
@@ -78,6 +81,11 @@ public final class WindowStore implements Stored {
 
   public final PackedWindows packed;
   public final LostEntries lost = new LostEntries(this);
+  public final LastResort lastResort = new LastResort(this);
+
+  /** The entries of the open window, without which it cannot be sealed. */
+  public final SpareTail spareEntries;
+
   final SegmentedFile entries;
   final SegmentedFile tiles;
   private final Table sealed;
@@ -89,10 +97,11 @@ public final class WindowStore implements Stored {
     entries =
         SegmentedFile.withGaps(
             directory,
-            "entries",
+            ENTRIES,
             ENTRIES_FILE_BYTES,
             mark.packed().entriesEnd(),
             mark.entriesSize());
+    spareEntries = new SpareTail(directory, entries);
     tiles =
         SegmentedFile.withGaps(
             directory, "tiles", TILES_FILE_BYTES, mark.packed().tilesEnd(), mark.tilesSize());
@@ -229,19 +238,16 @@ public final class WindowStore implements Stored {
     return new Mark(sealedWindows(), tilesAt, entriesEnd, entriesEnd, packed.added());
   }
 
-  /** The records that an archive must read to open at a mark, unless they are very many. */
+  /** The records that an archive must read to open at a mark, besides {@link #spareEntries}. */
   public List<Excerpt> neededToOpen(Mark mark) {
     long rowSpan = SegmentedFile.span(SealedWindow.BYTES);
     long rowsEnd = mark.sealedWindows() * rowSpan;
-    return Stream.of(
-            Excerpt.of(entries, mark.openAt(), mark.entriesSize()),
-            Excerpt.of(sealed.files().getFirst(), Math.max(0, rowsEnd - rowSpan), rowsEnd))
-        .flatMap(Optional::stream)
+    return Excerpt.of(sealed.files().getFirst(), Math.max(0, rowsEnd - rowSpan), rowsEnd).stream()
         .toList();
   }
 
   /**
-   * Reads those records.
+   * Reads those records and entries.
    *
    * @throws DamagedException if one is bad
    */

@@ -78,6 +78,7 @@ final class Mending {
   }
 
   void start() {
+    new EntrySearch(lane, helpers).start();
     helpers
         .rpc()
         .serve(

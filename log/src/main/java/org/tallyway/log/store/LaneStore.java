@@ -130,6 +130,7 @@ public final class LaneStore {
     index = GuardedIndex.open(indexPlace::open);
     openWindow = archive.openWindow();
     nextSlot = archive.nextSlot();
+    archive.lastResort().seekFirst();
     SavedMarker saved = SavedMarker.parse(archive.marker());
     ids = new StoredIds(index, idWorld, new IdsGuard(pipeline), nextSlot);
     var packed = new PackedHandlings(ids);

@@ -1,0 +1,95 @@
+package org.tallyway.archive.window;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.tallyway.archive.store.Excerpt;
+import org.tallyway.archive.store.Flaw;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.window.Windows;
+
+/**
+ * Decides which unreadable entries the packing may give up. A person must allow it, and a replica
+ * must first have sought them in every other copy. It names a tile of entries by its first slot.
+ * Any thread may use it.
+ */
+public final class LastResort {
+  private final WindowStore store;
+  private final NavigableSet<Long> wanted = new ConcurrentSkipListSet<>();
+  private final Set<Long> sought = ConcurrentHashMap.newKeySet();
+  private volatile long allowedBelow;
+  private volatile boolean hasOtherCopies;
+
+  LastResort(WindowStore store) {
+    this.store = store;
+  }
+
+  /** A person's leave, for the windows before this one. */
+  public void giveUpBelow(long window) {
+    allowedBelow = window;
+  }
+
+  /** From now on, nothing of a tile is given up until the owner says that it {@link #wasSought}. */
+  public void seekFirst() {
+    hasOtherCopies = true;
+  }
+
+  /** The next tile for which the packing waits. */
+  public Optional<Long> wanted() {
+    return wanted.stream().findFirst();
+  }
+
+  public void wasSought(long tile) {
+    sought.add(tile);
+    wanted.remove(tile);
+  }
+
+  /**
+   * Every entry of a tile that can be read here, packed or not. It is empty if the window is not
+   * sealed here yet.
+   */
+  public Optional<List<Excerpt>> lend(long tile) {
+    long window = Windows.windowOf(tile);
+    int first = Windows.indexOf(tile);
+    if (window >= store.sealedWindows()) {
+      return Optional.empty();
+    }
+    SealedWindow sealed = store.sealed(window);
+    if (!isPacked(window)) {
+      List<Excerpt> recent =
+          store.lost.readableIn(store.lost.leafTile(sealed, first / Tile.WIDTH), tile).stream()
+              .map(leaf -> excerpt(leaf.position(), store.entries.read(leaf.position())))
+              .toList();
+      // Files that were dropped meanwhile would pass for lost entries.
+      return Optional.of(recent).filter(_ -> !isPacked(window));
+    }
+    return Optional.of(
+        store.reader(window).held(first, Math.min(sealed.used(), first + Tile.WIDTH)).stream()
+            .map(entry -> excerpt(entry.position(), entry.stored().toRecord()))
+            .toList());
+  }
+
+  boolean isAllowedIn(long window) {
+    return window < allowedBelow;
+  }
+
+  /** Whether a tile's unreadable entries are nowhere else. If that is not known, it is wanted. */
+  boolean isBeyondHelp(long tile) {
+    if (!hasOtherCopies || sought.contains(tile)) {
+      return true;
+    }
+    wanted.add(tile);
+    return false;
+  }
+
+  private boolean isPacked(long window) {
+    return window < store.packed.saved().windows();
+  }
+
+  private static Excerpt excerpt(long position, byte[] record) {
+    return new Excerpt(new Flaw(WindowStore.ENTRIES, position), List.of(record));
+  }
+}

@@ -1,0 +1,154 @@
+package org.tallyway.log.recovery;
+
+import org.tallyway.log.state.Lane;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.tallyway.archive.store.Excerpt;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.archive.serve.HistoryApi;
+import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/**
+ * Takes all that each peer and watch has of a tile of entries, before the packing gives any of them
+ * up. Used on the replica's loop.
+ */
+final class EntrySearch {
+  private static final System.Logger LOG = System.getLogger(EntrySearch.class.getName());
+  private static final RpcMethod TILE = RpcMethod.of("log.tile", Role.LOG);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** The operator can remove a peer that stays silent, but not another party's watch. */
+  private static final long WATCH_PATIENCE_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private final Lane lane;
+  private final Helpers helpers;
+  private boolean busy;
+  private OptionalLong silentSinceNanos = OptionalLong.empty();
+
+  EntrySearch(Lane lane, Helpers helpers) {
+    this.lane = lane;
+    this.helpers = helpers;
+  }
+
+  void start() {
+    helpers.rpc().serve(TILE, helpers.loop(), this::lend);
+    helpers.loop().every(PERIOD, this::review);
+  }
+
+  private void review() {
+    if (!busy) {
+      store()
+          .ifPresent(
+              store -> store.archive().lastResort().wanted().ifPresent(tile -> seek(store, tile)));
+    }
+  }
+
+  private void seek(LaneStore store, long tile) {
+    busy = true;
+    var _ =
+        allAnswer(helpers.peers().get(), peer -> borrow(store, tile, peer))
+            .thenCompose(
+                peers ->
+                    allAnswer(helpers.watches().get(), watch -> refill(store, tile, watch))
+                        .thenAcceptAsync(
+                            watches -> conclude(store, tile, peers, watches), helpers.loop()));
+  }
+
+  private void conclude(LaneStore store, long tile, boolean peersAnswered, boolean watchesAnswered) {
+    busy = false;
+    long now = helpers.loop().nanoTime();
+    if (peersAnswered && watchesAnswered) {
+      silentSinceNanos = OptionalLong.empty();
+    } else if (silentSinceNanos.isEmpty()) {
+      silentSinceNanos = OptionalLong.of(now);
+      LOG.log(Level.WARNING, "No entry is given up while a peer or watch that may have it is silent");
+    }
+    if (peersAnswered
+        && (watchesAnswered || now - silentSinceNanos.orElse(now) >= WATCH_PATIENCE_NANOS)) {
+      store.archive().lastResort().wasSought(tile);
+      review();
+    }
+  }
+
+  private <T> CompletableFuture<Boolean> allAnswer(
+      List<T> sources, Function<T, CompletableFuture<Boolean>> ask) {
+    CompletableFuture<Boolean> all = completedFuture(true);
+    for (T source : sources) {
+      all =
+          all.thenComposeAsync(
+              before -> ask.apply(source).thenApply(answered -> before && answered),
+              helpers.loop());
+    }
+    return all;
+  }
+
+  private CompletableFuture<Boolean> borrow(LaneStore store, long tile, String name) {
+    var answer = new CompletableFuture<RpcResult>();
+    RpcPeer peer = helpers.rpc().connect(name, helpers.loop());
+    Wire question = out -> out.number(tile);
+    peer.call(TILE, question.toBytes(), TIMEOUT, answer::complete);
+    return answer.thenCompose(
+        result -> {
+          peer.close();
+          return result instanceof RpcResult.Reply(byte[] body)
+              ? helpers.read(store, () -> mend(store, body)).thenApply(Optional::isPresent)
+              : completedFuture(false);
+        });
+  }
+
+  private static boolean mend(LaneStore store, byte[] reply) {
+    Decoder.parse(reply, in -> in.list(Tile.WIDTH, Excerpt::decode))
+        .forEach(entry -> entry.mend(store.archive().history()));
+    return true;
+  }
+
+  private CompletableFuture<Boolean> refill(LaneStore store, long tile, HistoryApi watch) {
+    return watch
+        .records(lane.number(), tile)
+        .thenCompose(
+            records ->
+                records.isEmpty()
+                    ? completedFuture(false)
+                    : helpers
+                        .read(store, () -> store.archive().refill().take(tile, records.get()))
+                        .thenApply(Optional::isPresent));
+  }
+
+  private void lend(RpcRequest request) {
+    long tile = Decoder.parse(request.body(), Decoder::number);
+    var _ =
+        store()
+            .map(store -> helpers.read(store, () -> store.archive().lastResort().lend(tile)))
+            .orElseGet(() -> completedFuture(Optional.empty()))
+            .thenAccept(read -> answer(request, read.flatMap(entries -> entries)));
+  }
+
+  private static void answer(RpcRequest request, Optional<List<Excerpt>> entries) {
+    if (entries.isEmpty()) {
+      request.decline("this replica cannot read that window now");
+    } else {
+      Wire reply = out -> out.list(entries.get());
+      request.reply(reply.toBytes());
+    }
+  }
+
+  private Optional<LaneStore> store() {
+    return lane.machine().map(LaneMachine::store);
+  }
+}

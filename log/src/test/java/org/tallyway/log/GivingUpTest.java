@@ -1,0 +1,94 @@
+package org.tallyway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.tallyway.protocol.window.Windows;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.archive.Archive;
+
+/** A replica whose leave to give entries up is far too wide still packs all that anyone has. */
+class GivingUpTest {
+  private static final int IN_FIRST_ENTRY = 40;
+  private static final int IN_A_LATER_ENTRY = 1000;
+
+  private final Rig rig = new Rig(1, 1);
+
+  GivingUpTest() {
+    rig.clock.await(
+        rig.send(
+            rig.node(0), IntStream.range(0, 20).mapToObj(i -> Rig.decision("id-" + i)).toList()));
+    rig.run(10);
+    for (RigNode node : rig.nodes) {
+      node.persist();
+      node.objectTileBytes = 1;
+    }
+    rig.nodes.forEach(RigNode::crash);
+    rig.node(0).group.allowFlaws();
+    rig.nodes.forEach(RigNode::restart);
+    rig.node(0).lead();
+    rig.run(5);
+    rig.watch.lacksEntries = true;
+    rig.nodes.forEach(node -> archiveOf(node).giveUpEntriesBefore(Long.MAX_VALUE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itTakesFromAPeerWhatLiesBesideAnEntryThatAllHaveLost(boolean peersPackFirst) {
+    rig.nodes.forEach(node -> damage(node, IN_FIRST_ENTRY));
+    damage(rig.node(0), IN_A_LATER_ENTRY);
+
+    (peersPackFirst ? rig.nodes.reversed() : rig.nodes).forEach(this::pack);
+
+    assertPackedAlike();
+  }
+
+  @Test
+  void itWaitsForAPeerThatIsDown() {
+    damage(rig.node(0), IN_FIRST_ENTRY);
+    damage(rig.node(1), IN_FIRST_ENTRY);
+    rig.node(2).crash();
+
+    pack(rig.node(0));
+    assertThat(archiveOf(rig.node(0)).packed().added().objects()).isZero();
+
+    rig.node(2).restart();
+    rig.run(5);
+    rig.nodes.forEach(this::pack);
+    assertPackedAlike();
+  }
+
+  @Test
+  void itTakesFromAWatchWhatEveryReplicaHasLost() {
+    rig.watch.lacksEntries = false;
+    rig.nodes.forEach(node -> damage(node, IN_FIRST_ENTRY));
+
+    pack(rig.node(0));
+
+    Archive archive = archiveOf(rig.node(0));
+    long window = archive.packed().saved().windows() - 1;
+    assertThat(archive.entries(Windows.firstSlot(window), 20)).hasSize(20);
+  }
+
+  private void pack(RigNode node) {
+    for (int saves = 0; saves < 3; saves++) {
+      node.persist();
+      rig.run(2);
+    }
+  }
+
+  private void assertPackedAlike() {
+    assertThat(rig.nodes.stream().map(node -> archiveOf(node).packed().object(0)).distinct())
+        .hasSize(1);
+  }
+
+  private static void damage(RigNode node, int position) {
+    node.files.open("entries-0000000000000000.seg").damage(position);
+  }
+
+  private static Archive archiveOf(RigNode node) {
+    return node.core.lane().archive().orElseThrow();
+  }
+}

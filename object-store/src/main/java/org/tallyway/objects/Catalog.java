@@ -23,6 +23,15 @@ public interface Catalog {
    */
   Optional<ObjectId> at(long number);
 
+  /** Also empty if the list is closed, or damaged there. */
+  default Optional<ObjectId> ifReadable(long number) {
+    try {
+      return at(number);
+    } catch (RuntimeException unreadable) {
+      return Optional.empty();
+    }
+  }
+
   default List<ObjectId> all() {
     return LongStream.range(0, end()).mapToObj(this::at).flatMap(Optional::stream).toList();
   }

@@ -1,5 +1,7 @@
 package org.tallyway.objects;
 
+import java.util.function.Consumer;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -25,10 +27,14 @@ final class Independence {
 
   private final Places places;
   private final Map<StoreUrl, String> refusals = new ConcurrentHashMap<>();
+  private final Consumer<Places.Store> onLoss;
+  private final Set<String> seen = ConcurrentHashMap.newKeySet();
   private volatile boolean shown;
   private volatile boolean refuted;
 
-  Independence(Places places) {
+  /** {@code onLoss} is told of a store that had a label, and has it no more. */
+  Independence(Places places, Consumer<Places.Store> onLoss) {
+    this.onLoss = onLoss;
     this.places = places;
   }
 
@@ -87,12 +93,16 @@ final class Independence {
             read -> {
               if (read instanceof ObjectRead.Found) {
                 refusals.remove(store.url());
+                seen.add(store.url() + label);
               }
               return read instanceof ObjectRead.Found;
             });
   }
 
   private CompletableFuture<?> put(Places.Store store, String label) {
+    if (seen.remove(store.url() + label)) {
+      onLoss.accept(store);
+    }
     ObjectWriter file = places.world.local().create().write(label.getBytes(UTF_8));
     return store
         .put(idOf(label), file.path())

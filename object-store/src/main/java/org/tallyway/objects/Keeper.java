@@ -1,5 +1,6 @@
 package org.tallyway.objects;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -38,7 +39,7 @@ final class Keeper {
   private static final Duration IDLE = Duration.ofSeconds(1);
   private static final Duration MOST_BETWEEN_RETRIES = Duration.ofSeconds(16);
 
-  /** With this many failures in hand, the walks wait. */
+  /** Failures beyond this many are forgotten, and found again by another walk. */
   private static final int MAX_RETRIES = 1000;
 
   private record Walks(Walk newest, Walk placing, Walk revisiting, Walk verifying) {}
@@ -63,6 +64,11 @@ final class Keeper {
 
   private final AtomicInteger replacements = new AtomicInteger();
   private volatile int replacementsWalked = -1;
+
+  /** Whether every object must be placed again, once the placing that is under way has ended. */
+  private final AtomicBoolean owesWalk = new AtomicBoolean();
+
+  private volatile boolean walkingAgain;
 
   /** Guarded by this. */
   private final SequencedMap<ObjectId, Task> retries = new LinkedHashMap<>();
@@ -124,7 +130,29 @@ final class Keeper {
 
   /** The objects that have yet to be seen to, those that failed included. */
   long waiting() {
-    return failing() + walks.values().stream().mapToLong(each -> each.placing().remaining()).sum();
+    long ahead = walks.values().stream().mapToLong(each -> each.placing().remaining()).sum();
+    return Math.max(failing() + ahead, isInDoubt() ? 1 : 0);
+  }
+
+  /** A place that has lost one copy may have lost any, so none counts until it is seen again. */
+  void doubtAll() {
+    owesWalk.set(true);
+  }
+
+  boolean isInDoubt() {
+    return owesWalk.get() || walkingAgain;
+  }
+
+  /** Whether a sample of the objects that were placed is still there. */
+  CompletableFuture<Boolean> spotCheck(StoredObjects.World world) {
+    return new SpotCheck(
+            world, walks.values().stream().map(Walks::placing).toList(), this::isStillThere)
+        .start();
+  }
+
+  private CompletableFuture<Boolean> isStillThere(Walk.Stop stop) {
+    return attempt(stop, () -> duty.revisit(stop.id(), stop.isRecent()))
+        .thenApply(result -> result == Result.SOUND);
   }
 
   /** Whether it has tried every object since it started, and since a catalog was last replaced. */
@@ -142,6 +170,13 @@ final class Keeper {
         walks.values().stream().flatMap(each -> nextToPlace(each).stream()).toList();
     if (stops.isEmpty()) {
       replacementsWalked = replaced;
+      walkingAgain = owesWalk.get();
+      if (walkingAgain) {
+        owesWalk.set(false);
+        walks.values().forEach(each -> each.placing().repeat());
+        progress.save();
+        return completedFuture(Duration.ZERO);
+      }
     }
     return placeFirst(stops.iterator());
   }
@@ -162,7 +197,7 @@ final class Keeper {
       return completedFuture(IDLE);
     }
     Walk.Stop stop = stops.next();
-    return visit(stop, () -> duty.place(stop.id(), stop.isRecent()), false)
+    return visit(stop, () -> duty.place(stop.id(), stop.isRecent()), true)
         .thenCompose(passed -> passed ? completedFuture(Duration.ZERO) : placeFirst(stops));
   }
 
@@ -196,7 +231,7 @@ final class Keeper {
   }
 
   private CompletableFuture<Duration> revisit(Walk.Stop stop) {
-    return visit(stop, () -> duty.revisit(stop.id(), stop.isRecent()), wasPlaced(stop))
+    return visit(stop, () -> duty.revisit(stop.id(), stop.isRecent()), false)
         .thenApply(passed -> passed ? pace.revisit() : MOST_BETWEEN_RETRIES);
   }
 
@@ -207,7 +242,7 @@ final class Keeper {
     }
     Duration earned =
         pace.revisit().plusMillis(1000 * stop.id().size() / pace.verifiedBytesPerSecond());
-    return visit(stop, () -> duty.verify(stop.id()), wasPlaced(stop))
+    return visit(stop, () -> duty.verify(stop.id()), false)
         .thenApply(passed -> passed ? earned : MOST_BETWEEN_RETRIES);
   }
 
@@ -216,22 +251,34 @@ final class Keeper {
         && walks.values().stream().anyMatch(each -> each.placing().hasPassed(stop));
   }
 
-  /** Says, on a worker, whether the walk has moved on. */
+  /**
+   * Says, on a worker, whether the walk may go on without a pause.
+   *
+   * @param places whether a restart would take all that the walk has passed for placed
+   */
   private CompletableFuture<Boolean> visit(
-      Walk.Stop stop, Supplier<CompletableFuture<Result>> work, boolean mends) {
-    if (failing() >= MAX_RETRIES) {
-      return completedFuture(false);
-    }
-    var task = new Task(stop.id(), work, mends, stop::isStillListed);
+      Walk.Stop stop, Supplier<CompletableFuture<Result>> work, boolean places) {
+    return attempt(stop, work)
+        .thenApply(
+            result -> {
+              if (result == Result.BLOCKED) {
+                return false;
+              }
+              stop.walk().moveTo(stop.number() + 1, !places || (failing() == 0 && !owesWalk.get()));
+              return result != Result.FAILED || failing() < MAX_RETRIES;
+            });
+  }
+
+  private CompletableFuture<Result> attempt(
+      Walk.Stop stop, Supplier<CompletableFuture<Result>> work) {
+    var task = new Task(stop.id(), work, wasPlaced(stop), stop::isStillListed);
     return run(task)
         .thenApply(
             result -> {
-              boolean passed =
-                  result == Result.FAILED ? retryLater(task) : result != Result.BLOCKED;
-              if (passed) {
-                stop.walk().moveTo(stop.number() + 1, mends || failing() == 0);
+              if (result == Result.FAILED && !retryLater(task)) {
+                doubtAll();
               }
-              return passed;
+              return result;
             });
   }
 
@@ -241,6 +288,7 @@ final class Keeper {
         .thenApplyAsync(
             result -> {
               if (result == Result.CHANGED && task.mends() && mended.isPresent()) {
+                doubtAll();
                 mended.get().increment();
                 LOG.log(
                     System.Logger.Level.WARNING,

@@ -12,4 +12,8 @@ import java.util.Optional;
  */
 public record PlaceReport(String place, long lacking, long failing, Optional<String> failure) {
   public static final String LOCAL = "local";
+
+  PlaceReport lackingSome() {
+    return new PlaceReport(place, Math.max(1, lacking), failing, failure);
+  }
 }

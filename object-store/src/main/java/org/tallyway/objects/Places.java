@@ -27,9 +27,8 @@ final class Places {
       return remote.inTime(bucket.put(id, file), id.size(), Optional.of("no answer in time"));
     }
 
-    /** Whether the object is there to its last byte, at the cost of one small request. */
     CompletableFuture<ObjectRead<byte[]>> probe(ObjectId id) {
-      return remote.get(id, id.size() - 1, 1);
+      return remote.probe(id);
     }
   }
 
@@ -63,21 +62,48 @@ final class Places {
 
   /** The sources of an object, in the order in which to ask them. Call it on the loop. */
   List<Remote> sourcesOf(ObjectId id) {
-    Stream<Remote> others =
-        world.peers().stream()
-            .flatMap(holders -> holders.apply(id).stream())
-            .map(
-                peer ->
-                    peers.computeIfAbsent(
-                        peer.name(), _ -> new Remote(peer, world.loop(), PEER_PIECES_AHEAD)));
-    return Stream.of(stores.stream().map(Store::remote), others, former.stream().map(Store::remote))
+    return Stream.of(stores.stream().map(Store::remote), peersOf(id), former.stream().map(Store::remote))
         .flatMap(group -> group.sorted(Comparator.comparingLong(Remote::rank)))
         .toList();
   }
 
+  /** Call it, and read the stream, on the loop. */
+  Stream<Remote> peersOf(ObjectId id) {
+    return world.peers().stream()
+        .flatMap(holders -> holders.apply(id).stream())
+        .map(
+            peer ->
+                peers.computeIfAbsent(
+                    peer.name(), _ -> new Remote(peer, world.loop(), PEER_PIECES_AHEAD)));
+  }
+
+  CompletableFuture<Boolean> isInAStore(ObjectId id) {
+    return anyHolds(
+        stores.stream()
+            .map(store -> store.probe(id).thenApply(ObjectRead.Found.class::isInstance))
+            .toList());
+  }
+
+  /** True as soon as one answer is. */
+  static CompletableFuture<Boolean> anyHolds(List<CompletableFuture<Boolean>> answers) {
+    var first = new CompletableFuture<Boolean>();
+    answers.forEach(
+        answer ->
+            answer.thenAccept(
+                holds -> {
+                  if (holds) {
+                    first.complete(true);
+                  }
+                }));
+    return first.applyToEither(allOf(answers).thenApply(all -> all.contains(true)), any -> any);
+  }
+
   /** What each store of the plan answers. */
   <T> CompletableFuture<List<T>> askEachStore(Function<Store, CompletableFuture<T>> question) {
-    List<CompletableFuture<T>> answers = stores.stream().map(question).toList();
+    return allOf(stores.stream().map(question).toList());
+  }
+
+  static <T> CompletableFuture<List<T>> allOf(List<CompletableFuture<T>> answers) {
     return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
         .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
   }
@@ -92,7 +118,11 @@ final class Places {
   }
 
   CompletableFuture<ObjectRead<?>> verify(Store store, ObjectId id) {
-    return readWhole(store.remote(), id, _ -> {});
+    return verify(store.remote(), id);
+  }
+
+  CompletableFuture<ObjectRead<?>> verify(Remote source, ObjectId id) {
+    return readWhole(source, id, _ -> {});
   }
 
   /** An unfinished file that holds the first sound copy. The caller must close it. */

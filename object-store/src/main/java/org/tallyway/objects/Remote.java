@@ -65,6 +65,11 @@ final class Remote {
     return Duration.ofNanos(nanos).multipliedBy(1 + length / SHORT_READ_BYTES);
   }
 
+  /** Whether the object is there to its last byte, at the cost of one small request. */
+  CompletableFuture<ObjectRead<byte[]>> probe(ObjectId id) {
+    return get(id, id.size() - 1, 1);
+  }
+
   /** Any thread may call. It always completes, on the loop. */
   CompletableFuture<ObjectRead<byte[]>> get(ObjectId id, long offset, int length) {
     long start = loop.nanoTime();

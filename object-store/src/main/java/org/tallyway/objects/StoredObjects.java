@@ -1,5 +1,6 @@
 package org.tallyway.objects;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -61,6 +62,7 @@ public final class StoredObjects {
   private final Counter failedReads;
   private volatile Supplier<CompletableFuture<?>> planReview = () -> completedFuture(true);
   private volatile Places places;
+  private volatile CompletableFuture<Void> gathered = completedFuture(null);
   private volatile Optional<Upkeep> upkeep = Optional.empty();
 
   /** It reads at once, but does no upkeep until it is given a plan to {@link #follow}. */
@@ -284,6 +286,23 @@ public final class StoredObjects {
         .thenCompose(_ -> plan.equals(places) ? replace(id) : completedFuture(false));
   }
 
+  /**
+   * For a replica whose lists have just come from a peer. It completes once the folder has each
+   * listed object that no store holds and a peer can give, and is cancelled by the next call.
+   */
+  public synchronized CompletableFuture<Void> gather() {
+    gathered.cancel(false);
+    var gathering = new Gathering(world, catalogs.values(), () -> places, this::fetch);
+    gathered = gathering.done();
+    planReview.get().thenRun(gathering::start);
+    return gathered;
+  }
+
+  /** The {@link #report} after a fresh look at each place, which takes a few seconds at most. */
+  public CompletableFuture<List<PlaceReport>> check() {
+    return upkeep.map(Upkeep::check).orElseGet(() -> completedFuture(List.of()));
+  }
+
   /** The local folder and then each store; or nothing, before there is a plan. */
   public List<PlaceReport> report() {
     return upkeep.map(Upkeep::report).orElse(List.of());
@@ -299,7 +318,13 @@ public final class StoredObjects {
 
   /** What a person must put right. */
   public List<String> concerns() {
-    return upkeep.map(Upkeep::concerns).orElse(List.of());
+    List<String> concerns = new ArrayList<>(upkeep.map(Upkeep::concerns).orElse(List.of()));
+    if (!gathered.isDone()) {
+      concerns.add(
+          "It is fetching old history that only its peers may hold, and counts towards no quorum until it has that. "
+              + KEEP_OTHER_DISKS);
+    }
+    return concerns;
   }
 
   private void measure(String place) {

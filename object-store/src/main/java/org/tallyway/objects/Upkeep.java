@@ -1,5 +1,6 @@
 package org.tallyway.objects;
 
+import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -42,7 +43,7 @@ final class Upkeep {
     StoredObjects.World world = places.world;
     chores = new Chores(world.loop(), world.workers());
     progress = new Progress(world.local(), places.plan);
-    independence = new Independence(places);
+    independence = new Independence(places, this::doubt);
     local =
         add(
             "the local folder",
@@ -117,6 +118,31 @@ final class Upkeep {
         .forEach(kept -> kept.keeper().suspect(id, damaged));
   }
 
+  private void doubt(Places.Store store) {
+    stores.stream()
+        .filter(kept -> kept.store().equals(store))
+        .forEach(kept -> kept.keeper().doubtAll());
+  }
+
+  /** As {@link #report}, but a place lacks nothing only if it has also passed a spot check. */
+  CompletableFuture<List<PlaceReport>> check() {
+    return Places.allOf(
+            Stream.concat(Stream.of(local), stores.stream().map(Kept::keeper))
+                .map(
+                    keeper ->
+                        keeper.waiting() > 0
+                            ? completedFuture(false)
+                            : keeper.spotCheck(places.world))
+                .toList())
+        .thenApply(
+            passed -> {
+              List<PlaceReport> known = report();
+              return IntStream.range(0, known.size())
+                  .mapToObj(i -> passed.get(i) ? known.get(i) : known.get(i).lackingSome())
+                  .toList();
+            });
+  }
+
   List<PlaceReport> report() {
     var own =
         new PlaceReport(PlaceReport.LOCAL, local.waiting(), local.failing(), Optional.empty());
@@ -161,6 +187,13 @@ final class Upkeep {
                         ? "the node's own folder"
                         : "object store " + place.place(),
                     StoredObjects.KEEP_OTHER_DISKS));
+      }
+    }
+    for (Kept kept : stores) {
+      if (kept.keeper().isInDoubt()) {
+        concerns.add(
+            "Object store %s has lost objects. The node is checking all of them, and replacing what is missing."
+                .formatted(kept.number()));
       }
     }
     if (independence.isRefuted()) {

@@ -27,6 +27,7 @@ final class Walk {
   private volatile boolean begun;
   private volatile long position;
   private volatile long end;
+  private volatile long walkedBefore;
   private volatile boolean ended;
 
   Walk(String name, Catalog catalog, Progress progress) {
@@ -77,8 +78,23 @@ final class Walk {
     return peek();
   }
 
+  /** Goes back to the start. */
+  void repeat() {
+    walkedBefore = position;
+    moveTo(0, true);
+  }
+
+  long position() {
+    return position;
+  }
+
+  Optional<Stop> stopAt(long number) {
+    return catalog.ifReadable(number).map(id -> new Stop(this, number, id));
+  }
+
+  /** Whether it has ever been past that object. */
   boolean hasPassed(Stop stop) {
-    return catalog.equals(stop.walk().catalog) && position > stop.number();
+    return catalog.equals(stop.walk().catalog) && Math.max(position, walkedBefore) > stop.number();
   }
 
   /** How many objects lay ahead at the last look, or 1 before the first. Any thread. */

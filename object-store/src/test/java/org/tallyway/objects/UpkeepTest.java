@@ -149,6 +149,85 @@ class UpkeepTest {
   }
 
   @Test
+  void gatheringWaitsForRoomAndForPeersAndTakesOnlyWhatNoStoreHolds() {
+    add(2);
+    run(DROP);
+    listAtPeer(9);
+    a.set(Condition.FULL);
+    b.set(Condition.FULL);
+    peer.set(Condition.DOWN);
+
+    CompletableFuture<Void> gathered = objects.gather();
+    run(DROP);
+    assertThat(gathered).isNotDone();
+    peer.set(Condition.WELL);
+    hasRoom = false;
+    run(DROP);
+    assertThat(gathered).isNotDone();
+    hasRoom = true;
+    clock.await(gathered);
+
+    assertThat(ids).filteredOn(this::isLocal).isEqualTo(ids.subList(2, 11));
+  }
+
+  @Test
+  void gatheringWaitsNeitherForStoresNorForWhatIsLostOrDamagedForGood() {
+    a.set(Condition.DOWN);
+    b.set(Condition.DOWN);
+    listAtPeer(3);
+    peer.lose(ids.get(0).key());
+    peer.damage(ids.get(1).key(), 7);
+    objects.follow(DROP);
+
+    CompletableFuture<Void> gathered = objects.gather();
+    clock.runFor(Duration.ofSeconds(1));
+
+    assertThat(gathered).isCompleted();
+    assertThat(ids).filteredOn(this::isLocal).containsExactly(ids.get(2));
+  }
+
+  @Test
+  void aCheckFindsALossThatNoWalkHasMet() {
+    add(20);
+    run(DROP);
+    assertThat(clock.await(objects.check())).allMatch(place -> place.lacking() == 0);
+
+    a.lose(ids.get(11).key());
+
+    assertThat(clock.await(objects.check()).get(1).lacking()).isPositive();
+  }
+
+  @Test
+  void aStoreThatHasLostOneObjectCountsAsLackingUntilAllAreBack() {
+    add(60);
+    run(DROP);
+    ids.forEach(id -> a.lose(id.key()));
+
+    assertThat(clock.runUntil(() -> ids.stream().anyMatch(a::holdsSound), Duration.ofMinutes(2)))
+        .isTrue();
+    clock.runFor(Duration.ofMillis(100));
+
+    do {
+      assertThat(objects.report().get(1).lacking()).isPositive();
+      assertThat(objects.concerns()).singleElement().asString().contains("store 1 has lost");
+      clock.runFor(Duration.ofMillis(100));
+    } while (!ids.stream().allMatch(a::holdsSound));
+    run(DROP);
+    assertThat(objects.concerns()).isEmpty();
+  }
+
+  @Test
+  void moreUnreadableObjectsThanAreRememberedHideNoLaterLoss() {
+    add(1010);
+    ids.subList(0, 1005).forEach(id -> a.failReadsOf(id.key()));
+
+    run(KEEP);
+
+    assertThat(ids.subList(1005, 1010)).allMatch(a::holdsSound);
+    assertThat(objects.report().get(1).lacking()).isGreaterThanOrEqualTo(1000);
+  }
+
+  @Test
   void aWatchDropsNothingForAStoreOfTheLogs() {
     run(KEEP);
     role = Role.WATCH;

@@ -53,6 +53,15 @@ public interface StateMachine<R> extends AutoCloseable {
   CompletableFuture<Void> export(Path target);
 
   /**
+   * Fetches what belongs to the state and lies outside its directory, after that has been copied
+   * from a peer. Commands are applied meanwhile, but the replica neither serves nor counts towards
+   * a quorum. It is called at each opening until it has once completed.
+   */
+  default CompletableFuture<Void> fetchRest() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /**
    * Says that the machine is about to be closed without a persist. One that has been holding back a
    * persist or export must now let it end.
    */

@@ -91,7 +91,7 @@ abstract class MemberChangeCommand extends Subcommand {
         "Run the same command again to go on.");
   }
 
-  /** A replica votes before it has the old objects, so the one that leaves may have the last. */
+  /** The replica that leaves may have the last copy of an object that another still lacks. */
   private static Optional<Progress> awaitedObjects(Node leaving, List<Readiness> group) {
     if (group.stream().noneMatch(each -> each.node().equals(leaving) && each.reachable())) {
       return Optional.empty();

@@ -20,7 +20,7 @@ import org.tallyway.runtime.json.JsonValue;
 
 /** Asks the log's nodes about their object stores, and changes those. Calls block. */
 public final class LogStores {
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY = Duration.ofMillis(100);
 
   private final HttpClient http;

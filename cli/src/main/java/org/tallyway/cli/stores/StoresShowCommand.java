@@ -56,7 +56,7 @@ final class StoresShowCommand extends Subcommand {
         return node + "  gives no answer";
       }
       return version < newest || places.isEmpty()
-          ? node + "  has yet to learn of these stores"
+          ? node + "  is catching up, and cannot tell yet what it lacks"
           : node + "  " + places.stream().map(Place::text).collect(Collectors.joining(", "));
     }
   }

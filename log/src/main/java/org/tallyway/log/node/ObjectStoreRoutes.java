@@ -92,7 +92,7 @@ public final class ObjectStoreRoutes {
   private void confirm(Exchange exchange, StorePlan wanted) {
     follow();
     if (plan.equals(wanted) && lane.replica().leading()) {
-      show(exchange);
+      respond(exchange, objects.report());
     } else {
       exchange.respond(
           Problem.unavailable("The change is not confirmed. Send it again.").response());
@@ -103,7 +103,26 @@ public final class ObjectStoreRoutes {
     return new Problem(409, "outdated", "The stores have been changed since that version.");
   }
 
+  /** A replica that is behind has short lists, and would find that it lacks nothing. */
   private void show(Exchange exchange) {
+    follow();
+    if (!isCurrent()) {
+      respond(exchange, List.of());
+      return;
+    }
+    StorePlan checked = plan;
+    objects
+        .check()
+        .thenAcceptAsync(
+            places -> respond(exchange, isCurrent() && checked.equals(plan) ? places : List.of()),
+            replicaLoop);
+  }
+
+  private boolean isCurrent() {
+    return lane.replica().serving() && lane.replica().inTouch();
+  }
+
+  private void respond(Exchange exchange, List<PlaceReport> places) {
     exchange.respond(
         Response.json(
             json -> {
@@ -111,7 +130,7 @@ public final class ObjectStoreRoutes {
               writeChoice(json, plan);
               writeUrls(json, "former", plan.former());
               json.writeArrayFieldStart("places");
-              for (PlaceReport place : objects.report()) {
+              for (PlaceReport place : places) {
                 json.writeStartObject();
                 json.writeStringField("place", place.place());
                 json.writeNumberField("lacking", place.lacking());

@@ -427,6 +427,11 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   }
 
   @Override
+  public CompletableFuture<Void> fetchRest() {
+    return store.objects().gather();
+  }
+
+  @Override
   public CompletableFuture<Void> export(Path target) {
     return store.export(marker(), target);
   }

@@ -1,5 +1,6 @@
 package org.tallyway.log.store;
 
+import org.tallyway.objects.StoredObjects;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -83,6 +84,7 @@ public final class LaneStore {
       Executor index, Executor archive, Executor sealers, Executor fetchers, Executor rebuilder) {}
 
   private final Archive archive;
+  private final StoredObjects objects;
   private final Salvage.IndexPlace indexPlace;
   private final GuardedIndex index;
   private final Journalling journalling;
@@ -127,6 +129,7 @@ public final class LaneStore {
     fetchers = writers.fetchers();
     archive = openArchive.apply(pipeline.whileOpen(writers.sealers()));
     this.indexPlace = indexPlace;
+    objects = idWorld.objects();
     index = GuardedIndex.open(indexPlace::open);
     openWindow = archive.openWindow();
     nextSlot = archive.nextSlot();
@@ -285,6 +288,10 @@ public final class LaneStore {
         var export = new IndexExport(files)) {
       new Scrubber(Stored.filesOf(List.of(journal, export))).check(Long.MAX_VALUE);
     }
+  }
+
+  public StoredObjects objects() {
+    return objects;
   }
 
   public Archive archive() {

@@ -194,6 +194,6 @@ final class Follower {
             acknowledged,
             restartRollCall.boot(),
             restartRollCall.admitted(),
-            applier.whole()));
+            applier.complete()));
   }
 }

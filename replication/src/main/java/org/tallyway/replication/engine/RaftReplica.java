@@ -110,7 +110,7 @@ public final class RaftReplica<R> implements Replica<R> {
             world,
             links,
             restartRollCall,
-            () -> applier.whole() && !stopping,
+            () -> applier.complete() && !stopping,
             this::settle);
     mending = new Mending(seat, log, voter, restartRollCall, links);
     follower = new Follower(log, voter, restartRollCall, applier, links);
@@ -491,7 +491,8 @@ public final class RaftReplica<R> implements Replica<R> {
       log.trimDisk(repair.copying() && applier.whole() ? 0 : applier.persisted(), heldByAll());
       if (applier.whole()) {
         log.notePersisted(applier.persisted());
-      } else {
+      }
+      if (!applier.complete()) {
         handOver();
       }
       repair.startIfDue(log.outline(), voter.leader());

@@ -39,7 +39,7 @@ final class Readiness {
   boolean update() {
     ready =
         restartRollCall.caughtUp()
-            && applier.whole()
+            && applier.complete()
             && !comparison.isOwed()
             && log.outline().members().contains(self)
             && (ready || (termHasCommitted() && backlog() <= 0));
@@ -71,6 +71,9 @@ final class Readiness {
     }
     if (!applier.whole()) {
       return self + " is copying the state of a peer.";
+    }
+    if (!applier.complete()) {
+      return self + " is fetching history that only its peers may hold, and needs room for it.";
     }
     if (termHasCommitted() && comparison.isOwed()) {
       return comparison.dispute().orElse(self + " is comparing its state with those of its peers.");

@@ -1,5 +1,6 @@
 package org.tallyway.replication.machine;
 
+import java.util.concurrent.Future;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -57,6 +58,7 @@ public final class Applier<R> {
   private boolean damaged;
   private Optional<String> flaw = Optional.empty();
   private boolean proven;
+  private boolean lacksRest;
   private long openings;
   private LongConsumer onCompare = _ -> {};
   private boolean frozen;
@@ -104,9 +106,41 @@ public final class Applier<R> {
       machine = factory.open(directories.live());
       applied = machine.appliedIndex();
       persisted = 0;
+      lacksRest = directories.lacksRest();
+      if (lacksRest) {
+        fetchRest(machine);
+      }
     } catch (RuntimeException e) {
       failed("open", e);
     }
+  }
+
+  private void fetchRest(StateMachine<R> opened) {
+    CompletableFuture<Void> fetch = opened.fetchRest();
+    if (fetch.state() == Future.State.SUCCESS) {
+      restFetched();
+    } else {
+      var _ =
+          fetch.whenComplete(
+              (_, failure) -> world.loop().execute(() -> fetchEnded(opened, failure)));
+    }
+  }
+
+  private void fetchEnded(StateMachine<R> opened, @Nullable Throwable failure) {
+    if (!opened.equals(machine) || damaged) {
+      return;
+    }
+    if (failure == null) {
+      restFetched();
+    } else {
+      failed("fetch the rest of", failure);
+    }
+    changed.run();
+  }
+
+  private void restFetched() {
+    FileWork.orHalt("mark the state as complete", directories::noteRestFetched);
+    lacksRest = false;
   }
 
   /** Opens the machine that the node's last life left, which only the log can vouch for. */
@@ -154,6 +188,11 @@ public final class Applier<R> {
   /** Empty while it is being opened or replaced. */
   public Optional<StateMachine<R>> machine() {
     return Optional.ofNullable(machine);
+  }
+
+  /** Whether it is whole, and also has what {@link StateMachine#fetchRest} brings. */
+  public boolean complete() {
+    return whole() && !lacksRest;
   }
 
   /** The index through which the log is in the machine. */

@@ -12,6 +12,7 @@ import org.tallyway.runtime.store.FileTrees;
 public record StateDirectories(Path dataDir) {
   private static final String DISOWNED = "OF_UNKNOWN_HISTORY";
   private static final String PROVEN = "OF_THIS_HISTORY";
+  private static final String LACKS_REST = "LACKS_THE_REST";
 
   public Path live() {
     return dataDir.resolve("state");
@@ -54,6 +55,16 @@ public record StateDirectories(Path dataDir) {
     return Files.exists(live().resolve(PROVEN));
   }
 
+  /** Whether the live files are a peer's, and what lies outside them has yet to be fetched. */
+  boolean lacksRest() {
+    return Files.exists(live().resolve(LACKS_REST));
+  }
+
+  /** A note that a crash brings back only costs another look. */
+  void noteRestFetched() throws IOException {
+    Files.deleteIfExists(live().resolve(LACKS_REST));
+  }
+
   boolean isDisowned() {
     return Files.exists(live().resolve(DISOWNED));
   }
@@ -68,6 +79,8 @@ public record StateDirectories(Path dataDir) {
 
   /** Puts the incoming files in place. A crash between the renames leaves no state, never a mix. */
   public void swap(Disk disk) throws IOException {
+    Files.write(incoming().resolve(LACKS_REST), new byte[0]);
+    disk.syncDirectory(incoming());
     FileTrees.delete(discarded());
     Files.move(live(), discarded(), StandardCopyOption.ATOMIC_MOVE);
     Files.move(incoming(), live(), StandardCopyOption.ATOMIC_MOVE);

@@ -1,5 +1,6 @@
 package org.tallyway.replication.engine;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +72,34 @@ class LostDiskTest {
     rig.heal();
     assertThat(rig.life(holder).metric("commit_index")).isLessThan(away.metric("commit_index"));
     rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void anEmptiedNodeCountsOnlyOnceItHasWhatLiesOutsideItsStateEvenIfItRestarts() {
+    Rig rig = Rig.running(3, 3);
+    rig.commit(50);
+    String name = rig.followers().getFirst();
+    String other = rig.followers().getLast();
+    rig.kill(name);
+    rig.wipe(name);
+    rig.rest = new CompletableFuture<>();
+
+    Life first = rig.start(name);
+    rig.clock.runFor(Duration.ofSeconds(5));
+    assertThat(first.metric("copies_total")).isOne();
+    assertThat(first.replica.serving()).isFalse();
+    rig.killProcess(name);
+    Life second = rig.start(name);
+    rig.clock.runFor(Duration.ofSeconds(5));
+    rig.killProcess(other);
+    var outcome = rig.submit(rig.awaitLeader());
+    rig.clock.runFor(Duration.ofSeconds(5));
+    assertThat(second.replica.serving()).isFalse();
+    assertThat(rig.clock.await(outcome)).isNotInstanceOf(Outcome.Applied.class);
+
+    rig.rest.complete(null);
+    rig.commit(5);
+    assertThat(second.replica.serving()).isTrue();
   }
 
   @Test

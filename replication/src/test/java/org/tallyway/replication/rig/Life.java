@@ -1,5 +1,6 @@
 package org.tallyway.replication.rig;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -47,7 +48,8 @@ public final class Life implements Replica.Listener {
       Tuning tuning,
       RosterRegister register,
       RandomGenerator random,
-      BiConsumer<Long, Long> witness) {
+      BiConsumer<Long, Long> witness,
+      CompletableFuture<Void> rest) {
     name = seat.name();
     this.loop = loop;
     this.rpc = rpc;
@@ -77,6 +79,7 @@ public final class Life implements Replica.Listener {
             .open(
                 directory -> {
                   tape = new Tape(directory, flusher, witness);
+                  tape.rest = rest;
                   return tape;
                 },
                 this);

@@ -65,6 +65,9 @@ public final class Rig {
   /** Whether the board answers, and takes the group's changes of members. */
   public boolean boardRuns = true;
 
+  /** What a node that starts from now on waits for, once it has copied a peer. */
+  public CompletableFuture<Void> rest = CompletableFuture.completedFuture(null);
+
   private final RosterRegister register = RosterRegister.inMemory();
   private final Map<Long, Long> applied = new HashMap<>();
   private final Path root = Worlds.memoryDirectory();
@@ -126,7 +129,8 @@ public final class Rig {
         tunings.get(),
         new Board(),
         random,
-        this::witness);
+        this::witness,
+        rest);
   }
 
   /** Ends a node's process, and its machine's memory with it. */

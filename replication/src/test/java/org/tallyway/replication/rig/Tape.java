@@ -28,6 +28,8 @@ public final class Tape implements StateMachine<Long> {
   /** What each number's command waits for before it is applied. */
   public LongFunction<CompletableFuture<?>> reads = _ -> CompletableFuture.completedFuture(null);
 
+  CompletableFuture<Void> rest = CompletableFuture.completedFuture(null);
+
   private final Path directory;
   private final Executor background;
   private final BiConsumer<Long, Long> witness;
@@ -115,6 +117,11 @@ public final class Tape implements StateMachine<Long> {
                   }
                 }),
         background);
+  }
+
+  @Override
+  public CompletableFuture<Void> fetchRest() {
+    return rest;
   }
 
   @Override

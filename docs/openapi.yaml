@@ -310,6 +310,7 @@ paths:
       operationId: getObjectStores
       tags: [log]
       summary: The log's object stores, and what each lacks as far as this node knows
+      description: The node first looks for a sample of the objects, for up to 4 s. `places` is empty while it is catching up or hears no leader.
       security: [log: []]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ObjectStores"}}}}

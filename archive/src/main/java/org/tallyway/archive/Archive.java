@@ -1,6 +1,5 @@
 package org.tallyway.archive;
 
-import org.tallyway.archive.window.LastResort;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +29,7 @@ import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.window.EntryRefill;
+import org.tallyway.archive.window.LastResort;
 import org.tallyway.archive.window.Misnumbered;
 import org.tallyway.archive.window.MisnumberedIndex;
 import org.tallyway.archive.window.OrdinalIndex;

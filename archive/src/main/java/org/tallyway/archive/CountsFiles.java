@@ -1,8 +1,8 @@
 package org.tallyway.archive;
 
-import org.tallyway.archive.counts.Links;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.CountsMark;
+import org.tallyway.archive.counts.Links;
 import org.tallyway.archive.counts.OldJournal;
 import org.tallyway.archive.counts.UndoLog;
 import org.tallyway.archive.window.WindowStore;
@@ -57,12 +57,7 @@ final class CountsFiles {
       case CountsMark.Journal journal -> {
         var counts =
             new CountsMap(
-                files,
-                CountsMark.EMPTY,
-                CountsTree.EMPTY_ROOT,
-                sealed,
-                undo,
-                new LinksOf(windows));
+                files, CountsMark.EMPTY, CountsTree.EMPTY_ROOT, sealed, undo, new LinksOf(windows));
         try {
           OldJournal.copy(
               directory, journal, counts, Runtime.getRuntime().maxMemory() / HEAP_SHARES);

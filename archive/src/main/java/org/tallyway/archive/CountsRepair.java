@@ -166,7 +166,8 @@ public final class CountsRepair {
       return CompletableFuture.completedFuture(false);
     }
     // The index needs every entry, and the lane needs only the counts.
-    boolean fillsIndex = owesIndex && !((lacksCounts() || owesLinkSums) && windows.lost.areGivenUp());
+    boolean fillsIndex =
+        owesIndex && !((lacksCounts() || owesLinkSums) && windows.lost.areGivenUp());
     Recount earlier = recount;
     if (earlier != null && isUseless(earlier, fillsIndex)) {
       close();

@@ -1,8 +1,5 @@
 package org.tallyway.archive;
 
-import org.tallyway.testkit.MemoryFolders;
-import org.tallyway.objects.LocalFolder;
-import org.tallyway.objects.StoredObjects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.archive.TestLane.tag;
@@ -25,6 +22,8 @@ import org.tallyway.archive.counts.UndoLog;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.window.StoredLeaf;
 import org.tallyway.archive.window.WindowStore;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Entry;
@@ -36,6 +35,7 @@ import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.testkit.MemoryAppendFile;
 import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryFolders;
 import org.tallyway.testkit.MemoryKeyValue;
 
 /** An archive as release 0.2.1 left it, with its counts in a journal. */

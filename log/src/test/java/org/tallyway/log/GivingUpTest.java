@@ -2,12 +2,12 @@ package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.tallyway.protocol.window.Windows;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.Archive;
+import org.tallyway.protocol.window.Windows;
 
 /** A replica whose leave to give entries up is far too wide still packs all that anyone has. */
 class GivingUpTest {

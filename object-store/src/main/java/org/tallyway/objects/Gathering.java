@@ -1,7 +1,5 @@
 package org.tallyway.objects;
 
-import org.tallyway.runtime.store.ObjectRead;
-import org.tallyway.runtime.store.ObjectId;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -16,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ObjectRead;
 
 /**
  * One pass through lists that came from a peer. It ends when each object is in the node's folder or

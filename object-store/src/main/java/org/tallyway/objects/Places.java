@@ -62,7 +62,8 @@ final class Places {
 
   /** The sources of an object, in the order in which to ask them. Call it on the loop. */
   List<Remote> sourcesOf(ObjectId id) {
-    return Stream.of(stores.stream().map(Store::remote), peersOf(id), former.stream().map(Store::remote))
+    return Stream.of(
+            stores.stream().map(Store::remote), peersOf(id), former.stream().map(Store::remote))
         .flatMap(group -> group.sorted(Comparator.comparingLong(Remote::rank)))
         .toList();
   }

@@ -1,6 +1,5 @@
 package org.tallyway.objects;
 
-import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Counter;

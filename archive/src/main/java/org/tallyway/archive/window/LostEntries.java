@@ -101,8 +101,7 @@ public final class LostEntries {
 
   /** A bad record's length is not known, so the next sound one is searched for. */
   List<StoredLeaf> readableIn(LeafTile tile, long firstSlot) {
-    if (tile.end() > tile.start()
-        && store.entries.isInOneGap(tile.start(), tile.end() - 1)) {
+    if (tile.end() > tile.start() && store.entries.isInOneGap(tile.start(), tile.end() - 1)) {
       return List.of();
     }
     var leaves = new ArrayList<StoredLeaf>();

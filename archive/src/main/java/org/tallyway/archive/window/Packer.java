@@ -90,7 +90,9 @@ public final class Packer {
 
   /** False while it would only meet a flaw that is known. */
   public boolean mayGoOn() {
-    return !store.hasRecentFlaws() || (store.lastResort.isAllowedIn(store.packed.added().windows()) && store.lastResort.wanted().isEmpty());
+    return !store.hasRecentFlaws()
+        || (store.lastResort.isAllowedIn(store.packed.added().windows())
+            && store.lastResort.wanted().isEmpty());
   }
 
   /** Where the object that begins at a window ends, if every window has so many entries. */

@@ -1,6 +1,5 @@
 package org.tallyway.archive.window;
 
-import org.tallyway.archive.store.SpareTail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.tallyway.archive.pack.PackedWindows;
 import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.store.Excerpt;
 import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.store.SpareTail;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.store.Table;
 import org.tallyway.archive.tree.Tile;
@@ -96,11 +96,7 @@ public final class WindowStore implements Stored {
     packed = new PackedWindows(directory, mark.packed(), window -> sealed(window).root());
     entries =
         SegmentedFile.withGaps(
-            directory,
-            ENTRIES,
-            ENTRIES_FILE_BYTES,
-            mark.packed().entriesEnd(),
-            mark.entriesSize());
+            directory, ENTRIES, ENTRIES_FILE_BYTES, mark.packed().entriesEnd(), mark.entriesSize());
     spareEntries = new SpareTail(directory, entries);
     tiles =
         SegmentedFile.withGaps(

@@ -1,6 +1,5 @@
 package org.tallyway.log.recovery;
 
-import org.tallyway.log.state.Lane;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.lang.System.Logger.Level;
@@ -10,9 +9,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.archive.store.Excerpt;
 import org.tallyway.archive.tree.Tile;
-import org.tallyway.archive.serve.HistoryApi;
+import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.wire.Decoder;
@@ -70,14 +70,16 @@ final class EntrySearch {
                             watches -> conclude(store, tile, peers, watches), helpers.loop()));
   }
 
-  private void conclude(LaneStore store, long tile, boolean peersAnswered, boolean watchesAnswered) {
+  private void conclude(
+      LaneStore store, long tile, boolean peersAnswered, boolean watchesAnswered) {
     busy = false;
     long now = helpers.loop().nanoTime();
     if (peersAnswered && watchesAnswered) {
       silentSinceNanos = OptionalLong.empty();
     } else if (silentSinceNanos.isEmpty()) {
       silentSinceNanos = OptionalLong.of(now);
-      LOG.log(Level.WARNING, "No entry is given up while a peer or watch that may have it is silent");
+      LOG.log(
+          Level.WARNING, "No entry is given up while a peer or watch that may have it is silent");
     }
     if (peersAnswered
         && (watchesAnswered || now - silentSinceNanos.orElse(now) >= WATCH_PATIENCE_NANOS)) {

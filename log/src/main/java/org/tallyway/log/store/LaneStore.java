@@ -1,6 +1,5 @@
 package org.tallyway.log.store;
 
-import org.tallyway.objects.StoredObjects;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +36,7 @@ import org.tallyway.log.journal.Event;
 import org.tallyway.log.journal.IndexExport;
 import org.tallyway.log.journal.IndexMark;
 import org.tallyway.log.journal.Journal;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.crypto.Hash;

@@ -96,8 +96,10 @@ public interface LedgerApi extends OutcomeReader {
 
   /**
    * Renumbers a held attempt as {@link AttemptNumber#shared}, and says whether it is now held so.
+   *
+   * @param forLog whether the log sent the receipt, so that a parked slot is not shared
    */
-  void share(HeldAttempt held, Consumer<Boolean> done);
+  void share(HeldAttempt held, boolean forLog, Consumer<Boolean> done);
 
   /** Records a sender's word, and gives some of the overdue attempts that it has not disowned. */
   void disown(int shard, Disowning word, Consumer<Optional<List<HeldAttempt>>> done);

@@ -249,11 +249,10 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
-  public void share(HeldAttempt held, Consumer<Boolean> done) {
+  public void share(HeldAttempt held, boolean forLog, Consumer<Boolean> done) {
     call(
         shardOf(held.slot()),
-        LedgerMethods.SHARE,
-        LedgerWire.ATTEMPT.encode(held),
+        LedgerMethods.SHARE, Sharing.FORMAT.encode(new Sharing(held, forLog)),
         LedgerWire.YES_OR_NO,
         reply -> done.accept(reply.orElse(false)));
   }

@@ -1,5 +1,6 @@
 package org.tallyway.ledger;
 
+import org.tallyway.ledgerapi.Sharing;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -174,7 +175,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
                 earmark(Decoder.parse(body, in -> in.list(LedgerWire.MAX_ITEMS, Earmark::decode)));
             case ORPHAN_EARMARKS -> done(_ -> earmarking.orphanAll(), LedgerWire.DONE.decode(body));
             case WITHDRAW -> done(earmarking::withdraw, LedgerWire.SLOTS.decode(body));
-            case SHARE -> share(spending::share, LedgerWire.ATTEMPT.decode(body));
+            case SHARE -> share(spending::share, Sharing.FORMAT.decode(body));
             case SHARE_DESPITE_BAR ->
                 share(spending::shareDespiteBar, LedgerWire.ATTEMPT.decode(body));
             case DEPART -> depart(LedgerWire.DEPARTURES.decode(body));
@@ -234,7 +235,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     store.resume(order);
   }
 
-  private Supplier<byte[]> share(Predicate<HeldAttempt> rule, HeldAttempt held) {
+  private <T> Supplier<byte[]> share(Predicate<T> rule, T held) {
     InvalidException.require(!store.history().isRolledBack(), "the shard was rolled back");
     return () -> LedgerWire.YES_OR_NO.encode(rule.test(held));
   }

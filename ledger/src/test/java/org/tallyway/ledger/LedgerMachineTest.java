@@ -1,5 +1,6 @@
 package org.tallyway.ledger;
 
+import org.tallyway.ledgerapi.Sharing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -99,6 +100,30 @@ class LedgerMachineTest {
     apply(Command.Type.UNPARK, slots);
     persistAndReopen();
     assertThat(present(forLog)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aCancellationThatMeetsAHeldClaimStopsTheLogsResendAndItsNextClaim() {
+    byte[] resend = Sharing.FORMAT.encode(new Sharing(new HeldAttempt(new SlotId(0, 5), 2), true));
+    present(new Presentation.Claim("bank-0", 2, "", true));
+    assertThat(present(new Presentation.Cancel())).isInstanceOf(SlotState.Held.class);
+    persistAndReopen();
+
+    assertThat(apply(Command.Type.SHARE, resend).map(LedgerWire.YES_OR_NO::decode))
+        .contains(false);
+    settle(5, 2, Ending.RELEASED);
+    assertThat(present(new Presentation.Claim("bank-0", 4, "", true)))
+        .isEqualTo(new SlotState.Parked());
+  }
+
+  @Test
+  void anEarlierReleasesCancellationOfAHeldClaimStillChangesNothing() {
+    byte[] resend = Sharing.FORMAT.encode(new Sharing(new HeldAttempt(new SlotId(0, 5), 2), true));
+    present(new Presentation.Claim("bank-0", 2, "", true));
+    present(new Presentation.Cancel(false));
+
+    assertThat(apply(Command.Type.SHARE, resend).map(LedgerWire.YES_OR_NO::decode))
+        .contains(true);
   }
 
   @Test

@@ -130,7 +130,7 @@ abstract class WitnessedShard {
 
   boolean share(long slot, long attempt) {
     var shared = new CompletableFuture<Boolean>();
-    gateway.share(new HeldAttempt(slot(slot), attempt), shared::complete);
+    gateway.share(new HeldAttempt(slot(slot), attempt), false, shared::complete);
     return clock.await(shared);
   }
 

@@ -37,8 +37,16 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
     }
   }
 
-  /** To spend the receipt without paying it. */
-  public record Cancel() implements Intent {}
+  /**
+   * To spend the receipt without paying it.
+   *
+   * @param parks whether a slot that cannot be spent yet is parked. Up to release 0.3.0, none was.
+   */
+  public record Cancel(boolean parks) implements Intent {
+    public Cancel() {
+      this(true);
+    }
+  }
 
   /**
    * To spend a hold or claw-back whose bank carries only payments.
@@ -53,10 +61,13 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
   /** Written by releases up to 0.2.1 only. */
   private static final int BARE_CLAIM = 0;
 
-  private static final int CANCEL = 1;
+  /** Written by releases up to 0.3.0 only. */
+ private static final int BARE_CANCEL = 1;
+
   private static final int ASK = 2;
   private static final int CLAIM = 3;
   private static final int RECORD_ONLY = 4;
+ private static final int CANCEL = 5;
 
   @Override
   public void encode(Encoder out) {
@@ -64,7 +75,7 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
     switch (intent) {
       case Claim claim ->
           out.u8(CLAIM).text(claim.bank).i64(claim.attempt).text(claim.sender).bool(claim.forLog);
-      case Cancel _ -> out.u8(CANCEL);
+      case Cancel(boolean parks) -> out.u8(parks ? CANCEL : BARE_CANCEL);
       case Ask _ -> out.u8(ASK);
       case RecordOnly(String bank, boolean forLog) -> out.u8(RECORD_ONLY).text(bank).bool(forLog);
     }
@@ -83,7 +94,8 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
                   in.i64(),
                   in.text(OpenClaim.MAX_SENDER_BYTES),
                   in.bool());
-          case CANCEL -> new Cancel();
+          case BARE_CANCEL -> new Cancel(false);
+case CANCEL -> new Cancel();
           case ASK -> new Ask();
           case RECORD_ONLY -> new RecordOnly(in.text(Genesis.MAX_NAME_BYTES), in.bool());
           default -> throw new InvalidException("unknown intent");

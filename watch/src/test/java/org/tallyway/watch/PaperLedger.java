@@ -209,7 +209,7 @@ final class PaperLedger implements LedgerApi {
   }
 
   @Override
-  public void share(HeldAttempt held, Consumer<Boolean> done) {
+  public void share(HeldAttempt held, boolean forLog, Consumer<Boolean> done) {
     throw new UnsupportedOperationException();
   }
 

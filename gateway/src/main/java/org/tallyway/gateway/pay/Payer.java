@@ -478,7 +478,7 @@ final class Payer {
     world
         .ledger()
         .share(
-            new HeldAttempt(payment.slot, held.attempt()),
+            new HeldAttempt(payment.slot, held.attempt()), payment.forLog,
             shared -> {
               if (shared) {
                 bank.resend(

@@ -1,5 +1,8 @@
 package org.tallyway.ledger.rules;
 
+import org.tallyway.ledgerapi.Sharing;
+import java.util.EnumSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -34,6 +37,7 @@ import org.tallyway.spend.SlotState;
 public final class Spending {
   private static final SlotState GRANTED = new SlotState.Granted();
   private static final SlotState OPEN = new SlotState.Open();
+ private static final Set<Verdict> UNDECIDED = EnumSet.of(Verdict.IN_HAND, Verdict.OWN_ORPHAN, Verdict.UNKNOWABLE);
 
   private final ClaimStore store;
   private final LongSupplier nanoTime;
@@ -131,11 +135,14 @@ public final class Spending {
       }
       case Presentation.Ask _ -> LedgerRule.ask(slot, presented.leaf(), presented.seal());
       case Presentation.RecordOnly _ -> LedgerRule.record(slot, presented.leaf(), presented.seal());
-      case Presentation.Cancel _ -> {
-        ClaimState before = slot.state();
+      case Presentation.Cancel(boolean parks) -> {
+ClaimState before = slot.state();
         Verdict verdict = LedgerRule.cancel(slot, presented.leaf(), presented.seal());
         if (slot.state() == ClaimState.CANCELLED && before != ClaimState.CANCELLED) {
           refusals.ended(slot.id());
+        }
+        if (parks && UNDECIDED.contains(verdict)) {
+          store.parked().set(slot.id(), true);
         }
         yield verdict;
       }
@@ -260,8 +267,9 @@ public final class Spending {
   }
 
   /** Lets any gateway send a held attempt, and says whether that is now so. */
-  public boolean share(HeldAttempt asked) {
-    return !store.freezes().stop(store.bankOf(asked.slot()))
+  public boolean share(Sharing wish) {
+HeldAttempt asked = wish.held();
+return !(wish.forLog() && store.parked().has(asked.slot())) && !store.freezes().stop(store.bankOf(asked.slot()))
         && LedgerRule.share(at(asked.slot()), asked.attempt());
   }
 

@@ -252,7 +252,8 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   public void share(HeldAttempt held, boolean forLog, Consumer<Boolean> done) {
     call(
         shardOf(held.slot()),
-        LedgerMethods.SHARE, Sharing.FORMAT.encode(new Sharing(held, forLog)),
+        LedgerMethods.SHARE,
+        Sharing.FORMAT.encode(new Sharing(held, forLog)),
         LedgerWire.YES_OR_NO,
         reply -> done.accept(reply.orElse(false)));
   }

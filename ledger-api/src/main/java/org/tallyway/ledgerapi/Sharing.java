@@ -1,6 +1,5 @@
 package org.tallyway.ledgerapi;
 
-import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;

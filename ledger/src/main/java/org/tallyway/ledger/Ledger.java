@@ -652,7 +652,7 @@ public final class Ledger implements AutoCloseable {
                 request,
                 LedgerWire.OUTCOME_QUERIES,
                 answer,
-                (state, queries) -> state.reporting().outcomes(queries)));
+                (state, queries) -> state.reporting().outcomes(queries, startedAt())));
   }
 
   private void pending(RpcRequest request) {
@@ -881,7 +881,7 @@ public final class Ledger implements AutoCloseable {
    */
   private void doubtsOnceAgesTell(RpcRequest request) {
     long now = world.loop().nanoTime();
-    long since = Objects.requireNonNullElse(firstServedAt, now);
+    long since = startedAt();
     Duration rest = Duration.ofMillis(OpenClaim.GRACE_MILLIS).minusNanos(now - since);
     if (rest.isPositive()
         && requireNonNull(machine).openClaims().holdsAnyFrom(since)
@@ -890,6 +890,10 @@ public final class Ledger implements AutoCloseable {
     } else {
       doubts(request);
     }
+  }
+
+  private long startedAt() {
+    return Objects.requireNonNullElse(firstServedAt, world.loop().nanoTime());
   }
 
   private static boolean isAPersons(RpcRequest doubts) {

@@ -1,6 +1,5 @@
 package org.tallyway.ledger;
 
-import org.tallyway.ledgerapi.Sharing;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +27,6 @@ import org.tallyway.ledger.store.StoreScrub;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.Grounds;
-import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
@@ -37,6 +35,7 @@ import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardFreezes;
+import org.tallyway.ledgerapi.Sharing;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;

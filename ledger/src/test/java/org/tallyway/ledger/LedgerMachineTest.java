@@ -1,6 +1,5 @@
 package org.tallyway.ledger;
 
-import org.tallyway.ledgerapi.Sharing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.control.Freeze;
 import org.tallyway.ledger.store.Origin;
@@ -33,6 +33,7 @@ import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardFacts;
 import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.ShardFreezes.Lack;
+import org.tallyway.ledgerapi.Sharing;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -109,8 +110,7 @@ class LedgerMachineTest {
     assertThat(present(new Presentation.Cancel())).isInstanceOf(SlotState.Held.class);
     persistAndReopen();
 
-    assertThat(apply(Command.Type.SHARE, resend).map(LedgerWire.YES_OR_NO::decode))
-        .contains(false);
+    assertThat(apply(Command.Type.SHARE, resend).map(LedgerWire.YES_OR_NO::decode)).contains(false);
     settle(5, 2, Ending.RELEASED);
     assertThat(present(new Presentation.Claim("bank-0", 4, "", true)))
         .isEqualTo(new SlotState.Parked());
@@ -122,8 +122,30 @@ class LedgerMachineTest {
     present(new Presentation.Claim("bank-0", 2, "", true));
     present(new Presentation.Cancel(false));
 
-    assertThat(apply(Command.Type.SHARE, resend).map(LedgerWire.YES_OR_NO::decode))
-        .contains(true);
+    assertThat(apply(Command.Type.SHARE, resend).map(LedgerWire.YES_OR_NO::decode)).contains(true);
+  }
+
+  @Test
+  void aClaimFromBeforeAStartIsNotAtItsBankUnlessAGatewayAttendsIt() {
+    claim(4, 1, SealCheck.NOT_MADE);
+    claim(5, 1, SealCheck.NOT_MADE);
+    clock.runFor(Duration.ofMinutes(1));
+    persistAndReopen();
+    long startedAt = clock.nanoTime();
+    clock.runFor(Duration.ofMillis(200));
+    claim(6, 1, SealCheck.NOT_MADE);
+    machine.openClaims().noteAttended(List.of(new SlotId(0, 5)));
+    List<OutcomeQuery> all =
+        Stream.of(4, 5, 6)
+            .map(slot -> new OutcomeQuery(new SlotId(0, slot), Optional.empty()))
+            .toList();
+
+    assertThat(machine.reporting().outcomes(all, startedAt))
+        .extracting(PaymentReport::outcome)
+        .containsExactly(PaymentOutcome.UNKNOWN, PaymentOutcome.AT_BANK, PaymentOutcome.AT_BANK);
+    clock.runFor(Duration.ofSeconds(3));
+    assertThat(machine.reporting().outcomes(all, startedAt))
+        .containsOnly(PaymentReport.of(PaymentOutcome.IN_DOUBT));
   }
 
   @Test

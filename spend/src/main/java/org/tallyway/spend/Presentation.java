@@ -62,12 +62,12 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
   private static final int BARE_CLAIM = 0;
 
   /** Written by releases up to 0.3.0 only. */
- private static final int BARE_CANCEL = 1;
+  private static final int BARE_CANCEL = 1;
 
   private static final int ASK = 2;
   private static final int CLAIM = 3;
   private static final int RECORD_ONLY = 4;
- private static final int CANCEL = 5;
+  private static final int CANCEL = 5;
 
   @Override
   public void encode(Encoder out) {
@@ -95,7 +95,7 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
                   in.text(OpenClaim.MAX_SENDER_BYTES),
                   in.bool());
           case BARE_CANCEL -> new Cancel(false);
-case CANCEL -> new Cancel();
+          case CANCEL -> new Cancel();
           case ASK -> new Ask();
           case RECORD_ONLY -> new RecordOnly(in.text(Genesis.MAX_NAME_BYTES), in.bool());
           default -> throw new InvalidException("unknown intent");

@@ -133,7 +133,12 @@ final class Attempt<T, R> {
         server.settled(true);
       } else {
         item.value = api.again(item.value, read.json());
-        anyEnded |= !item.delivery.keep(item, again.get(), outcome);
+        Outcome<R> standing =
+            api.looksFinal(read.result())
+                ? new Outcome.NotSent<>(
+                    server.url() + " cannot take it, and another node has yet to answer")
+                : outcome;
+        anyEnded |= !item.delivery.keep(item, again.get(), standing);
       }
     }
 

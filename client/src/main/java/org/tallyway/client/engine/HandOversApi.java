@@ -39,6 +39,11 @@ record HandOversApi(ListApi<Presented, PaymentResult> payments)
   }
 
   @Override
+  public boolean looksFinal(PaymentReply reply) {
+    return payments.looksFinal(reply.result());
+  }
+
+  @Override
   public Presented again(Presented receipt, JsonValue result) {
     return payments.again(receipt, result);
   }

@@ -29,6 +29,11 @@ interface ListApi<T, R> {
   /** Empty if the result is final. */
   Optional<Again> judge(T item, R result, Server from);
 
+  /** Whether a result that {@link #judge} did not accept would read as final all the same. */
+  default boolean looksFinal(R result) {
+    return false;
+  }
+
   /** What to send in place of an item whose result was not final. */
   default T again(T item, JsonValue result) {
     return item;

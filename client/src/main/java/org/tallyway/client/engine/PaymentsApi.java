@@ -18,6 +18,7 @@ import org.tallyway.runtime.json.JsonValue;
 /** Spreads receipts over the gateways, and takes one that a gateway cannot carry to the others. */
 final class PaymentsApi implements ListApi<Presented, PaymentResult> {
   private static final long IN_DOUBT_PAUSE_MILLIS = 50;
+  private static final long NO_GATEWAY_PAUSE_MILLIS = 500;
 
   private final String path;
   private final List<Server> servers;
@@ -83,18 +84,28 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
         from.avoid();
       } else if (retry.reason() == PaymentResult.Delay.OVERLOADED) {
         from.turnedWorkAway();
+      } else if (retry.reason() == PaymentResult.Delay.BANK_DOWN) {
+        detours.bankDown(receipt.receipt(), from);
       }
       return Optional.of(new Again(Codes.of(retry.reason()), retry.afterMillis(), false));
     }
     if (result instanceof PaymentResult.Refused refused
         && refused.reason() == PaymentResult.Refusal.WRONG_BANK
         && detours.refused(receipt.receipt(), from)) {
-      return Optional.of(new Again(Codes.of(refused.reason()), 0, false));
+      return Optional.of(
+          detours.anyUpFor(receipt.receipt())
+              ? new Again(Codes.of(refused.reason()), 0, false)
+              : new Again(Progress.NO_GATEWAY, NO_GATEWAY_PAUSE_MILLIS, false));
     }
     detours.forget(receipt.receipt());
     return result.isFinal()
         ? Optional.empty()
         : Optional.of(new Again("in_doubt", IN_DOUBT_PAUSE_MILLIS, true));
+  }
+
+  @Override
+  public boolean looksFinal(PaymentResult result) {
+    return result.isFinal();
   }
 
   /** Naming its own attempt lets a later answer tell this caller's payment from a rival's. */

@@ -4,6 +4,9 @@ import org.tallyway.runtime.http.Problem;
 
 /** Hears what becomes of a list of items, on the sender's loop. */
 public interface Progress<R> {
+  /** The reason of a delay if each gateway that is up lacks the receipt's bank or kind. */
+  String NO_GATEWAY = "no_gateway";
+
   /** Called once for each item, unless the list is {@link #rejected} first. */
   void ended(int index, Outcome<R> outcome);
 

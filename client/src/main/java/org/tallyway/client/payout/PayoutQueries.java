@@ -111,7 +111,7 @@ public final class PayoutQueries {
   /** The same for just those. */
   public Resumed resumeOverLimit(String bank) {
     return resume(
-        Json.object(
+        order(
             out -> {
               out.writeStringField("bank", bank);
               out.writeBooleanField("over_limit", true);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -376,6 +377,42 @@ class SenderTest {
   }
 
   @Test
+  void aRefusalThatAnotherGatewayHasYetToConfirmEndsATripAsNotSent() {
+    serve(A, () -> results(new PaymentResult.Refused(PaymentResult.Refusal.WRONG_BANK, "", true)));
+    serve(B, () -> results(new PaymentResult.Refused(PaymentResult.Refusal.WRONG_BANK, "", true)));
+
+    assertThat(tryOnce(sender(A, B), _ -> {})).isInstanceOf(Outcome.NotSent.class);
+  }
+
+  @Test
+  void aReceiptThatOnlyADeadGatewayCouldTakeSaysSoAtEachTry() {
+    serve(A, () -> results(new PaymentResult.Refused(PaymentResult.Refusal.WRONG_BANK, "", true)));
+    nodes.put(B, _ -> Optional.of(new HttpResult.NotSent("refused")));
+    Sender sender = sender(A, B);
+    assertThat(pay(sender, "receipt")).singleElement().isInstanceOf(Outcome.NotSent.class);
+    List<String> reasons = new ArrayList<>();
+    tryOnce(sender, reasons::add);
+    assertThat(reasons).containsExactly("no_gateway");
+
+    serve(B, () -> results(PAID));
+    assertThat(pay(sender, "receipt")).containsExactly(new Outcome.Answered<>(PAID));
+  }
+
+  @Test
+  void aFarGatewayGetsTheNextTryIfTheNearOneCallsTheBankDown() {
+    serve(A, () -> results(LATER));
+    serve(B, () -> results(PAID));
+    Sender sender = sender(farFrom(B), A, B);
+    for (int i = 0; i < 10; i++) {
+      tryOnce(sender, _ -> {});
+      clock.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(List.of(tryOnce(sender, _ -> {}), tryOnce(sender, _ -> {})))
+        .contains(new Outcome.Answered<>(new PaymentReply(PAID)));
+  }
+
+  @Test
   void aPaymentThatNoGatewayCanCarryLeavesThemAllInUse() {
     var wrongBank = new PaymentResult.Refused(PaymentResult.Refusal.WRONG_BANK, "", true);
     serve(A, () -> results(wrongBank));
@@ -527,6 +564,52 @@ class SenderTest {
     var service = new Endpoints.Service(List.of(urls), "token");
     return new Sender(
         loop, new Endpoints(Optional.empty(), service, service), client, client, new Random(1));
+  }
+
+  /** As the log does for a doubt, or when a bank is down. */
+  private Outcome<PaymentReply> tryOnce(Sender sender, Consumer<String> reasons) {
+    var ending = new CompletableFuture<Outcome<PaymentReply>>();
+    sender.handOver(
+        List.of("receipt"),
+        Priority.INSTANT,
+        Duration.ofSeconds(5),
+        new Progress<>() {
+          @Override
+          public void ended(int index, Outcome<PaymentReply> outcome) {
+            ending.complete(outcome);
+          }
+
+          @Override
+          public void rejected(Problem problem) {
+            ending.completeExceptionally(problem);
+          }
+
+          @Override
+          public boolean keepsTrying(int index, String reason) {
+            reasons.accept(reason);
+            return false;
+          }
+        });
+    return clock.await(ending);
+  }
+
+  private HttpClient farFrom(URI far) {
+    return new HttpClient() {
+      @Override
+      public void send(Request request, Consumer<HttpResult> done) {
+        loop.schedule(
+            Duration.ofMillis(request.server().equals(far) ? 60 : 0),
+            () -> http.send(request, done));
+      }
+
+      @Override
+      public Loop loop() {
+        return loop;
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   private List<Outcome<PaymentResult>> pay(Sender sender, String... receipts) {

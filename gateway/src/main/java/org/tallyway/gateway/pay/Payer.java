@@ -478,7 +478,8 @@ final class Payer {
     world
         .ledger()
         .share(
-            new HeldAttempt(payment.slot, held.attempt()), payment.forLog,
+            new HeldAttempt(payment.slot, held.attempt()),
+            payment.forLog,
             shared -> {
               if (shared) {
                 bank.resend(

@@ -182,6 +182,19 @@ public final class OpenClaims {
     return !claim.isOverdue() || isPending(claim.slot(), claim.bank());
   }
 
+  /**
+   * Whether a claim seems under way only because this replica applied it as it started, however
+   * long it has been in doubt.
+   */
+  boolean onlySeemsNew(SlotId slot, long startedAt) {
+    WholeClaim claim = store.page(slot.run()).whole(slot.offset());
+    long now = nanoTime.getAsLong();
+    return claim != null
+        && claim.grantedAt() - startedAt <= 0
+        && attendance.silenceNanos(slot, claim.grantedAt(), now) == now - claim.grantedAt()
+        && !isPending(slot, claim.bank());
+  }
+
   /** Whether the caller should ask the bank about a held claim. If so, others should not. */
   boolean takeTurnToAsk(OpenClaim claim) {
     return takeTurnToAsk(claim.slot(), claim.bank());

@@ -42,6 +42,18 @@ public final class Reporting {
         .toList();
   }
 
+  /** The same from a replica that first served at that time, and cannot date earlier claims. */
+  public List<PaymentReport> outcomes(List<OutcomeQuery> queries, long startedAt) {
+    List<PaymentReport> reports = new ArrayList<>(outcomes(queries));
+    for (int i = 0; i < reports.size(); i++) {
+      if (reports.get(i).outcome() == PaymentOutcome.AT_BANK
+          && openClaims.onlySeemsNew(queries.get(i).slot(), startedAt)) {
+        reports.set(i, PaymentReport.UNKNOWN);
+      }
+    }
+    return reports;
+  }
+
   /**
    * Whoever reads "returned" pays anew. A log that has a payment as paid tells that despite "in
    * doubt", and sends its claw-back.

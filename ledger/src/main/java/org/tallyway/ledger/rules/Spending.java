@@ -1,13 +1,12 @@
 package org.tallyway.ledger.rules;
 
-import org.tallyway.ledgerapi.Sharing;
-import java.util.EnumSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.tallyway.ledger.store.ClaimSources;
@@ -20,6 +19,7 @@ import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Settlements;
+import org.tallyway.ledgerapi.Sharing;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
@@ -37,7 +37,8 @@ import org.tallyway.spend.SlotState;
 public final class Spending {
   private static final SlotState GRANTED = new SlotState.Granted();
   private static final SlotState OPEN = new SlotState.Open();
- private static final Set<Verdict> UNDECIDED = EnumSet.of(Verdict.IN_HAND, Verdict.OWN_ORPHAN, Verdict.UNKNOWABLE);
+  private static final Set<Verdict> UNDECIDED =
+      EnumSet.of(Verdict.IN_HAND, Verdict.OWN_ORPHAN, Verdict.UNKNOWABLE);
 
   private final ClaimStore store;
   private final LongSupplier nanoTime;
@@ -136,7 +137,7 @@ public final class Spending {
       case Presentation.Ask _ -> LedgerRule.ask(slot, presented.leaf(), presented.seal());
       case Presentation.RecordOnly _ -> LedgerRule.record(slot, presented.leaf(), presented.seal());
       case Presentation.Cancel(boolean parks) -> {
-ClaimState before = slot.state();
+        ClaimState before = slot.state();
         Verdict verdict = LedgerRule.cancel(slot, presented.leaf(), presented.seal());
         if (slot.state() == ClaimState.CANCELLED && before != ClaimState.CANCELLED) {
           refusals.ended(slot.id());
@@ -268,8 +269,9 @@ ClaimState before = slot.state();
 
   /** Lets any gateway send a held attempt, and says whether that is now so. */
   public boolean share(Sharing wish) {
-HeldAttempt asked = wish.held();
-return !(wish.forLog() && store.parked().has(asked.slot())) && !store.freezes().stop(store.bankOf(asked.slot()))
+    HeldAttempt asked = wish.held();
+    return !(wish.forLog() && store.parked().has(asked.slot()))
+        && !store.freezes().stop(store.bankOf(asked.slot()))
         && LedgerRule.share(at(asked.slot()), asked.attempt());
   }
 

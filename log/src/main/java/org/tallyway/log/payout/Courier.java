@@ -423,7 +423,8 @@ final class Courier {
             urgency != Urgency.REMINDER
                 && !reason.equals(BANK_DOWN)
                 && !(urgency == Urgency.BULK && reason.equals(OVERLOADED))
-                && !(urgency == Urgency.BACKLOG && reason.equals(AWAITING_AUDIT));
+                && !(urgency == Urgency.BACKLOG
+                    && (reason.equals(AWAITING_AUDIT) || reason.equals(NO_GATEWAY)));
         wantsVerdict.set(place, again && followers.containsKey(indexOf.applyAsInt(place)));
         return again && !wantsVerdict.get(place);
       }

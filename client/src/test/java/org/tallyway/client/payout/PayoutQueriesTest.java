@@ -1,0 +1,51 @@
+package org.tallyway.client.payout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.testkit.SimulatedClock;
+
+class PayoutQueriesTest {
+  private final List<Request> sent = new ArrayList<>();
+
+  @Test
+  void everyResumptionGivesItsReason() {
+    PayoutQueries log =
+        new PayoutQueries(new Log(), List.of(URI.create("http://log")), "token").because("meant");
+    log.resume(List.of("wage"));
+    log.resumeBank("bank-0");
+    log.resumeOverLimit("bank-0");
+
+    assertThat(sent)
+        .map(request -> Json.parse(request.body()).text("reason"))
+        .containsExactly("meant", "meant", "meant");
+  }
+
+  private final class Log implements HttpClient {
+    private final Loop loop = new SimulatedClock().newLoop();
+
+    @Override
+    public void send(Request request, Consumer<HttpResult> done) {
+      sent.add(request);
+      done.accept(new HttpResult.Answered(Response.json(new Resumed(0, List.of())::writeFields)));
+    }
+
+    @Override
+    public Loop loop() {
+      return loop;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -49,6 +49,7 @@ class LostEntryTest {
     assertEquals(rig.board.sealedWindows(0), rig.report().auditedWindows());
     assertEquals(List.of(excluded), rig.report().vouch().orElseThrow().message().excluded());
     assertEquals(List.of(), rig.board.groundless);
+    assertEquals(excluded.length > 0, rig.report().lacksEntries());
     assertTrue(
         rig.board.convictions.stream()
             .allMatch(each -> each.facts().demand().orElseThrow().demand() instanceof Demand.Range),

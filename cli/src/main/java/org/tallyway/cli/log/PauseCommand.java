@@ -52,9 +52,9 @@ public final class PauseCommand extends OrderCommand {
     if (!unwatched.isEmpty()) {
       throw new Failure(
           Exit.UNKNOWN,
-          "the log is paused and sealed, but no watch in the trust file was seen to hold all the windows and past counts of lanes "
+          "the log is paused and sealed, but no watch in the trust file was seen to hold all the entries and past counts of lanes "
               + unwatched.keySet(),
-          "Leave the log running, or a demand could cost the bond. Start a watch of this release, and pause again. One that was upgraded after the log lacks past counts for 24 demand deadlines.");
+          "Leave the log running, or a demand could cost the bond. Start a watch of this release, and pause again. One that was upgraded after the log lacks past counts for 24 demand deadlines. One that has given entries up must copy its lane afresh.");
     }
     return "The log is paused, every window is sealed, and a watch can answer demands. `tallyway resume` starts it again. A pause stops no payment that is logged: `tallyway freeze` does.";
   }

@@ -16,12 +16,16 @@ record WatchCover(BoardApi board, Status status, Timing timing) {
       long sealed = status.lane(lane.lane()).sealedWindows();
       long countsFrom = Math.min(HttpWatch.countsFromIn(report), sealed);
       return report.count("lane") == lane.lane()
-          && report.number("mirrored_windows") >= sealed
+          && holdsAllOf(sealed, report)
           && (countsFrom <= lane.countsFrom().orElse(sealed)
               || isTooOldToName(lane.lane(), countsFrom - 1));
     } catch (JsonException unreadable) {
       return false;
     }
+  }
+
+  static boolean holdsAllOf(long windows, JsonValue report) {
+    return report.number("mirrored_windows") >= windows && !HttpWatch.lacksEntriesIn(report);
   }
 
   private boolean isTooOldToName(int lane, long window) {

@@ -65,6 +65,11 @@ public record HttpWatch(HttpClient http, URI url, int processes) implements Watc
         .map(bytes -> Decoder.parse(bytes, in -> Signed.decode(in, Vouch::decode)));
   }
 
+  /** Whether a lane's mirror has gone past entries that nobody gave it. */
+  public static boolean lacksEntriesIn(JsonValue lane) {
+    return lane.has("lacks_entries") && lane.bool("lacks_entries");
+  }
+
   /** The first seal under which a lane's past counts are held. An older release holds none. */
   public static long countsFromIn(JsonValue lane) {
     return lane.has("counts_from") ? lane.number("counts_from") : Windows.MAX_WINDOW;

@@ -194,8 +194,7 @@ final class Audit {
       if (whole && Leaf.wellFormed(entry.leaf(), slot).isEmpty()) {
         findings.suspect(Suspect.malformed(slot));
       } else if (entry.body().isEmpty()) {
-        // Its leaf was found, so the counts and the census go on, but the window is not held.
-        findings.exclude(archive.openWindow());
+        findings.lacksBody(archive.openWindow());
       }
       slot++;
     }
@@ -314,7 +313,13 @@ final class Audit {
     OptionalLong waitingSinceMs =
         archive.record(vouched).stream().mapToLong(WindowRecord::sealedAtMs).findFirst();
     publish.accept(
-        new LaneReport(held, archive.countsFrom(), vouch, findings.stoppedAt(), waitingSinceMs));
+        new LaneReport(
+            held,
+            findings.lacksAny(),
+            archive.countsFrom(),
+            vouch,
+            findings.stoppedAt(),
+            waitingSinceMs));
   }
 
   private Signed<Vouch> sign(WindowRecord last) {

@@ -51,7 +51,7 @@ final class Findings implements Wire {
     out.number(checkedWindows).bool(stoppedAt.isPresent());
     stoppedAt.ifPresent(out::number);
     out.list(excluded).list(suspects);
-    if (wholeWindows < Long.MAX_VALUE) {
+    if (lacksAny()) {
       out.number(wholeWindows);
     }
   }
@@ -74,6 +74,16 @@ final class Findings implements Wire {
   void lacksEntries(long window) {
     wholeWindows = Math.min(wholeWindows, window);
     exclude(window);
+  }
+
+  /** The counts and the census need only the leaf, so every window stays whole for them. */
+  void lacksBody(long window) {
+    wholeWindows = Math.min(wholeWindows, Decoder.MAX_NUMBER);
+    exclude(window);
+  }
+
+  boolean lacksAny() {
+    return wholeWindows < Long.MAX_VALUE;
   }
 
   List<Suspect> suspects() {

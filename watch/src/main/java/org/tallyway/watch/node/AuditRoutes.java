@@ -184,6 +184,9 @@ public final class AuditRoutes {
     out.writeNumberField("lane", lane);
     out.writeNumberField("audited_windows", report.auditedWindows());
     out.writeNumberField("mirrored_windows", report.mirroredWindows());
+    if (report.lacksEntries()) {
+      out.writeBooleanField("lacks_entries", true);
+    }
     out.writeNumberField("counts_from", report.countsFrom());
     Optional<Status> board = watch.boardStatus().filter(status -> lane < status.lanes().size());
     if (board.isPresent()) {

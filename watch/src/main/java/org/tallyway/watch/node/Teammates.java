@@ -98,7 +98,12 @@ public final class Teammates {
             its.waitingSinceMs().isPresent()
                 ? its
                 : new LaneReport(
-                    its.mirroredWindows(), its.countsFrom(), its.vouch(), its.stoppedAt(), ago(0)));
+                    its.mirroredWindows(),
+                    its.lacksEntries(),
+                    its.countsFrom(),
+                    its.vouch(),
+                    its.stoppedAt(),
+                    ago(0)));
     return reports;
   }
 
@@ -110,6 +115,7 @@ public final class Teammates {
           Math.toIntExact(lane.number("lane")),
           new LaneReport(
               lane.number("mirrored_windows"),
+              HttpWatch.lacksEntriesIn(lane),
               HttpWatch.countsFromIn(lane),
               HttpWatch.vouchIn(lane),
               lane.has("stopped_at_window")

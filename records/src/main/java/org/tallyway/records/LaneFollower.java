@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.function.IntConsumer;
@@ -28,8 +29,9 @@ final class LaneFollower {
    * @param keptFromMs the start of the oldest day that should be kept now
    * @param alone held while anything is taken out of the index
    * @param lanes told how many there are, before any page counts as read
+   * @param background takes work for which no answer should wait
    */
-  record Shared(LongSupplier keptFromMs, Lock alone, IntConsumer lanes) {}
+  record Shared(LongSupplier keptFromMs, Lock alone, IntConsumer lanes, Executor background) {}
 
   private final LaneIndex index;
   private final LaneSource source;
@@ -167,6 +169,10 @@ final class LaneFollower {
     } else if (keptFromMs != checkedFromMs) {
       if (index.hasRowsBefore(keptFromMs)) {
         alone(() -> index.dropBefore(keptFromMs));
+      }
+      // Also at each start, since a stop may have cut the last purge short.
+      if (index.progress().keptFromMs() > 0) {
+        shared.background().execute(index::purge);
       }
       checkedFromMs = keptFromMs;
     }

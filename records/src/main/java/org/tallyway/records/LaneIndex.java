@@ -204,18 +204,32 @@ final class LaneIndex {
         rows.first(utcMs, Decoder.MAX_NUMBER, row -> !row.key().isChange())
             .map(Row::slot)
             .orElse(progress.place().slot());
-    var batch = new Batch();
-    decisions.dropBelow(batch, slot);
-    terms.dropBefore(batch, utcMs);
-    rows.dropBefore(batch, utcMs);
-    sums.dropBefore(batch, utcMs);
     write(
-        batch,
+        dropping(slot, utcMs),
         new Progress(
             progress.place(),
             progress.closedBeforeMs(),
             Math.max(utcMs, progress.keptFromMs()),
             Math.max(slot, progress.keptFromSlot())));
+  }
+
+  /** Takes all that has been dropped off the disk. It is slow, and any thread may do it. */
+  void purge() {
+    Progress now = progress;
+    for (Batch.Change change : dropping(now.keptFromSlot(), now.keptFromMs()).changes()) {
+      if (change instanceof Batch.DeleteRange(byte[] from, byte[] to)) {
+        store.purge(from, to);
+      }
+    }
+  }
+
+  private Batch dropping(long slot, long utcMs) {
+    var batch = new Batch();
+    decisions.dropBelow(batch, slot);
+    terms.dropBefore(batch, utcMs);
+    rows.dropBefore(batch, utcMs);
+    sums.dropBefore(batch, utcMs);
+    return batch;
   }
 
   /** Nobody may read meanwhile. */

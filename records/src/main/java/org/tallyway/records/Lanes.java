@@ -49,7 +49,8 @@ final class Lanes implements AutoCloseable {
     this.store = store;
     this.sources = sources;
     threads = Executors.newThreadPerTaskExecutor(factory);
-    shared = new LaneFollower.Shared(keptFromMs, contents.writeLock(), this::follow);
+    shared =
+        new LaneFollower.Shared(keptFromMs, contents.writeLock(), this::follow, this::inBackground);
     int known = 1;
     while (store.get(Table.KNOWN.key(known, 0)) != null) {
       known++;
@@ -64,6 +65,12 @@ final class Lanes implements AutoCloseable {
       var follower = new LaneFollower(new LaneIndex(store, lane, source), source, shared);
       followers.add(follower);
       threads.execute(follower::run);
+    }
+  }
+
+  private synchronized void inBackground(Runnable work) {
+    if (!threads.isShutdown()) {
+      threads.execute(work);
     }
   }
 

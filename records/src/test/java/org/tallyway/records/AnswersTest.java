@@ -9,6 +9,11 @@ import static org.tallyway.protocol.decision.PaymentOutcome.PAID;
 import static org.tallyway.protocol.decision.PaymentOutcome.REJECTED;
 import static org.tallyway.protocol.decision.PaymentOutcome.RETURNED;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,6 +32,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.payout.PayoutEvent;
@@ -46,6 +52,7 @@ import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.runtime.store.RocksKeyValue;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.ReceiptPrinter;
 
@@ -233,6 +240,41 @@ class AnswersTest {
           .hasMessageContaining("keeps nothing from before 2020-02-01");
     }
     assertThat(new DecisionTable(store, 0).get(old.slot())).isEmpty();
+  }
+
+  @Test
+  void aDroppedDecisionLeavesTheDisk(@TempDir Path disk) throws Exception {
+    String id = "a-wage-of-long-ago";
+    paid(id, 100, JANUARY);
+    paid("new", 5, MARCH);
+    try (KeyValue files = RocksKeyValue.open(disk)) {
+      assertThat(search(open(files), Term.worker("w"), 0, NEVER)).contains(id);
+      close();
+      files.flush();
+      assertThat(isWrittenIn(disk, id)).isTrue();
+
+      keptFromMs.set(FEBRUARY);
+      assertThat(search(open(files), Term.worker("w"), FEBRUARY, NEVER)).containsExactly("new");
+      for (int tries = 0; tries < 600 && isWrittenIn(disk, id); tries++) {
+        Thread.sleep(50);
+      }
+      close();
+    }
+
+    assertThat(isWrittenIn(disk, id)).isFalse();
+  }
+
+  private static boolean isWrittenIn(Path directory, String text) throws IOException {
+    try (var files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (NoSuchFileException replacedMeanwhile) {
+      return isWrittenIn(directory, text);
+    }
   }
 
   @Test

@@ -42,6 +42,12 @@ public interface KeyValue extends AutoCloseable {
   /** Blocks until every earlier write is durable. */
   void flush();
 
+  /**
+   * Rewrites the files that hold keys from {@code first} through {@code last}, so that what was
+   * deleted or replaced there leaves the disk. It may take minutes, and an interrupt ends it early.
+   */
+  default void purge(byte[] first, byte[] last) {}
+
   /** Flushes, and hard-links a consistent copy into a directory that does not exist yet. */
   void checkpoint(Path directory);
 

@@ -7,6 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -15,6 +18,7 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IndexType;
@@ -271,6 +275,33 @@ public final class RocksKeyValue implements KeyValue {
           }
           return true;
         });
+  }
+
+  @Override
+  public void purge(byte[] first, byte[] last) {
+    try (var options = new CompactRangeOptions();
+        var compactor = Executors.newSingleThreadExecutor()) {
+      options.setBottommostLevelCompaction(
+          CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+      Future<?> compaction = compactor.submit(() -> change(() -> compact(first, last, options)));
+      try {
+        compaction.get();
+      } catch (InterruptedException stopping) {
+        options.setCanceled(true);
+        Thread.currentThread().interrupt();
+      } catch (ExecutionException failed) {
+        if (failed.getCause() instanceof DamagedException damage) {
+          throw damage;
+        }
+        throw Halt.because("cannot compact " + directory, failed);
+      }
+    }
+  }
+
+  private boolean compact(byte[] first, byte[] last, CompactRangeOptions options)
+      throws RocksDBException {
+    db.compactRange(db.getDefaultColumnFamily(), first, last, options);
+    return true;
   }
 
   @Override

@@ -98,7 +98,9 @@ class ArchiveClientTest {
           servers.serve(
               routes -> {
                 routes.post(ArchivePaths.LEAVES, Routes.Access.PUBLIC, lying);
-                routes.get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, lying);
+                routes
+                    .taking("lane", "slot", "limit")
+                    .get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, lying);
               });
       assertThat(client(liar).leaves(LeavesRequest.of(0, 4)).join()).isEmpty();
       assertThat(client(liar).entries(lane.board.record(0), 0, 9).join()).isEmpty();

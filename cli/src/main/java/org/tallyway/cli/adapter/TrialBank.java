@@ -51,7 +51,10 @@ record TrialBank(HttpClient http, URI url, String token, Decision payment) {
     return ask(
             get("/returns?after="),
             page -> {
-              var _ = HttpProvider.returnsIn(page);
+              var unclear = HttpProvider.returnsIn(page, "").unclear();
+              if (!unclear.isEmpty()) {
+                throw new JsonException(unclear.getFirst().why());
+              }
               return "listed";
             })
         .join();

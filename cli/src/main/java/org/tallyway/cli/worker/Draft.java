@@ -3,16 +3,20 @@ package org.tallyway.cli.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Reader;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.regex.Pattern;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 
 /** A private file that replaces its target only once it is whole. */
 final class Draft implements AutoCloseable {
+  private static final int BEGINNING_BYTES = 256;
+
   private final Path target;
   private final Path draft;
   private Writer writer;
@@ -31,6 +35,23 @@ final class Draft implements AutoCloseable {
     draft = Files.createTempFile(directory, ".tallyway", ".draft");
     draft.toFile().deleteOnExit();
     writer = Files.newBufferedWriter(draft, UTF_8);
+  }
+
+  /**
+   * Refuses a target that is another kind of file, so that a mistyped name costs nobody one.
+   *
+   * @param beginning how every release has begun such a file
+   */
+  static Draft replacingOnly(Pattern beginning, Path target) throws IOException {
+    if (Files.isRegularFile(target) && Files.size(target) > 0) {
+      try (InputStream in = Files.newInputStream(target)) {
+        if (!beginning.matcher(new String(in.readNBytes(BEGINNING_BYTES), UTF_8)).lookingAt()) {
+          throw new Failure(
+              Exit.USAGE, target + " exists, and is another kind of file", "Give another name.");
+        }
+      }
+    }
+    return new Draft(target);
   }
 
   Writer writer() {

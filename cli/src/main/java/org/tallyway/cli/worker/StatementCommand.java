@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -50,6 +51,10 @@ import picocli.CommandLine.Option;
     },
     footer = "  tallyway statement --trust trust.json --out statement.json")
 public final class StatementCommand extends Subcommand {
+  static final Pattern CSV_BEGINNING = Pattern.compile("\\W*sealed_at\\W+kind\\W+amount\\W");
+  static final Pattern SAVED_BEGINNING =
+      Pattern.compile("\\{[^{}]*\"deployment\" *: *\"\\p{XDigit}{64}\",\\s*\"tag\"");
+
   /** Servers learn of a seal within a block or two. */
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(5);
 
@@ -107,8 +112,8 @@ public final class StatementCommand extends Subcommand {
         Optional.ofNullable(reference)
             .map(text -> new ReferenceSearch(text, Optional.ofNullable(booking), genesis));
     try (var deployment = new Deployment(target);
-        Draft jsonFile = saved == null ? null : new Draft(saved);
-        Draft csvFile = csv == null ? null : new Draft(csv)) {
+        Draft jsonFile = saved == null ? null : Draft.replacingOnly(SAVED_BEGINNING, saved);
+        Draft csvFile = csv == null ? null : Draft.replacingOnly(CSV_BEGINNING, csv)) {
       List<StatementSink> sinks = new ArrayList<>();
       search.ifPresent(sinks::add);
       if (json) {

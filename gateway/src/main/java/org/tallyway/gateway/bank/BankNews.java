@@ -26,6 +26,15 @@ public interface BankNews {
   void returned(String reference, Return.Extent extent, String code, Runnable heard);
 
   /**
+   * The bank lists a return that cannot be read, so a person must record it.
+   *
+   * @param reference empty if it gives none
+   * @param minor how much the ledger must have as returned for that to be needless
+   * @param heard as for {@link #returned}
+   */
+  default void unclearReturn(String reference, long minor, String why, Runnable heard) {}
+
+  /**
    * The ledger has heard of every return that a rail made before a time.
    *
    * @param utcMillis zero only asks

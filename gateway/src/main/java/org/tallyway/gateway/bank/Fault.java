@@ -47,6 +47,11 @@ public enum Fault {
   /** The same, at a bank that may have a code of its own for a duplicate. */
   UNDECLARED("(?!)");
 
+  /** Those of the payer's and the form's that any bank on the way to a payee can cause too. */
+  private static final Pattern ON_THE_WAY = Pattern.compile("AG10|AM23");
+
+  private static final Pattern OF_THE_FILE = Pattern.compile("(CH|DS|FF|TD)..");
+
   private final Pattern codes;
 
   Fault(String codes) {
@@ -65,6 +70,14 @@ public enum Fault {
   public static Fault ofWhole(String code) {
     Fault fault = of(code);
     return fault.mayReject() || fault == FORM ? PAYER : fault;
+  }
+
+  /** Whether one payee, or their bank, can draw this code of ISO 20022 while others are paid. */
+  public static boolean fitsOnePayee(String code) {
+    Fault fault = of(code);
+    return fault.mayReject()
+        || ON_THE_WAY.matcher(code).matches()
+        || (fault == FORM && !OF_THE_FILE.matcher(code).matches());
   }
 
   /**

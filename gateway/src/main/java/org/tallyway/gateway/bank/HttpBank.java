@@ -1,9 +1,12 @@
 package org.tallyway.gateway.bank;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -11,7 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
@@ -24,7 +27,6 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.ResultSink;
-import org.tallyway.runtime.http.Results;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
@@ -299,7 +301,7 @@ public final class HttpBank implements Bank {
           if (result instanceof HttpResult.Answered(Response response)) {
             refusals.noteRight("ask about transfers", deniesTheKey(response));
           }
-          answers.accept(read(result, attempts));
+          readEnquiry(result, attempts, fence, answers);
         });
   }
 
@@ -377,20 +379,42 @@ public final class HttpBank implements Bank {
     }
   }
 
-  private List<BankAnswer> read(HttpResult result, List<Attempt> attempts) {
+  private void readEnquiry(
+      HttpResult result, List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> done) {
     int count = attempts.size();
-    if (result instanceof HttpResult.Answered(Response response) && response.status() == 200) {
-      try {
-        List<Said> results = Results.read(response.body(), count, HttpBank::readSaid);
-        return IntStream.range(0, count)
-            .mapToObj(i -> heed(attempts.get(i), results.get(i)))
-            .toList();
-      } catch (JsonException unreadable) {
-        troubles.note(
-            "sent an unreadable answer (" + unreadable.detail() + ")", http.loop().nanoTime());
+    List<BankAnswer> answers = new ArrayList<>(Collections.nCopies(count, BankAnswer.UNKNOWN));
+    var list =
+        new ListAnswer<Said>(
+            count,
+            HttpBank::readSaid,
+            (index, said) -> answers.set(index, heed(attempts.get(index), said)));
+    if (result instanceof HttpResult.Answered(Response response)
+        && list.end(result) instanceof HttpResult.Unknown(String why)) {
+      troubles.note("sent an unreadable answer (" + why + ")", http.loop().nanoTime());
+      if (list.isGarbled()
+          && count > 1
+          && new String(response.body(), UTF_8).contains("\"results\"")) {
+        enquireInHalves(attempts, fence, done);
+        return;
       }
     }
-    return Collections.nCopies(count, BankAnswer.UNKNOWN);
+    done.accept(answers);
+  }
+
+  /**
+   * Enquiries are gathered, so the others would always travel with the one that spoils the answer.
+   */
+  private void enquireInHalves(
+      List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> done) {
+    int half = attempts.size() / 2;
+    enquire(
+        attempts.subList(0, half),
+        fence,
+        first ->
+            enquire(
+                attempts.subList(half, attempts.size()),
+                fence,
+                second -> done.accept(Stream.concat(first.stream(), second.stream()).toList())));
   }
 
   private BankAnswer heed(Transfer transfer, long sentAt, Said said) {

@@ -12,16 +12,15 @@ import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.runtime.http.Problem;
 
 /**
  * Passes a bank's news on, but a returned part only once {@link AmountCheck} agrees with the amount
- * that the bank gives for its payment. Any other is put aside until a person has recorded what came
- * back. The adapter goes on telling of it meanwhile.
+ * that the bank gives for its payment. Any other, and any return that cannot be read, is put aside
+ * until a person has recorded what came back. The adapter goes on telling of it meanwhile.
  */
 public final class CheckedParts implements BankNews {
   /** {@code knownMinor} is what the ledger had as returned when it was put aside. */
-  private record Aside(Return.Part part, long knownMinor) {}
+  private record Aside(String why, long knownMinor) {}
 
   private final NewsToLedger ledger;
   private final CompletableFuture<AmountCheck> check;
@@ -39,13 +38,8 @@ public final class CheckedParts implements BankNews {
         .limit(1)
         .map(
             first ->
-                "%s gives a wrong amount for %s of its returned payments, so those returns are not recorded. It lists %s of %s back for %s. Ask the bank what came back, and record that with `tallyway returned`."
-                    .formatted(
-                        ledger.bank(),
-                        aside.size(),
-                        first.getValue().part().minor(),
-                        first.getValue().part().paidMinor(),
-                        first.getKey()))
+                "%s lists %s of its returned payments unclearly, so those returns are not recorded. %s: %s Ask the bank what came back, and record that with `tallyway returned`."
+                    .formatted(ledger.bank(), aside.size(), first.getKey(), first.getValue().why()))
         .toList();
   }
 
@@ -61,11 +55,15 @@ public final class CheckedParts implements BankNews {
                 if (objection.isEmpty()) {
                   tell.run();
                 } else {
-                  LedgerOutcomes.read(
-                      ledger.ledger(),
-                      List.of(slot.get()),
-                      reports ->
-                          withhold(reference, part, objection.get(), reports.getFirst(), heard));
+                  String why =
+                      "It gives %s back of a wrong amount, %s."
+                          .formatted(part.minor(), part.paidMinor());
+                  review(
+                      reference,
+                      slot.get(),
+                      part.minor(),
+                      objection.filter(AmountCheck::isMismatch).map(_ -> why),
+                      heard);
                 }
               },
               ledger.loop());
@@ -74,21 +72,45 @@ public final class CheckedParts implements BankNews {
     }
   }
 
+  @Override
+  public void unclearReturn(String reference, long minor, String why, Runnable heard) {
+    if (reference.isBlank()) {
+      aside.put("One has no reference", new Aside(why, 0));
+    }
+    ledger
+        .slotOf(reference)
+        .ifPresentOrElse(
+            slot ->
+                ledger
+                    .loop()
+                    .dispatch(() -> review(reference, slot, minor, Optional.of(why), heard)),
+            heard);
+  }
+
+  /** {@code why} is empty while it may yet turn out to be sound. */
+  private void review(
+      String reference, SlotId slot, long minor, Optional<String> why, Runnable heard) {
+    LedgerOutcomes.read(
+        ledger.ledger(),
+        List.of(slot),
+        reports -> withhold(reference, minor, why, reports.getFirst(), heard));
+  }
+
   private void withhold(
-      String reference, Return.Part part, Problem objection, PaymentReport known, Runnable heard) {
-    var now = new Aside(part, known.returnedMinor());
+      String reference, long minor, Optional<String> why, PaymentReport known, Runnable heard) {
+    var now = new Aside(why.orElse(""), known.returnedMinor());
     boolean isOver =
         switch (known.outcome()) {
           case NOT_SENT, REJECTED, CANCELLED, RETURNED, RECORDED -> true;
           case UNKNOWN, AT_BANK, IN_DOUBT -> false;
           case PAID ->
-              now.knownMinor() >= part.minor()
+              now.knownMinor() >= minor
                   || now.knownMinor() > aside.getOrDefault(reference, now).knownMinor();
         };
     if (isOver) {
       aside.remove(reference);
       heard.run();
-    } else if (known.outcome() == PaymentOutcome.PAID && AmountCheck.isMismatch(objection)) {
+    } else if (known.outcome() == PaymentOutcome.PAID && why.isPresent()) {
       aside.put(reference, now);
     }
   }

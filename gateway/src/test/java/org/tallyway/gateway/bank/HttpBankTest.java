@@ -1,17 +1,22 @@
 package org.tallyway.gateway.bank;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -150,7 +155,69 @@ class HttpBankTest {
     return answers.getFirst();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachResultStandsAloneWhateverItsRemark(boolean streamed) {
+    List<String> results =
+        List.of(
+            "{'status':'executed'}",
+            "{'status':'executed','detail':'Müller\t'}",
+            "{'status':7}",
+            "{'status':'executed'}");
+    String body =
+        streamed
+            ? IntStream.range(0, 4)
+                .mapToObj(i -> "{'index':%s,'result':%s}".formatted(i, results.get(i)))
+                .collect(Collectors.joining("\n"))
+            : "{'results':" + results + "}";
+    var answer =
+        new Response(
+            200,
+            Map.of("content-type", streamed ? "application/x-ndjson" : "application/json"),
+            body.replace('\'', '"').getBytes(ISO_8859_1));
+    var answers = new ArrayList<BankAnswer>();
+
+    bankAnswering(new HttpResult.Answered(answer))
+        .handOver(Collections.nCopies(4, TRANSFER), answers::addAll);
+
+    assertThat(answers)
+        .containsExactly(
+            BankAnswer.EXECUTED, BankAnswer.EXECUTED, BankAnswer.UNKNOWN, BankAnswer.EXECUTED);
+  }
+
+  @Test
+  void anEnquiryIsSplitUntilTheAttemptThatSpoilsItsAnswerIsAlone() {
+    Bank bank =
+        bankAnsweringBy(
+            request ->
+                answered(
+                    200,
+                    "{'results':"
+                        + Json.parse(request.body())
+                            .list(
+                                "attempts",
+                                asked ->
+                                    asked.text("reference").equals("TW-2")
+                                        ? "{'status':'rejected','detail':'O'Neil'}"
+                                        : "{'status':'executed'}")
+                        + "}"));
+    var answers = new ArrayList<BankAnswer>();
+
+    bank.enquire(
+        IntStream.range(0, 4).mapToObj(i -> new Attempt("TW-" + i, i)).toList(),
+        true,
+        answers::addAll);
+
+    assertThat(answers)
+        .containsExactly(
+            BankAnswer.EXECUTED, BankAnswer.EXECUTED, BankAnswer.UNKNOWN, BankAnswer.EXECUTED);
+  }
+
   private Bank bankAnswering(HttpResult result) {
+    return bankAnsweringBy(_ -> result);
+  }
+
+  private Bank bankAnsweringBy(Function<Request, HttpResult> script) {
     var http =
         new HttpClient() {
           @Override
@@ -161,7 +228,7 @@ class HttpBankTest {
           @Override
           public void send(Request request, Consumer<HttpResult> done) {
             sent.add(request);
-            done.accept(result);
+            done.accept(script.apply(request));
           }
 
           @Override

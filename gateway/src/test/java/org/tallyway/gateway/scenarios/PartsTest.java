@@ -52,6 +52,7 @@ class PartsTest {
   PartsTest() {
     for (String node : LOG) {
       http.listen(node, side.outside)
+          .taking("lane", "slot")
           .get(
               LockedKeys.PATH,
               Routes.Access.GATEWAY,
@@ -140,6 +141,18 @@ class PartsTest {
     assertThat(heard).containsExactly(100L, 50L);
     assertThat(news.concerns()).isEmpty();
     assertThat(report(part(slot, 1, 100))).isEqualTo(PaymentReport.of(PaymentOutcome.PAID, 50, ""));
+
+    Runnable tellOfOddOne =
+        () -> {
+          news.unclearReturn(reference, Long.MAX_VALUE, "It is odd.", () -> {});
+          side.runFor(Duration.ofSeconds(2));
+        };
+    tellOfOddOne.run();
+    assertThat(news.concerns()).singleElement().asString().contains(reference, "It is odd.");
+    news.returned(reference, () -> {});
+    side.runFor(Duration.ofSeconds(1));
+    tellOfOddOne.run();
+    assertThat(news.concerns()).isEmpty();
   }
 
   private void lockWith(BankKey key) {

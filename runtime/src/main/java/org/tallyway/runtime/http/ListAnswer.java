@@ -1,5 +1,8 @@
 package org.tallyway.runtime.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -10,10 +13,11 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.json.StrayBytes;
 
 /**
  * Reads the answer to a list request as it comes: line by line from a server that streams, and all
- * at once from any other. Used on the client's loop.
+ * at once from any other. A result that cannot be read spoils no other. Used on the client's loop.
  */
 public final class ListAnswer<R> {
   /** Hears of each item once at most. */
@@ -31,6 +35,10 @@ public final class ListAnswer<R> {
   private final Listener<R> listener;
   private final BitSet heard = new BitSet();
   private byte[] halfLine = NOTHING;
+  private int linesRead;
+  private String unread = "The answer lacks some results.";
+
+  /** Set once results cannot be told apart, so that no further one counts. */
   private @Nullable String garbled;
 
   /** {@code reader} throws a {@link JsonException} for what is not a result. */
@@ -58,6 +66,11 @@ public final class ListAnswer<R> {
     http.send(streamed(request), always, answer::part, result -> done.accept(answer.end(result)));
   }
 
+  /** Whether the answer was unreadable as a whole, and not only in some results. */
+  public boolean isGarbled() {
+    return garbled != null;
+  }
+
   public boolean hasHeard(int index) {
     return heard.get(index);
   }
@@ -73,10 +86,25 @@ public final class ListAnswer<R> {
       end--;
     }
     halfLine = end == bytes.length ? NOTHING : Arrays.copyOfRange(bytes, end, bytes.length);
+    linesRead = 0;
     try {
       Json.readLines(end == bytes.length ? bytes : Arrays.copyOf(bytes, end), this::readLine);
     } catch (JsonException wrong) {
-      garbled = wrong.detail();
+      new String(bytes, 0, end, UTF_8)
+          .lines()
+          .filter(line -> !line.isBlank())
+          .skip(linesRead)
+          .forEach(this::readAlone);
+    }
+  }
+
+  private void readAlone(String line) {
+    try {
+      if (garbled == null) {
+        readLine(Json.parse(StrayBytes.replaced(line.getBytes(UTF_8))));
+      }
+    } catch (JsonException wrong) {
+      unread = wrong.detail();
     }
   }
 
@@ -87,41 +115,54 @@ public final class ListAnswer<R> {
     }
     if (response.isStreamed()) {
       part(response);
+      if (halfLine.length > 0) {
+        readAlone(new String(halfLine, UTF_8));
+      }
     } else {
       readWhole(response.body());
     }
     if (heard.cardinality() == items && garbled == null) {
       return result;
     }
-    return new HttpResult.Unknown(garbled == null ? "The answer lacks some results." : garbled);
+    return new HttpResult.Unknown(garbled == null ? unread : garbled);
   }
 
   private void readWhole(byte[] body) {
-    List<R> results;
+    List<JsonValue> results = new ArrayList<>(items);
     try {
-      results = Results.read(body, items, reader);
+      Json.readList(StrayBytes.replaced(body), ListRequest.RESULTS, results::add);
+      Results.requireOneForEach(results.size(), items);
     } catch (JsonException wrong) {
       garbled = wrong.detail();
       return;
     }
     for (int i = 0; i < items; i++) {
-      heard.set(i);
-      listener.result(i, results.get(i));
+      try {
+        hear(i, results.get(i).sound());
+      } catch (JsonException wrong) {
+        unread = wrong.detail();
+      }
     }
+  }
+
+  private void hear(int index, JsonValue json) {
+    R result = reader.apply(json);
+    heard.set(index);
+    listener.result(index, result);
   }
 
   private void readLine(JsonValue line) {
     if (line.has(ResultStream.INDEX)) {
       int index = line.count(ResultStream.INDEX);
       if (index >= items || heard.get(index)) {
-        throw new JsonException("A result came twice, or for no item.");
+        garbled = "A result came twice, or for no item.";
+        throw new JsonException(garbled);
       }
-      R result = reader.apply(line.get(ResultStream.RESULT));
-      heard.set(index);
-      listener.result(index, result);
+      hear(index, line.get(ResultStream.RESULT));
     } else if (line.has(ResultStream.TAKEN)) {
       listener.taken();
     }
+    linesRead++;
   }
 
   private static byte[] joined(byte[] first, byte[] second) {

@@ -45,10 +45,14 @@ public final class Results {
   public static <R> List<R> read(byte[] body, int itemsSent, Function<JsonValue, R> reader) {
     var results = new ArrayList<R>(itemsSent);
     Json.readList(body, ListRequest.RESULTS, result -> results.add(reader.apply(result.sound())));
-    if (results.size() != itemsSent) {
-      throw new JsonException(results.size() + " results came back for " + itemsSent + " items.");
-    }
+    requireOneForEach(results.size(), itemsSent);
     return results;
+  }
+
+  static void requireOneForEach(int results, int itemsSent) {
+    if (results != itemsSent) {
+      throw new JsonException(results + " results came back for " + itemsSent + " items.");
+    }
   }
 
   private static void write(JsonGenerator out, String status, String reason, String detail)

@@ -10,9 +10,9 @@ import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Refusals;
 
 /**
- * The payments that the bank has refused in a row for an account, without saying whose. A bank may
- * tell of each in a report of its own, so no one report shows that the account is the payer's.
- * Calls block.
+ * The payments that the bank has refused in a row for an account, or each in a file of its own,
+ * without saying whose fault it is. A bank may tell of each in a report of its own, so no one
+ * report shows that the account is the payer's. Calls block.
  */
 record BlockedAccounts(Path folder) {
   /** A bank that never reports a settlement would otherwise keep a row going for ever. */
@@ -27,7 +27,10 @@ record BlockedAccounts(Path folder) {
     List<Attempt> all = before.contents();
     List<Attempt> refused =
         all.stream()
-            .filter(each -> report.rejectsFor(Reasons::nameEitherAccount, each, all.size()))
+            .filter(
+                each ->
+                    report.rejectsFor(Reasons::nameEitherAccount, each, all.size())
+                        || report.rejectsAloneAndUnclearly(each, all.size()))
             .toList();
     if (before.letsSomeThrough(report)) {
       forgetBefore(Instant.MAX);

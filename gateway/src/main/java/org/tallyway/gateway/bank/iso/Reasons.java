@@ -1,6 +1,8 @@
 package org.tallyway.gateway.bank.iso;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
@@ -13,17 +15,32 @@ import org.tallyway.gateway.bank.Fault;
  * no money moved.
  */
 final class Reasons {
-  /** Words that overrule even a fault's code, as the main European languages spell them. */
-  private static final Pattern DUPLICATE_IN_WORDS =
-      Pattern.compile("(?i)dupl|doppel|doubl|dubbe?l");
+  /** Parts of a bank's own code for a duplicate, as the main European languages spell them. */
+  private static final Pattern DUPLICATE_IN_CODE = Pattern.compile("(?i)dupl|doppel|doubl|dubbe?l");
 
-  /** The same, unless it is an account that is already closed. */
-  private static final Pattern ALREADY =
+  private static final Pattern ALREADY_IN_CODE =
       Pattern.compile("(?iu)already|twice|bereits|d[ée]j[àa]|reeds|già");
+
+  /** Words that overrule even a fault's code. They stand among names, many of which begin alike. */
+  private static final Pattern DUPLICATE_IN_WORDS =
+      Pattern.compile(
+          "(?iu)dupli[ckq]|doppel|d[ou]+bb?lett"
+              + "|(dupl([oa]s?|án)?|doubl(e[sd]?|ée?s?|ons?|ing|y|ure)?|dubbe?l[aet]?)"
+              + "(?!\\p{L})|(dupl|double|dubbel)(pay|bet|bo[eo]?k|msg|file|tr[ax]|tx|entr)");
+
+  /**
+   * The same, unless it is an account that is already closed. Those that are also names need a
+   * verb.
+   */
+  private static final Pattern ALREADY_IN_WORDS =
+      Pattern.compile("(?iu)already|twice|bereits|(?<!\\p{L})(d[ée]j[àa]|reeds|già)[\\s_-]+\\p{L}");
 
   private final Function<String, Fault> faultOfCode;
   private String code = "";
   private String words = "";
+  private final List<String> lines = new ArrayList<>();
+  private final List<String> payeesTexts = new ArrayList<>();
+  private final List<String> codes = new ArrayList<>();
   private boolean any;
   private final Set<Fault> faults = EnumSet.noneOf(Fault.class);
   private boolean ofAccount;
@@ -46,13 +63,30 @@ final class Reasons {
     any |= path.endsWith("/StsRsnInf");
     if (path.endsWith("/StsRsnInf/Rsn/Cd")) {
       faults.add(faultOfCode.apply(text));
+      codes.add(text);
       ofAccount |= text.startsWith("AC");
     }
     if (path.contains("/StsRsnInf/Rsn/") || path.endsWith("/StsRsnInf/AddtlInf")) {
       codedAsDuplicate |= Fault.of(text) == Fault.COPY;
-      saysDuplicate |= DUPLICATE_IN_WORDS.matcher(text).find();
-      saysAlready |= ALREADY.matcher(text).find();
     }
+    if (path.contains("/StsRsnInf/Rsn/")) {
+      saysDuplicate |= DUPLICATE_IN_CODE.matcher(text).find();
+      saysAlready |= ALREADY_IN_CODE.matcher(text).find();
+    } else if (path.endsWith("/StsRsnInf/AddtlInf")) {
+      lines.add(text);
+    } else if ((path.endsWith("/Nm") || path.endsWith("/RmtInf/Ustrd")) && text.contains(" ")) {
+      // A single word could be the bank's own too.
+      payeesTexts.add(text);
+    }
+  }
+
+  /**
+   * Whether the bank's words match, less any name or text that the report quotes from the transfer.
+   */
+  private boolean say(Pattern wording) {
+    return lines.stream()
+        .map(line -> payeesTexts.stream().reduce(line, (rest, quoted) -> rest.replace(quoted, "*")))
+        .anyMatch(wording.asPredicate());
   }
 
   /** The first code, or nothing. */
@@ -74,7 +108,10 @@ final class Reasons {
   }
 
   boolean hintAtDuplicate() {
-    return codedAsDuplicate || saysDuplicate || (saysAlready && !ofAccount);
+    return codedAsDuplicate
+        || saysDuplicate
+        || say(DUPLICATE_IN_WORDS)
+        || (!ofAccount && (saysAlready || say(ALREADY_IN_WORDS)));
   }
 
   /** Whether a second copy of a paid file could have drawn them. */
@@ -102,6 +139,16 @@ final class Reasons {
   /** Whether they name a fault that is no payee's, and that no copy would draw. */
   boolean nameTheForm() {
     return faults.contains(Fault.FORM) && !nameFault() && !hintAtCopy();
+  }
+
+  /** Whether one payee alone could have drawn them, and neither the payer nor the file is named. */
+  boolean fitOnePayee() {
+    return codes.stream().anyMatch(Fault::fitsOnePayee) && nameNothingElse();
+  }
+
+  boolean nameNothingElse() {
+    return codes.stream()
+        .allMatch(each -> Fault.fitsOnePayee(each) || Fault.of(each) == Fault.UNKNOWN);
   }
 
   boolean nameThePayer() {

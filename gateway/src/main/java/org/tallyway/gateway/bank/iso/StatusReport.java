@@ -161,7 +161,7 @@ final class StatusReport {
     }
   }
 
-  /** From now on takes a blocked account that could be either party's to be the payer's. */
+  /** From now on takes a fault that could be either party's to be the payer's. */
   void blameThePayer() {
     payerSeemsBlocked = true;
   }
@@ -349,6 +349,9 @@ final class StatusReport {
   /** A bank may repeat for each transfer what is wrong with the file, or with the payer. */
   private boolean blamesThePayer(Item said, boolean whole, int transfers) {
     Reasons own = said.reasons;
+    if (isLoneAndUnclear(said, transfers)) {
+      return payerSeemsBlocked;
+    }
     // The statuses of the file and the batch are optional.
     boolean refusesAll = whole || namedAs(REJECTED) >= transfers;
     if (own.nameThePayer() || (refusesAll && own.nameTheForm())) {
@@ -363,6 +366,27 @@ final class StatusReport {
     return !own.areGiven()
         && (ofWhole.nameThePayer()
             || (whole && !ofWhole.areGiven() && someItemHasAFault && !someItemIsLate));
+  }
+
+  /**
+   * In a file of one, "all are refused" shows nothing about the payer. Only many such files in a
+   * row do.
+   */
+  private boolean isLoneAndUnclear(Item said, int transfers) {
+    Reasons own = said.reasons;
+    return transfers == 1
+        && !own.hintAtCopy()
+        && ofWhole.nameNothingElse()
+        && (own.areGiven()
+            ? own.fitOnePayee() && (!own.nameFault() || ofWhole.fitOnePayee())
+            : ofWhole.fitOnePayee());
+  }
+
+  /** Whether it rejects a file's only transfer, and leaves open whose fault that is. */
+  boolean rejectsAloneAndUnclearly(Attempt attempt, int transfers) {
+    Item said = itemsOf(attempt).findFirst().orElseGet(Item::new);
+    return isLoneAndUnclear(said, transfers)
+        && on(attempt, transfers).contains(Word.REJECTED_UNCLEARLY);
   }
 
   /** What is said of the whole holds for a transfer only if no detail casts doubt on that. */

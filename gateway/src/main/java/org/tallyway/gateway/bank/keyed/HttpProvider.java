@@ -27,6 +27,7 @@ import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.json.StrayBytes;
 
 /** A bank that speaks the protocol with keys of docs/banks.md, as the sandbox bank can. */
 public final class HttpProvider implements Provider {
@@ -100,35 +101,68 @@ public final class HttpProvider implements Provider {
   @Override
   public void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
     String query = "/returns?after=" + URLEncoder.encode(cursor, UTF_8);
-    call(get(query), () -> true, HttpProvider::returnsIn, done, failed);
+    call(get(query), () -> true, page -> returnsIn(page, cursor), done, failed);
   }
 
-  public static Returns returnsIn(JsonValue page) {
-    List<String> whole =
-        page.has("returns") && !page.has("references")
-            ? new ArrayList<>()
-            : page.list("references", JsonValue::text);
-    List<Part> parts = new ArrayList<>();
-    Map<String, String> codes = new HashMap<>();
-    for (JsonValue each : page.has("returns") ? page.get("returns").list() : List.<JsonValue>of()) {
-      String reference = each.text("reference");
-      codes.put(reference, HttpBank.textOrEmpty(each, "code"));
-      if (!each.has("returned_minor") && !each.has("paid_minor")) {
-        // A misspelt amount must not pass for a whole return, which invites a second payment.
-        each.only(Set.of("reference", "code"));
-        whole.add(reference);
-        continue;
+  /** A page without {@code next} is the last, and is asked for again by its own {@code cursor}. */
+  public static Returns returnsIn(JsonValue page, String cursor) {
+    List<JsonValue> items = new ArrayList<>();
+    if (page.has("references") || !page.has("returns")) {
+      items.addAll(page.get("references").list());
+    }
+    if (page.has("returns")) {
+      items.addAll(page.get("returns").list());
+    }
+    String next = page.has("next") ? page.text("next") : cursor;
+    var read =
+        new Returns(
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new HashMap<>(),
+            new ArrayList<>(),
+            next,
+            !items.isEmpty() && !next.equals(cursor));
+    for (JsonValue item : items) {
+      try {
+        addReturn(item, read);
+      } catch (JsonException odd) {
+        read.unclear()
+            .add(
+                new Unclear(
+                    HttpBank.textOrEmpty(item, "reference"), returnedMinorIn(item), odd.detail()));
       }
-      var part = new Part(reference, each.number("returned_minor"), each.number("paid_minor"));
+    }
+    return read;
+  }
+
+  private static void addReturn(JsonValue item, Returns read) {
+    if (!item.isObject()) {
+      read.references().add(item.text());
+      return;
+    }
+    String reference = item.text("reference");
+    if (item.has("returned_minor") || item.has("paid_minor")) {
+      var part = new Part(reference, item.number("returned_minor"), item.number("paid_minor"));
       if (part.minor() < 1
           || part.minor() > part.paidMinor()
           || part.paidMinor() > Decoder.MAX_NUMBER) {
         throw new JsonException("'returned_minor' must be from 1 to 'paid_minor'.");
       }
-      parts.add(part);
+      read.parts().add(part);
+    } else {
+      // A misspelt amount must not pass for a whole return, which invites a second payment.
+      item.only(Set.of("reference", "code"));
+      read.references().add(reference);
     }
-    return new Returns(
-        whole, parts, codes, page.text("next"), !whole.isEmpty() || !parts.isEmpty());
+    read.codes().put(reference, HttpBank.textOrEmpty(item, "code"));
+  }
+
+  private static long returnedMinorIn(JsonValue item) {
+    try {
+      return Math.abs(item.number("returned_minor"));
+    } catch (JsonException unreadable) {
+      return Long.MAX_VALUE;
+    }
   }
 
   private Request get(String query) {
@@ -161,7 +195,7 @@ public final class HttpProvider implements Provider {
           }
           T read;
           try {
-            read = reader.apply(Json.parse(response.body()));
+            read = reader.apply(Json.parse(StrayBytes.replaced(response.body())));
           } catch (JsonException unreadable) {
             failed.accept(
                 new Word.Unknown("sent an unreadable answer (" + unreadable.detail() + ")"));

@@ -11,6 +11,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.Attempt;
@@ -176,7 +177,10 @@ public final class KeyedBank implements Bank, Resends {
 
   @Override
   public List<String> payerFaults() {
-    return refusals.describe(loop.nanoTime());
+    return Stream.concat(
+            refusals.describe(loop.nanoTime()).stream(),
+            ReturnFollower.concernOf(standing).stream())
+        .toList();
   }
 
   @Override

@@ -41,8 +41,18 @@ public interface Provider {
       List<String> references,
       List<Part> parts,
       Map<String, String> codes,
+      List<Unclear> unclear,
       String next,
       boolean more) {
+    public Returns(
+        List<String> references,
+        List<Part> parts,
+        Map<String, String> codes,
+        String next,
+        boolean more) {
+      this(references, parts, codes, List.of(), next, more);
+    }
+
     public Returns(List<String> references, List<Part> parts, String next, boolean more) {
       this(references, parts, Map.of(), next, more);
     }
@@ -58,6 +68,14 @@ public interface Provider {
    * @param minor all that had come back by then. The largest such sum counts, in any order.
    */
   record Part(String reference, long minor, long paidMinor) {}
+
+  /**
+   * An item of the list that cannot be read, and is left to a person.
+   *
+   * @param reference empty if it gives none
+   * @param minor what it gives as returned, or else {@link Long#MAX_VALUE}
+   */
+  record Unclear(String reference, long minor, String why) {}
 
   Terms terms();
 

@@ -3,6 +3,7 @@ package org.tallyway.gateway.bank.keyed;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.tallyway.client.payout.Priority;
@@ -29,6 +30,8 @@ final class ReturnFollower {
 
   /** A gateway with a small share of the limit would otherwise use all of it on those lists. */
   private static final int TURNS_BETWEEN_LISTS = 4;
+
+  private static final int FAILURES_FOR_CONCERN = 3;
 
   private static final String RIGHT = "list the money that came back";
 
@@ -75,6 +78,7 @@ final class ReturnFollower {
           recordProgress(reading);
           standing.untoldReturns.forEach(this::tellOfReturn);
           standing.untoldParts.forEach(this::tellOfPart);
+          List.copyOf(standing.unclearReturns).forEach(this::tellOfUnclear);
         });
     loop.execute(() -> beginPass(""));
   }
@@ -93,6 +97,20 @@ final class ReturnFollower {
         new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor()),
         code,
         () -> standing.untoldParts.remove(part));
+  }
+
+  private void tellOfUnclear(Provider.Unclear item) {
+    standing.unclearReturns.add(item);
+    standing.news.unclearReturn(
+        item.reference(), item.minor(), item.why(), () -> standing.unclearReturns.remove(item));
+  }
+
+  /** What a person must see to, to follow the bank's name in a sentence. Any thread may ask. */
+  static Optional<String> concernOf(Standing standing) {
+    return standing.failedLists.get() < FAILURES_FOR_CONCERN
+        ? Optional.empty()
+        : Optional.of(
+            "gives no list of returns that can be read, so payments that came back still read as paid. Ask the bank to mend it.");
   }
 
   private void beginPass(String cursor) {
@@ -118,6 +136,7 @@ final class ReturnFollower {
     Consumer<Provider.Returns> next =
         page -> {
           standing.refusals.noteRight(RIGHT, false);
+          standing.failedLists.set(0);
           standing.listedAt = OptionalLong.of(loop.nanoTime());
           tellOf(page);
           if (page.more()) {
@@ -135,6 +154,8 @@ final class ReturnFollower {
         word -> {
           if (word instanceof Word.Denied) {
             standing.refusals.noteRight(RIGHT, true);
+          } else if (word instanceof Word.Unknown || word instanceof Word.Unrecognised) {
+            standing.failedLists.incrementAndGet();
           }
           // A cursor may name something that the provider has since forgotten.
           String from = word instanceof Word.Unrecognised ? "" : cursor;
@@ -143,6 +164,7 @@ final class ReturnFollower {
   }
 
   private void tellOf(Provider.Returns page) {
+    page.unclear().forEach(this::tellOfUnclear);
     page.references().forEach(each -> tellOfReturn(each, page.codes().getOrDefault(each, "")));
     page.parts().forEach(each -> tellOfPart(each, page.codes().getOrDefault(each.reference(), "")));
   }

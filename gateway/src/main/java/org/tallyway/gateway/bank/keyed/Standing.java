@@ -1,11 +1,15 @@
 package org.tallyway.gateway.bank.keyed;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.tallyway.gateway.bank.Attempt;
@@ -43,6 +47,11 @@ public final class Standing {
   final Map<Provider.Part, String> untoldParts =
       new ConcurrentSkipListMap<>(
           Comparator.comparing(Provider.Part::reference).thenComparingLong(Provider.Part::minor));
+
+  final Set<Provider.Unclear> unclearReturns = Collections.synchronizedSet(new LinkedHashSet<>());
+
+  /** How many lists of returns in a row have failed. */
+  final AtomicInteger failedLists = new AtomicInteger();
 
   final ReadLimits reads;
   final Semaphore lookUpsAtOnce;

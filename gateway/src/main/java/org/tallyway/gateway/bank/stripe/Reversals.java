@@ -13,14 +13,17 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.keyed.Provider.Part;
 import org.tallyway.gateway.bank.keyed.Provider.Returns;
+import org.tallyway.gateway.bank.keyed.Provider.Unclear;
 
 /**
  * Finds the payments whose own transfers were reversed. A list only suggests a payment, and its
@@ -88,6 +91,27 @@ final class Reversals {
     }
   }
 
+  /** An event whose reversal the transfer's group does not show yet. */
+  private static final class Awaited {
+    final Transfer told;
+    int passes;
+
+    Awaited(Transfer told) {
+      this.told = told;
+    }
+
+    /** The reversal of a copy counts for nothing, and a group that is too long shows nothing. */
+    boolean isSettledBy(TransferGroup group) {
+      return group
+          .of(TransferGroup.attemptOf(told))
+          .map(
+              own -> !own.getId().equals(told.getId()) || reversedMinor(own) >= reversedMinor(told))
+          .orElse(group.originals().isEmpty() && !group.isEmpty());
+    }
+  }
+
+  private final Map<String, List<Awaited>> awaitedByGroup = new LinkedHashMap<>();
+  private final List<Unclear> unclear = new ArrayList<>();
   private final boolean testMode;
   private @Nullable Reading reading;
   private final SequencedSet<String> groupsToRead = new LinkedHashSet<>();
@@ -114,7 +138,9 @@ final class Reversals {
       groupsToRead.clear();
       reading = null;
       seen.clear();
+      awaitedByGroup.clear();
     }
+    unclear.clear();
     Pass pass = Pass.parse(cursor);
     var references = new ArrayList<String>();
     var parts = new ArrayList<Part>();
@@ -123,7 +149,14 @@ final class Reversals {
     } else {
       String group = groupsToRead.getFirst();
       if (reading == null) {
-        reading = new Reading(group, TransferGroup.read(stripe, group).originals());
+        TransferGroup shown = TransferGroup.read(stripe, group);
+        awaitedByGroup.computeIfPresent(
+            group,
+            (_, all) -> {
+              all.removeIf(each -> each.isSettledBy(shown));
+              return all.isEmpty() ? null : all;
+            });
+        reading = new Reading(group, shown.originals());
       } else {
         reading.listNext(stripe);
       }
@@ -134,7 +167,12 @@ final class Reversals {
       }
     }
     return new Returns(
-        references, parts, pass.format(), !groupsToRead.isEmpty() || !pass.before().isEmpty());
+        references,
+        parts,
+        Map.of(),
+        List.copyOf(unclear),
+        pass.format(),
+        !groupsToRead.isEmpty() || !pass.before().isEmpty());
   }
 
   private Pass listEvents(V1Services stripe, Pass pass) throws StripeException {
@@ -151,10 +189,8 @@ final class Reversals {
     var fresh = new ArrayList<Transfer>();
     for (Event event : page.getData()) {
       newest = Math.max(newest, event.getCreated());
-      // An event has the account's version of the API, and these fields are in every version.
-      if (!seen.containsKey(event.getId())
-          && event.getDataObjectDeserializer().deserializeUnsafe() instanceof Transfer transfer) {
-        fresh.add(transfer);
+      if (!seen.containsKey(event.getId())) {
+        transferIn(event).filter(this::isSuspect).ifPresent(fresh::add);
       }
     }
     Pass next =
@@ -162,10 +198,40 @@ final class Reversals {
             ? new Pass(pass.since(), newest, page.getData().getLast().getId())
             : new Pass(Math.max(0, newest - EVENT_OVERLAP_SECONDS), newest, "");
     // Nothing is kept until nothing can fail, since the same page is then listed again.
-    fresh.forEach(this::suspect);
+    if (pass.before().isEmpty()) {
+      readAwaitedAgain();
+    }
+    for (Transfer told : fresh) {
+      groupsToRead.add(told.getTransferGroup());
+      awaitedByGroup
+          .computeIfAbsent(told.getTransferGroup(), _ -> new ArrayList<>())
+          .add(new Awaited(told));
+    }
     page.getData().forEach(event -> seen.put(event.getId(), event.getCreated()));
     seen.values().removeIf(created -> created < next.newest() - EVENT_OVERLAP_SECONDS);
     return next;
+  }
+
+  /**
+   * An event has the account's version of the API, and the fields that count are in every version.
+   */
+  private Optional<Transfer> transferIn(Event event) {
+    try {
+      return Optional.of((Transfer) event.getDataObjectDeserializer().deserializeUnsafe());
+    } catch (StripeException | RuntimeException unreadable) {
+      unclear.add(new Unclear("", Long.MAX_VALUE, "It is the event " + event.getId() + "."));
+      return Optional.empty();
+    }
+  }
+
+  /** After 1, 2, 4 and more passes, which spares the allowance of reads. */
+  private void readAwaitedAgain() {
+    awaitedByGroup.forEach(
+        (group, all) -> {
+          if (Integer.bitCount(++all.getLast().passes) == 1) {
+            groupsToRead.add(group);
+          }
+        });
   }
 
   private Pass listTransfers(V1Services stripe, Pass pass) throws StripeException {
@@ -175,17 +241,18 @@ final class Reversals {
     }
     StripeCollection<Transfer> page = stripe.transfers().list(params.build());
     var next = new Pass(0, 0, page.getHasMore() ? page.getData().getLast().getId() : "");
-    page.getData().forEach(this::suspect);
+    page.getData().stream()
+        .filter(this::isSuspect)
+        .map(Transfer::getTransferGroup)
+        .forEach(groupsToRead::add);
     return next;
   }
 
-  private void suspect(Transfer transfer) {
-    if (transfer.getTransferGroup() != null
+  private boolean isSuspect(Transfer transfer) {
+    return transfer.getTransferGroup() != null
         && !TransferGroup.attemptOf(transfer).isEmpty()
         && (reversedMinor(transfer) > 0 || isReversed(transfer))
-        && (testMode || !Boolean.FALSE.equals(transfer.getLivemode()))) {
-      groupsToRead.add(transfer.getTransferGroup());
-    }
+        && (testMode || !Boolean.FALSE.equals(transfer.getLivemode()));
   }
 
   /** If two attempts were ever executed, the payment stands while either does. */

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.Refusals;
 import org.tallyway.testkit.Iso20022;
 
 /** A report rejects a payment only for what is about its payee, and nothing in one goes unseen. */
@@ -59,6 +60,41 @@ class PayeesCodesTest {
     site.report(gateway, file, "PART", "1 RJCT " + code, "2 ACSC");
     assertThat(ask(gateway, 1, 2)).containsExactly(pauses ? UNFUNDED : DISPUTED, EXECUTED);
     assertThat(gateway.awaitsFunds()).isEqualTo(pauses);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AB10, false",
+    "AG09, false",
+    "RC01, false",
+    "AG10, false",
+    "AM23, false",
+    "AB10, true",
+    "AC04, true"
+  })
+  void filesOfOneTransferPauseTheBankOnlyWhenManyAreRefusedInARow(String code, boolean whole)
+      throws IOException {
+    int last = 10 + Refusals.PAYEES_TO_DOUBT;
+    for (int slot = 11; slot <= last; slot++) {
+      assertThat(gateway.awaitsFunds()).isFalse();
+      String lone = site.send(gateway, slot);
+      if (whole) {
+        site.report(gateway, lone, "RJCT " + code);
+      } else {
+        site.report(gateway, lone, "", slot + " RJCT " + code);
+      }
+      assertThat(ask(gateway, slot)).containsOnly(slot < last ? DISPUTED : UNFUNDED);
+    }
+    assertThat(gateway.awaitsFunds()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AM04", "AC02", "FF01"})
+  void aFileOfOneTransferPausesTheBankIfItsCodeNamesThePayerOrTheFile(String code)
+      throws IOException {
+    site.report(gateway, site.send(gateway, 3), "RJCT " + code);
+
+    assertThat(gateway.awaitsFunds()).isTrue();
   }
 
   @Test

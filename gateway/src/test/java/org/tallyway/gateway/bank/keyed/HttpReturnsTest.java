@@ -1,7 +1,6 @@
 package org.tallyway.gateway.bank.keyed;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -10,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.runtime.json.Json;
-import org.tallyway.runtime.json.JsonException;
 
 class HttpReturnsTest {
   @Test
@@ -44,13 +42,18 @@ class HttpReturnsTest {
         "'returned_minor': 0, 'paid_minor': 3"
       })
   void anUnclearPartIsNeverTakenForAWholeReturn(String fields) {
-    assertThatThrownBy(() -> read("'returns': [{'reference': 'a', " + fields + "}]"))
-        .isInstanceOf(JsonException.class);
+    Provider.Returns page =
+        read("'returns': [{'reference': 'a', " + fields + "}, {'reference': 'b'}, 7]");
+
+    assertThat(page.references()).containsExactly("b");
+    assertThat(page.parts()).isEmpty();
+    assertThat(page.unclear()).map(Provider.Unclear::reference).containsExactly("a", "");
   }
 
   private static Provider.Returns read(String fields) {
     return HttpProvider.returnsIn(
         Json.parse(
-            ("{" + fields + ", 'next': 'n'}").replace('\'', '"').getBytes(StandardCharsets.UTF_8)));
+            ("{" + fields + ", 'next': 'n'}").replace('\'', '"').getBytes(StandardCharsets.UTF_8)),
+        "");
   }
 }

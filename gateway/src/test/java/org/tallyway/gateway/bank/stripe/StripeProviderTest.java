@@ -226,6 +226,30 @@ class StripeProviderTest {
   }
 
   @Test
+  void aReversalCountsOnceTheListOfTransfersHasCaughtUpWithItsEvent() {
+    send();
+    stripe.reverse(stripe.made.getFirst(), 1250);
+    stripe.listedAs =
+        json ->
+            json.replace("_reversed': 1250", "_reversed': 0")
+                .replace("'reversed': true", "'reversed': false");
+    Provider.Returns early = returns("");
+    assertThat(early.references()).isEmpty();
+
+    stripe.listedAs = json -> json;
+    assertThat(returns(early.next()).references()).containsExactly(ATTEMPT.reference());
+  }
+
+  @Test
+  void anEventThatCannotBeReadHidesNoOther() {
+    stripe.reverse(stripe.add("odd", "1"), 1250);
+    stripe.reverse(stripe.add("sound", "1"), 1250);
+    stripe.announcedAs = json -> json.replace("'odd', 'amount': 1250", "'odd', 'amount': []");
+
+    assertThat(returns("").references()).containsExactly("sound");
+  }
+
+  @Test
   void aReversalOfAPartIsListedAsThatAndTheTransferStaysExecuted() {
     send();
     stripe.reverse(stripe.made.getFirst(), 1238);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -96,6 +97,11 @@ final class StripeStandIn implements AutoCloseable {
     transfer.reversedMinor = minor;
     events.add(transfer);
   }
+
+  /** Change the JSON of each transfer in a list, and of each event. */
+  volatile UnaryOperator<String> listedAs = UnaryOperator.identity();
+
+  volatile UnaryOperator<String> announcedAs = UnaryOperator.identity();
 
   void refuse(int status, String type, String code) {
     refusal = error(status, type, code);
@@ -201,7 +207,7 @@ final class StripeStandIn implements AutoCloseable {
             .filter(each -> each.number < before)
             .filter(each -> each.group.equals(query.getOrDefault("transfer_group", each.group)))
             .toList();
-    return list(found.stream().limit(limit).map(this::json), found.size() > limit);
+    return list(found.stream().limit(limit).map(this::json).map(listedAs), found.size() > limit);
   }
 
   /** The event with index N happened at minute 10 N. */
@@ -218,7 +224,8 @@ final class StripeStandIn implements AutoCloseable {
             .map(
                 i ->
                     "{'id': 'evt_%s', 'object': 'event', 'api_version': '2020-08-27', 'created': %s, 'type': 'transfer.reversed', 'data': {'object': %s}}"
-                        .formatted(i, 600L * i, json(events.get(i)))),
+                        .formatted(i, 600L * i, json(events.get(i))))
+            .map(announcedAs),
         found.size() > limit);
   }
 

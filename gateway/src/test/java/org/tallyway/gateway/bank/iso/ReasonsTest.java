@@ -1,0 +1,65 @@
+package org.tallyway.gateway.bank.iso;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.gateway.bank.Fault;
+
+class ReasonsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Duplessis",
+        "Duplantier",
+        "Doubleday",
+        "Dubbeldam",
+        "Dejan Ilic",
+        "Tom Reeds",
+        "Breeds Ltd"
+      })
+  void aNameIsNoWordForADuplicate(String name) {
+    assertThat(saying("Wrong address for " + name).nameFault()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Duplicate file",
+        "dupl. payment",
+        "pago duplicado",
+        "Doppeleinreichung",
+        "Dublette",
+        "double payment",
+        "doublon",
+        "dubbele betaling",
+        "dubbelbetalning",
+        "already paid",
+        "déjà traité",
+        "reeds verwerkt",
+        "già eseguito"
+      })
+  void aWordForADuplicateFreesNothing(String words) {
+    assertThat(saying(words).nameFault()).isFalse();
+  }
+
+  @Test
+  void whatTheReportQuotesFromTheTransferIsNotTheBanksWord() {
+    for (String more : List.of("", ", duplicate")) {
+      Reasons reasons = saying("Wrong address for Double Eagle Ltd (TW-1 duplicate keys)" + more);
+      reasons.take("/OrgnlTxRef/Cdtr/Pty/Nm", "Double Eagle Ltd");
+      reasons.take("/OrgnlTxRef/RmtInf/Ustrd", "TW-1 duplicate keys");
+
+      assertThat(reasons.nameFault()).isEqualTo(more.isEmpty());
+    }
+  }
+
+  private static Reasons saying(String words) {
+    var reasons = new Reasons(Fault::of);
+    reasons.take("/StsRsnInf/Rsn/Cd", "BE04");
+    reasons.take("/StsRsnInf/AddtlInf", words);
+    return reasons;
+  }
+}

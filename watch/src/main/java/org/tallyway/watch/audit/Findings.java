@@ -19,11 +19,15 @@ final class Findings implements Wire {
 
   private static final int MAX_SUSPECTS = 256;
 
+  /** Is stored in place of a count of whole windows. */
+  private static final long ONLY_BODIES_LOST = Decoder.MAX_NUMBER;
+
   private final List<Vouch.Span> excluded = new ArrayList<>();
   private final List<Suspect> suspects = new ArrayList<>();
   private long checkedWindows;
   private OptionalLong stoppedAt = OptionalLong.empty();
   private volatile long wholeWindows = Long.MAX_VALUE;
+  private boolean lacksBodies;
 
   /** The findings in an archive's marker, which is empty for a new archive. */
   static Findings read(byte[] marker) {
@@ -42,7 +46,9 @@ final class Findings implements Wire {
     findings.stoppedAt = in.bool() ? OptionalLong.of(in.number()) : OptionalLong.empty();
     findings.excluded.addAll(in.list(Vouch.MAX_EXCLUDED, Vouch.Span::decode));
     findings.suspects.addAll(in.list(MAX_SUSPECTS, Suspect::decode));
-    findings.wholeWindows = in.remaining() > 0 ? in.number() : Long.MAX_VALUE;
+    long whole = in.remaining() > 0 ? in.number() : Long.MAX_VALUE;
+    findings.lacksBodies = whole == ONLY_BODIES_LOST;
+    findings.wholeWindows = findings.lacksBodies ? Long.MAX_VALUE : whole;
     return findings;
   }
 
@@ -52,7 +58,7 @@ final class Findings implements Wire {
     stoppedAt.ifPresent(out::number);
     out.list(excluded).list(suspects);
     if (lacksAny()) {
-      out.number(wholeWindows);
+      out.number(Math.min(wholeWindows, ONLY_BODIES_LOST));
     }
   }
 
@@ -78,12 +84,12 @@ final class Findings implements Wire {
 
   /** The counts and the census need only the leaf, so every window stays whole for them. */
   void lacksBody(long window) {
-    wholeWindows = Math.min(wholeWindows, Decoder.MAX_NUMBER);
+    lacksBodies = true;
     exclude(window);
   }
 
   boolean lacksAny() {
-    return wholeWindows < Long.MAX_VALUE;
+    return lacksBodies || wholeWindows < Long.MAX_VALUE;
   }
 
   List<Suspect> suspects() {

@@ -110,7 +110,7 @@ final class DecisionsApi implements ListApi<Decision, DecisionResult> {
       case DecisionResult.Unknown unknown -> Optional.of(new Again(unknown.reason(), 0, true));
       // The caller may first have to pay a receipt from this very list.
       case DecisionResult.Retry retry when retry.reason() == DecisionResult.Delay.AWAITING_REF ->
-          Optional.empty();
+          Optional.of(new Again(Codes.of(retry.reason()), retry.afterMillis(), false, true));
       case DecisionResult.Retry retry -> {
         if (retry.reason() == DecisionResult.Delay.NO_LEADER) {
           // It may be the one that is cut off.

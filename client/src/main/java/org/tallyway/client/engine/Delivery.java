@@ -126,7 +126,7 @@ final class Delivery<T, R> {
       item.standing = outcome;
     }
     item.inDoubt |= again.mayHaveHappened();
-    if (rejected || !progress.keepsTrying(item.index, again.reason())) {
+    if (rejected || again.byCaller() || !progress.keepsTrying(item.index, again.reason())) {
       end(item, requireNonNull(item.standing));
       return false;
     }

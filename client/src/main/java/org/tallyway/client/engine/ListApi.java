@@ -14,8 +14,13 @@ interface ListApi<T, R> {
    * Why an item must be sent again.
    *
    * @param mayHaveHappened whether the answer itself says that the item may have taken effect
+   * @param byCaller whether the caller must act first, so that the item ends as it stands
    */
-  record Again(String reason, long afterMillis, boolean mayHaveHappened) {}
+  record Again(String reason, long afterMillis, boolean mayHaveHappened, boolean byCaller) {
+    public Again(String reason, long afterMillis, boolean mayHaveHappened) {
+      this(reason, afterMillis, mayHaveHappened, false);
+    }
+  }
 
   Route routeOf(T item);
 

@@ -77,6 +77,27 @@ class SenderTest {
   }
 
   @Test
+  void aDecisionThatAwaitsItsRefEndsAtOnceAndIsUnknownIfAnAnswerWasLost() {
+    var later = new DecisionResult.Retry("r", DecisionResult.Delay.AWAITING_REF, "not yet", 1000);
+    var retry =
+        answer(Response.json(200, Json.list("results", List.of(later), DecisionResultJson::write)));
+    var answers =
+        new ArrayDeque<>(
+            List.of(retry, Optional.<HttpResult>of(new HttpResult.Unknown("cut")), retry));
+    serve(A, answers::remove);
+    Sender sender = sender(A);
+    var release = Decision.of("r", "w", Kind.CLAWBACK, 1, "EUR", "bank-3", "A1", "why", "p", null);
+
+    for (Outcome<DecisionResult> wanted :
+        List.<Outcome<DecisionResult>>of(
+            new Outcome.Answered<>(later), new Outcome.Unknown<>("cut"))) {
+      var collector = new Collector<DecisionResult>(1, () -> {});
+      sender.decide(List.of(release), Duration.ofMinutes(1), collector);
+      assertThat(clock.await(collector.all())).containsExactly(wanted);
+    }
+  }
+
+  @Test
   void anAttemptOfItsOwnIsNamedInEveryLaterTry() {
     var doubt = new PaymentReply(new PaymentResult.InDoubt("R"), OptionalLong.of(7));
     byte[] own = Json.list("results", List.of(doubt), PaymentReply::write);

@@ -29,6 +29,8 @@ import org.tallyway.runtime.text.Terminal;
 
 /** {@code decide --check}: every error by line, and totals. It contacts no node. */
 final class DryRun {
+  private static final AccountForm ANY_TOKEN = AccountForm.matching(".+");
+
   private record Heading(String currency, Kind kind) {}
 
   private record Total(long count, BigInteger amountMinor) {
@@ -83,7 +85,7 @@ final class DryRun {
     AccountForm form =
         forms
             .getOrDefault(typed.bank(), Optional.empty())
-            .orElse(typed.account().contains("_") ? AccountForm.WORD : AccountForm.ALPHANUMERIC);
+            .orElse(AccountForm.ALPHANUMERIC.faultOf(typed.inCapitals().account()).isEmpty() ? AccountForm.ALPHANUMERIC : ANY_TOKEN);
     Decision decision = form.spell(typed);
     if (banks.isPresent() && !banks.get().contains(decision.bank())) {
       refuse(

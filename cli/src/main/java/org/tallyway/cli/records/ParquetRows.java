@@ -1,5 +1,6 @@
 package org.tallyway.cli.records;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blue.strategic.parquet.ParquetReader;
@@ -37,8 +38,12 @@ final class ParquetRows implements RowWriter {
   private static final long GROUP_BYTES = 64 << 20;
   private static final ParquetProperties SETTINGS = ParquetProperties.builder().build();
 
+  /** A group ends only after a whole lot, so the bytes do not depend on the sizes of pages. */
+  private static final int ROWS_IN_LOT = 4096;
+
   private final List<Column> columns = ExportColumn.ALL.stream().map(Column::new).toList();
   private final ParquetFileWriter file;
+  private final List<ExportRow> lot = new ArrayList<>();
   private long rowsInGroup;
 
   ParquetRows(OutputStream out) throws IOException {
@@ -56,14 +61,25 @@ final class ParquetRows implements RowWriter {
 
   @Override
   public void write(List<ExportRow> rows) throws IOException {
-    rowsInGroup += rows.size();
-    if (columns.parallelStream().mapToLong(column -> column.write(rows)).sum() >= GROUP_BYTES) {
+    for (ExportRow row : rows) {
+      lot.add(row);
+      if (lot.size() == ROWS_IN_LOT) {
+        writeLot();
+      }
+    }
+  }
+
+  private void writeLot() throws IOException {
+    rowsInGroup += lot.size();
+    if (columns.parallelStream().mapToLong(column -> column.write(lot)).sum() >= GROUP_BYTES) {
       endGroup();
     }
+    lot.clear();
   }
 
   @Override
   public void finish() throws IOException {
+    writeLot();
     if (rowsInGroup > 0) {
       endGroup();
     }

@@ -189,6 +189,15 @@ class PipelineTest {
     assertThat(check(banks, Optional.of(AccountForm.USUAL), file)).isEqualTo(Exit.REFUSED);
   }
 
+  @Test
+  void aCheckWithNoFormPassesAnyTokenAndStillChecksAnIban() throws IOException {
+    for (String account : List.of("021000021/12345678", "ann@example.org", "t".repeat(60), "de89370400440532013000", "de89370400440532013001")) {
+      String file = line("d", 1).replaceFirst("(\"account\": ?)\"[^\"]*", "$1\"" + account);
+
+      assertThat(check(Optional.empty(), Optional.empty(), file)).as(account).isEqualTo(account.endsWith("001") ? Exit.REFUSED : Exit.DONE);
+    }
+  }
+
   private Exit check(Optional<List<String>> banks, Optional<AccountForm> form, String file)
       throws IOException {
     return new DryRun(banks, _ -> form, false, new PrintWriter(out))

@@ -27,24 +27,9 @@ import org.tallyway.protocol.wire.Bytes;
 class ExportFormatTest {
   @Test
   void aLongExportToParquetHasEveryRowInSeveralGroups(@TempDir Path folder) throws IOException {
-    var dice = new Random(1);
-    Path file = folder.resolve("rows.parquet");
-    try (OutputStream out = Files.newOutputStream(file)) {
-      RowWriter writer = ExportFormat.of(file).open(out);
-      byte[] noise = new byte[380];
-      for (int page = 0; page < 150; page++) {
-        writer.write(
-            Stream.generate(
-                    () -> {
-                      dice.nextBytes(noise);
-                      return row(Bytes.wrap(noise).base64());
-                    })
-                .limit(1000)
-                .toList());
-      }
-      writer.finish();
-    }
+    Path file = longExport(folder, 1000);
 
+    assertThat(Files.mismatch(file, longExport(folder, 750))).as("whatever its pages").isEqualTo(-1);
     assertThat(ParquetReader.readMetadata(file.toFile()).getBlocks())
         .hasSize(2)
         .matches(
@@ -78,6 +63,27 @@ class ExportFormatTest {
     assertThat(
             format.mayReplace(Files.writeString(folder.resolve("alike"), otherColumns, ISO_8859_1)))
         .isFalse();
+  }
+
+  private static Path longExport(Path folder, int inPage) throws IOException {
+    var dice = new Random(1);
+    Path file = folder.resolve(inPage + ".parquet");
+    try (OutputStream out = Files.newOutputStream(file)) {
+      RowWriter writer = ExportFormat.of(file).open(out);
+      byte[] noise = new byte[380];
+      for (int written = 0; written < 150_000; written += inPage) {
+        writer.write(
+            Stream.generate(
+                    () -> {
+                      dice.nextBytes(noise);
+                      return row(Bytes.wrap(noise).base64());
+                    })
+                .limit(inPage)
+                .toList());
+      }
+      writer.finish();
+    }
+    return file;
   }
 
   private static ExportRow row(String reason) {

@@ -85,7 +85,10 @@ final class DryRun {
     AccountForm form =
         forms
             .getOrDefault(typed.bank(), Optional.empty())
-            .orElse(AccountForm.ALPHANUMERIC.faultOf(typed.inCapitals().account()).isEmpty() ? AccountForm.ALPHANUMERIC : ANY_TOKEN);
+            .orElse(
+                AccountForm.ALPHANUMERIC.faultOf(typed.inCapitals().account()).isEmpty()
+                    ? AccountForm.ALPHANUMERIC
+                    : ANY_TOKEN);
     Decision decision = form.spell(typed);
     if (banks.isPresent() && !banks.get().contains(decision.bank())) {
       refuse(

@@ -191,10 +191,18 @@ class PipelineTest {
 
   @Test
   void aCheckWithNoFormPassesAnyTokenAndStillChecksAnIban() throws IOException {
-    for (String account : List.of("021000021/12345678", "ann@example.org", "t".repeat(60), "de89370400440532013000", "de89370400440532013001")) {
+    for (String account :
+        List.of(
+            "021000021/12345678",
+            "ann@example.org",
+            "t".repeat(60),
+            "de89370400440532013000",
+            "de89370400440532013001")) {
       String file = line("d", 1).replaceFirst("(\"account\": ?)\"[^\"]*", "$1\"" + account);
 
-      assertThat(check(Optional.empty(), Optional.empty(), file)).as(account).isEqualTo(account.endsWith("001") ? Exit.REFUSED : Exit.DONE);
+      assertThat(check(Optional.empty(), Optional.empty(), file))
+          .as(account)
+          .isEqualTo(account.endsWith("001") ? Exit.REFUSED : Exit.DONE);
     }
   }
 

@@ -3,6 +3,7 @@ package org.tallyway.log.ref;
 import org.tallyway.client.log.DecisionResult.Refusal;
 import org.tallyway.log.ref.RefVerdict.Cause;
 import org.tallyway.protocol.decision.AccountForm;
+import org.tallyway.protocol.decision.BankCodes;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Ibans;
 import org.tallyway.protocol.decision.IdForms;
@@ -100,6 +101,8 @@ public final class RefRule {
           yield forAnother("bank");
         } else if (!first.account().equalsIgnoreCase(follower.account())) {
           yield forAnother("account");
+        } else if (BankCodes.mayBeAtTwoBanks(first, follower)) {
+          yield forAnother("payee_bank");
         } else if (!first.currency().equals(follower.currency())) {
           yield forAnother("currency");
         } else if (!isSpeltAlike(follower, first.account(), form)) {

@@ -40,6 +40,26 @@ public final class BankCodes {
     return routingNumberIn(account).isPresent() ? account.substring(ROUTING_DIGITS + 1) : account;
   }
 
+  /**
+   * Whether two decisions with one account may be for customers of two banks. An IBAN and a routing
+   * number say where an account is, and a bare number with no {@code payee_bank} could be anywhere.
+   */
+  public static boolean mayBeAtTwoBanks(Decision one, Decision other) {
+    String account = one.inCapitals().account();
+    Optional<String> first = payeeBankOf(one);
+    Optional<String> second = payeeBankOf(other);
+    return !first.equals(second)
+        && !Ibans.isValid(account)
+        && routingNumberIn(account).isEmpty()
+        && ((first.isPresent() && second.isPresent()) || account.chars().noneMatch(Character::isLetter));
+  }
+
+  /** A BIC of 8 characters means the branch XXX. */
+  private static Optional<String> payeeBankOf(Decision decision) {
+    return Optional.ofNullable(decision.details().payeeBank())
+        .map(code -> code.replaceFirst("(?<=^.{8})XXX$", ""));
+  }
+
   static Optional<String> faultOf(Decision decision) {
     String named = decision.details().payeeBank();
     Optional<String> inAccount = routingNumberIn(decision.account());

@@ -169,7 +169,7 @@ test("totals count what was paid, and show the rest apart", async () => {
     "Pay, not sent (1)200.00 EUR",
     "Pay, cancelled (1)300.00 EUR",
   ]);
-  await shows(page, "#verdict", "2 of 4 decisions are not confirmed as carried out");
+  await shows(page, "#verdict", "Of 4 decisions: 1 cancelled, 1 not sent.");
   assert.deepEqual(await check(page, shortReceipts[2] ?? ""), [
     "warn: This receipt is in your statement",
   ]);

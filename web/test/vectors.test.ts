@@ -21,7 +21,7 @@ import {
   readDemandSubject,
 } from "../src/verify/demand.ts";
 import { checkLeaves, LaneHistory, parsePage, readProvenLeaves } from "../src/verify/history.ts";
-import { leftOfHolds } from "../src/verify/holds.ts";
+import { Holds } from "../src/verify/holds.ts";
 import { leafHash, rootFromPath, voidSubtree, WINDOW_SIZE } from "../src/verify/merkle.ts";
 import { checkReceipt, readPublicPart } from "../src/verify/receipt.ts";
 import { encoded } from "../src/verify/saved.ts";
@@ -268,13 +268,16 @@ test("version 2 of a decision is read, and only in its one encoding", () => {
 });
 
 test("what is still held is as in the vectors", () => {
-  const left = leftOfHolds(
-    vectors.holds.entries.map((entry) => ({
+  const holds = new Holds();
+  for (const entry of vectors.holds.entries) {
+    const [, change] = holds.add({
       decision: parseDecision(fromBase64(entry.decision)),
       outcome: entry.outcome as Outcome,
       returnedMinor: entry.returned_minor,
-    })),
-  );
+    }) ?? ["", 0n];
+    assert.equal(change === null ? null : Number(change), entry.change_in_held);
+  }
+  const left = holds.left();
   assert.deepEqual(
     left.map(([currency, minor]) => [currency, minor === null ? null : Number(minor)]),
     Object.entries(vectors.holds.still_held),

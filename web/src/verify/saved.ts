@@ -18,7 +18,9 @@ import {
   readProvenEntry,
   returnedOf,
 } from "./history.ts";
+import type { Held } from "./holds.ts";
 import { ensureCurrent, ensureOneBoard, latestStatus } from "./moment.ts";
+import { olderLeftOfHolds } from "./older-holds.ts";
 import { checkReceipt } from "./receipt.ts";
 import {
   entriesOf,
@@ -28,6 +30,7 @@ import {
   type Statement,
   standsForTheRest,
   stillHeldIn,
+  toldOf,
   totalsOf,
   type Verdict,
   verdictOn,
@@ -99,15 +102,23 @@ export function saveStatement(statement: Statement): Fields {
     })),
     ...(statement.version > 1 && watchesFields(statement, verdict)),
     ...(statement.version > 2 ? claims(statement, verdict) : olderClaims(statement, verdict)),
-    ...(statement.version > 3 && {
-      still_held: Object.fromEntries(
-        stillHeldIn(statement).map(([currency, minor]) => [
-          currency,
-          minor === null ? null : exactly(minor),
-        ]),
-      ),
-    }),
+    ...(statement.version > 3 && heldFields(stillHeldIn(statement))),
   };
+}
+
+function heldFields(held: Held[]): Fields {
+  return {
+    still_held: Object.fromEntries(
+      held.map(([currency, minor]) => [currency, minor === null ? null : exactly(minor)]),
+    ),
+  };
+}
+
+/** What a file of this statement may hold. */
+function savedForms(statement: Statement): Fields[] {
+  const today = saveStatement(statement);
+  const older = olderLeftOfHolds(entriesOf(statement).flatMap((entry) => toldOf(entry) ?? []));
+  return statement.version > 3 ? [today, { ...today, ...heldFields(older) }] : [today];
 }
 
 function claims(statement: Statement, verdict: Verdict): Fields {
@@ -274,7 +285,7 @@ export function openStatement(file: unknown, trust: Trust): Statement {
     "a decision is repeated or out of order",
   );
   ensure(
-    canonical(saveStatement(statement)) === canonical(saved),
+    savedForms(statement).some((form) => canonical(form) === canonical(saved)),
     "the file has been changed since it was saved",
   );
   dropUnlistedWords(statement, trust);

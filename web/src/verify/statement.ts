@@ -3,7 +3,7 @@ import type { Certificate, Genesis, Status } from "./board.ts";
 import { type CertifiedConviction, heldUpSlot, namesTag } from "./conviction.ts";
 import { type Decision, KIND_CODES } from "./decision.ts";
 import { type Entry, type Gap, type LaneHistory, outcomeOf, returnedOf } from "./history.ts";
-import { leftOfHolds } from "./holds.ts";
+import { type Held, Holds, type Told } from "./holds.ts";
 import { WINDOW_SIZE } from "./merkle.ts";
 import { isSignedByLeavers, latestStatus } from "./moment.ts";
 import type { PublicReceipt, Receipt } from "./receipt.ts";
@@ -242,18 +242,16 @@ export function totalsOf(entries: Entry[]): Total[] {
   return [...totals].sort(([a], [b]) => (a < b ? -1 : 1)).map(([, total]) => total);
 }
 
-export function stillHeldIn(statement: Statement): ReturnType<typeof leftOfHolds> {
-  return leftOfHolds(
-    statement.lanes
-      .flatMap((history) => history.entries)
-      .flatMap((entry) =>
-        entry.opened
-          ? {
-              decision: entry.opened.decision,
-              outcome: outcomeOf(entry),
-              returnedMinor: returnedOf(entry),
-            }
-          : [],
-      ),
-  );
+export function toldOf(entry: Entry): Told | undefined {
+  const decision = entry.opened?.decision;
+  return decision && { decision, outcome: outcomeOf(entry), returnedMinor: returnedOf(entry) };
+}
+
+/** An entry that is not there may have ended any hold. */
+export function stillHeldIn(statement: Statement): Held[] {
+  const holds = new Holds();
+  for (const told of entriesOf(statement).map(toldOf)) if (told) holds.add(told);
+  const { missing, unfetched, staleLanes, unreadable } = verdictOn(statement);
+  const lacking = missing.length + unfetched.length + staleLanes.length + unreadable;
+  return holds.left().map(([currency, minor]) => [currency, lacking > 0 ? null : minor]);
 }

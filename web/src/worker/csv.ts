@@ -1,9 +1,13 @@
 // Entries for a spreadsheet, where text must stay text and amounts be numbers.
 import type { Decision } from "../verify/decision.ts";
 import { type Entry, outcomeOf, returnedOf } from "../verify/history.ts";
+import { type Held, Holds } from "../verify/holds.ts";
 import { instant } from "../verify/saved.ts";
+import { entriesOf, toldOf } from "../verify/statement.ts";
 import { localDate, majorUnits } from "../view/words.ts";
 import type { Catalogue } from "./selection.ts";
+
+type Row = Record<string, string | number>;
 
 /** Tells a spreadsheet that the file is UTF-8. */
 const BYTE_ORDER_MARK = "\uFEFF";
@@ -22,7 +26,7 @@ function asText(text = ""): string {
 }
 
 /** The columns of `tallyway statement --csv`. */
-function cellsOf(catalogue: Catalogue, entry: Entry): Record<string, string | number> {
+function cellsOf(catalogue: Catalogue, entry: Entry): Row {
   const decision = entry.opened?.decision;
   return {
     sealed_at: quoted(instant(entry.window.sealedUtcMs)),
@@ -45,7 +49,7 @@ function cellsOf(catalogue: Catalogue, entry: Entry): Record<string, string | nu
     returned_minor: returnedOf(entry) || '""',
     local_date: quoted(localDate(entry.window.sealedUtcMs)),
     paid: carriedOut(entry, "pay"),
-    held: carriedOut(entry, "hold"),
+    held: asText(),
     taken_back: carriedOut(entry, "clawback"),
     released: carriedOut(entry, "release"),
     replaces: asText(decision?.replaces),
@@ -60,9 +64,35 @@ function carriedOut(entry: Entry, kind: Decision["kind"]): string {
     : '""';
 }
 
+/** A hold that is paid out in another currency ends in a row of its own, so each currency adds up. */
+function rowsOf(catalogue: Catalogue, entry: Entry, change?: Held): Row[] {
+  const row = cellsOf(catalogue, entry);
+  if (!change) return [row];
+  const [currency, held] = [asText(change[0]), heldCell(change)];
+  if (currency === row.currency) return [{ ...row, held }];
+  const kept = ["sealed_at", "ref", "local_date"];
+  const cells = Object.entries(row).map(([name, cell]) => [
+    name,
+    kept.includes(name) ? cell : asText(),
+  ]);
+  return [row, { ...Object.fromEntries(cells), kind: quoted("exchange"), currency, held }];
+}
+
+/** Below zero for what ends a hold, so the column adds up to what is still held. */
+function heldCell([currency, minor]: Held): string {
+  if (minor === null) return quoted("unknown");
+  return (minor < 0n ? "-" : "") + majorUnits(Math.abs(Number(minor)), currency);
+}
+
 /** Oldest first. There must be at least one entry. */
-export function csvOf(catalogue: Catalogue, newestFirst: Entry[]): string {
-  const rows = newestFirst.map((entry) => cellsOf(catalogue, entry)).reverse();
+export function csvOf(catalogue: Catalogue, entries: Entry[]): string {
+  const holds = new Holds();
+  const chosen = new Set(entries);
+  const rows = entriesOf(catalogue.statement).flatMap((entry) => {
+    const told = toldOf(entry);
+    const change = told && holds.add(told);
+    return chosen.has(entry) ? rowsOf(catalogue, entry, change) : [];
+  });
   const lines = [Object.keys(rows[0] ?? {}).map(quoted), ...rows.map(Object.values)];
   return BYTE_ORDER_MARK + lines.map((cells) => `${cells.join(",")}\r\n`).join("");
 }

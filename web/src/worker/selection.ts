@@ -1,7 +1,8 @@
 // Which entries the list shows: by words, by dates, or as one payment with what follows it.
 import { referenceOf } from "../verify/board.ts";
 import type { Entry } from "../verify/history.ts";
-import { entriesOf, type Statement } from "../verify/statement.ts";
+import type { Held } from "../verify/holds.ts";
+import { entriesOf, type Statement, stillHeldIn } from "../verify/statement.ts";
 import { entryWords, KINDS, localDate, money, when } from "../view/words.ts";
 import { folded, readSearch, type Searched } from "./search.ts";
 
@@ -15,6 +16,7 @@ export interface Filter {
 export class Catalogue {
   /** Newest first. */
   readonly entries: Entry[];
+  readonly stillHeld: Held[];
   private readonly byId = new Map<string, Entry>();
   private readonly byRef = new Map<string, Entry[]>();
   private readonly byReplaced = new Map<string, Entry>();
@@ -22,6 +24,7 @@ export class Catalogue {
 
   constructor(readonly statement: Statement) {
     this.entries = entriesOf(statement).reverse();
+    this.stillHeld = stillHeldIn(statement);
     for (const entry of this.entries) {
       const decision = entry.opened?.decision;
       if (decision) this.byId.set(decision.id, entry);

@@ -1,7 +1,8 @@
 // What the bank carried out, and apart from it what it did not.
 import { KIND_CODES } from "../verify/decision.ts";
 import type { Entry } from "../verify/history.ts";
-import { type Statement, stillHeldIn, type Total, totalsOf } from "../verify/statement.ts";
+import type { Held } from "../verify/holds.ts";
+import { type Total, totalsOf } from "../verify/statement.ts";
 import { type Child, element } from "../view/dom.ts";
 import { KINDS, money, outcomeWords } from "../view/words.ts";
 
@@ -12,8 +13,8 @@ const HEADINGS = {
   release: "Released to you",
 };
 
-/** What is still held is true only of the whole statement, so a selection gives no `whole`. */
-export function totalsView(entries: Entry[], whole?: Statement): Child[] {
+/** What is still held is of the whole statement, also beside a `selection` of its entries. */
+export function totalsView(entries: Entry[], stillHeld: Held[], selection: boolean): Child[] {
   const totals = totalsOf(entries);
   const figures = KIND_CODES.flatMap((kind) => {
     const ofKind = totals.filter((total) => total.kind === kind);
@@ -22,17 +23,17 @@ export function totalsView(entries: Entry[], whole?: Statement): Child[] {
     const sums = [...paid].map((sum) => element("dd", "", sum));
     return sums.length > 0 ? element("div", "", element("dt", "", HEADINGS[kind]), ...sums) : [];
   });
-  const rest = totals.filter((total) => total.outcome !== "paid");
+  const rest = totals.filter((total) => !isCounted(total));
   const partsBack = totals.filter((total) => total.returnedMinor > 0);
   return [
     element("dl", "figures", ...figures),
-    ...(whole ? stillHeldIn(whole) : []).map(([currency, minor]) =>
+    ...stillHeld.map(([currency, minor]) =>
       element(
         "p",
         "still-held",
         minor === null
           ? `It is not known how much ${currency} is still held.`
-          : `Still held: ${money(minor, currency)}`,
+          : `Still held: ${money(minor, currency)}${selection ? ", over all your decisions" : ""}`,
       ),
     ),
     rest.length + partsBack.length > 0 &&
@@ -46,14 +47,19 @@ export function totalsView(entries: Entry[], whole?: Statement): Child[] {
   ];
 }
 
+/** Money that a recorded hold holds was never sent, and is held all the same. */
+function isCounted({ kind, outcome }: Total): boolean {
+  return outcome === "paid" || (kind === "hold" && outcome === "recorded");
+}
+
 /** An unknown outcome may have been paid, so it must not pass for nothing. */
 function paidIn(currency: string, totals: Total[]): string {
-  const [paid, unknown] = ["paid", "unknown"].map((outcome) =>
-    totals.find((total) => total.currency === currency && total.outcome === outcome),
-  );
-  if (unknown && !paid) return "Not known";
-  const kept =
-    paid && paid.amountMinor > paid.returnedMinor ? paid.amountMinor - paid.returnedMinor : 0;
+  const own = totals.filter((total) => total.currency === currency);
+  const counted = own.filter(isCounted);
+  const unknown = own.some((total) => total.outcome === "unknown");
+  if (unknown && counted.length === 0) return "Not known";
+  const net = counted.reduce((sum, total) => sum + total.amountMinor - total.returnedMinor, 0n);
+  const kept = net > 0n ? net : 0n;
   return `${unknown ? "At least " : ""}${money(kept, currency)}`;
 }
 

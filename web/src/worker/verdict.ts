@@ -4,7 +4,7 @@ import { entriesOf, type Statement, type Verdict, verdictOn } from "../verify/st
 import { Invalid } from "../verify/wire.ts";
 import { type Child, card } from "../view/dom.ts";
 import { standingOf } from "../view/standing.ts";
-import { count, describe, when } from "../view/words.ts";
+import { count, describe, outcomeWords, when } from "../view/words.ts";
 import { Unreachable } from "../watch/watch.ts";
 import { isOutOfDate, type Opened } from "./open.ts";
 
@@ -146,10 +146,19 @@ function missingText({ lane, first, last }: Gap, lanes: number): string {
 function unpaidIn(entries: Entry[], statement: Statement): Child[] {
   const outcomes = entries.map(outcomeOf);
   const unknown = outcomes.filter((outcome) => outcome === "unknown").length;
-  const unpaid = outcomes.filter((outcome) => outcome !== "paid").length - unknown;
+  const unpaid = [...new Set(outcomes)]
+    .filter((outcome) => outcome !== "paid" && outcome !== "unknown")
+    .sort()
+    .map((outcome) => {
+      const number = outcomes.filter((each) => each === outcome).length;
+      const words =
+        outcome === "recorded"
+          ? "recorded with no money moved"
+          : outcomeWords(outcome, "pay").label.toLowerCase();
+      return `${number.toLocaleString()} ${words}`;
+    });
   return [
-    unpaid > 0 &&
-      `${unpaid.toLocaleString()} of ${count(entries.length, "decision")} ${unpaid === 1 ? "is" : "are"} not confirmed as carried out, and not in your totals.`,
+    unpaid.length > 0 && `Of ${count(entries.length, "decision")}: ${unpaid.join(", ")}.`,
     unknown > 0 &&
       (statement.version === 1
         ? "This file is of an older kind, which does not say what became of each decision."

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Details;
@@ -67,7 +68,13 @@ final class SecondVersionVectors {
             new Told(decision("c1", Kind.CLAWBACK, 500, "EUR", "h1"), RECORDED, 0),
             new Told(decision("p1", Kind.PAY, 200, "EUR", "h1"), PAID, 0),
             new Told(decision("refused", Kind.RELEASE, 700, "EUR", "h1"), REJECTED, 0),
-            new Told(decision("other currency", Kind.RELEASE, 900, "CHF", "h1"), PAID, 0),
+            new Told(decision("other currency", Kind.RELEASE, 900, "CHF", "h6"), PAID, 0),
+            new Told(decision("h6", Kind.HOLD, 60, "JPY", null), PAID, 0),
+            new Told(decision("Zo\u00EB", Kind.HOLD, 60, "NOK", null), PAID, 5),
+            new Told(decision("other form", Kind.RELEASE, 20, "NOK", "Zoe\u0308"), PAID, 0),
+            new Told(decision("h7", Kind.HOLD, 60, "PLN", null), PaymentOutcome.AT_BANK, 0),
+            new Told(decision("h8", Kind.HOLD, 60, "SEK", null), PAID, 0),
+            new Told(decision("doubt", Kind.RELEASE, 20, "SEK", "h8"), PaymentOutcome.IN_DOUBT, 0),
             new Told(decision("of a payment", Kind.CLAWBACK, 50, "EUR", "p1"), UNKNOWN, 0),
             new Told(decision("unsent", Kind.HOLD, 800, "EUR", null), NOT_SENT, 0),
             new Told(decision("h2", Kind.HOLD, 30, "EUR", "p1"), PAID, 0),
@@ -80,16 +87,18 @@ final class SecondVersionVectors {
     var holds = new Holds();
     ArrayNode listed = out.putArray("entries");
     for (Told told : entries) {
-      holds.add(told.decision(), told.outcome(), told.returnedMinor());
+      OptionalLong change =
+          holds.add(told.decision(), told.outcome(), told.returnedMinor()).map(Holds.Change::minor).orElse(OptionalLong.of(0));
       listed
           .addObject()
           .put("decision", base64(told.decision().toBytes()))
           .put("outcome", told.outcome().code())
-          .put("returned_minor", told.returnedMinor());
+          .put("returned_minor", told.returnedMinor())
+.put("change_in_held", change.isPresent() ? Long.valueOf(change.getAsLong()) : null);
     }
     ObjectNode left = out.putObject("still_held");
     holds.left().forEach((currency, minor) -> left.put(currency, minor.orElse(null)));
-    assertThat(left).hasToString("{\"EUR\":4400,\"GBP\":0,\"USD\":null}");
+    assertThat(left).hasToString("{\"EUR\":4300,\"GBP\":0,\"JPY\":0,\"NOK\":35,\"PLN\":null,\"SEK\":null,\"USD\":null}");
   }
 
   private static Decision decision(

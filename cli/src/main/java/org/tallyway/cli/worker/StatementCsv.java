@@ -5,6 +5,8 @@ import java.io.Writer;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.commons.csv.CSVFormat;
@@ -23,17 +25,7 @@ import org.tallyway.runtime.text.Money;
 
 /** Writes a statement for a spreadsheet, where text must stay text and amounts be numbers. */
 final class StatementCsv implements StatementSink {
-
-  private final CSVPrinter out;
-  private final Genesis genesis;
-  private final Holds holds = new Holds();
-
-  StatementCsv(Writer file, Genesis genesis) throws IOException {
-    file.write(SpreadsheetText.BYTE_ORDER_MARK);
-    out =
-        new CSVPrinter(file, CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get());
-    this.genesis = genesis;
-    out.printRecord(
+  private static final List<String> COLUMNS = List.of(
         "sealed_at",
         "kind",
         "amount",
@@ -58,6 +50,17 @@ final class StatementCsv implements StatementSink {
         "taken_back",
         "released",
         "replaces");
+
+  private final CSVPrinter out;
+  private final Genesis genesis;
+  private final Holds holds = new Holds();
+
+  StatementCsv(Writer file, Genesis genesis) throws IOException {
+    file.write(SpreadsheetText.BYTE_ORDER_MARK);
+    out =
+        new CSVPrinter(file, CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get());
+    this.genesis = genesis;
+    out.printRecord(COLUMNS);
   }
 
   @Override
@@ -65,6 +68,8 @@ final class StatementCsv implements StatementSink {
     Optional<Decision> decision = entry.decision();
     Function<Function<Decision, @Nullable String>, String> text =
         field -> decision.isPresent() ? SpreadsheetText.of(field.apply(decision.get())) : "";
+    Optional<Holds.Change> held = decision.flatMap(its -> holds.add(its, entry.outcome(), entry.returnedMinor()));
+    boolean inOwnCurrency = held.map(Holds.Change::currency).equals(decision.map(Decision::currency));
     out.printRecord(
         entry.sealedAt().toString(),
         decision.map(its -> its.kind().code()).orElse("unreadable"),
@@ -84,21 +89,44 @@ final class StatementCsv implements StatementSink {
         entry.leaf().ordinal(),
         entry.outcome().code(),
         entry.returnedMinor() > 0 ? (Object) entry.returnedMinor() : "",
-        LocalDate.ofInstant(entry.sealedAt(), ZoneId.systemDefault()).toString(),
+        localDate(entry),
         carriedOut(entry, Kind.PAY),
-        decision.flatMap(its -> changeInHeld(its, entry)).orElse(""),
+        held.filter(_ -> inOwnCurrency).map(StatementCsv::cellOf).orElse(""),
         carriedOut(entry, Kind.CLAWBACK),
         carriedOut(entry, Kind.RELEASE),
         text.apply(its -> its.details().replaces()));
+    if (held.isPresent() && !inOwnCurrency) {
+      printExchange(entry, held.get());
+    }
+  }
+
+  /** A hold that is paid out in another currency ends in a row of its own, so that each currency adds up. */
+  private void printExchange(StatementEntry entry, Holds.Change held) throws IOException {
+    Map<String, Object> cells =
+        Map.of(
+            "sealed_at", entry.sealedAt().toString(),
+            "kind", "exchange",
+            "currency", SpreadsheetText.of(held.currency()),
+            "ref", SpreadsheetText.of(entry.decision().orElseThrow().ref()),
+            "local_date", localDate(entry),
+            "held", cellOf(held));
+    out.printRecord(COLUMNS.stream().map(column -> cells.getOrDefault(column, "")).toList());
+  }
+
+  private static String localDate(StatementEntry entry) {
+    return LocalDate.ofInstant(entry.sealedAt(), ZoneId.systemDefault()).toString();
   }
 
   /** Below zero for what ends a hold, so the column adds up to what is still held. */
-  private Optional<Object> changeInHeld(Decision decision, StatementEntry entry) {
-    long minor = holds.add(decision, entry.outcome(), entry.returnedMinor());
-    return Money.majorUnits(Math.abs(minor), decision.currency())
-        .filter(_ -> minor != 0)
+  private static Object cellOf(Holds.Change held) {
+    if (held.minor().isEmpty()) {
+      return "unknown";
+    }
+    long minor = held.minor().getAsLong();
+    return Money.majorUnits(Math.abs(minor), held.currency())
         .map(BigDecimal::new)
-        .map(major -> minor < 0 ? major.negate() : major);
+        .<Object>map(major -> minor < 0 ? major.negate() : major)
+        .orElse("");
   }
 
   /** What the bank carried out of that kind, less any part that came back, so a column adds up. */

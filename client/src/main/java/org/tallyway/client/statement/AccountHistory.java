@@ -400,7 +400,7 @@ public final class AccountHistory {
         brokenReceipts.proven(this::wouldList),
         moment.signedByLeavers(),
         sums.rows(),
-        sums.stillHeld());
+        sums.stillHeld(missing.isEmpty() && unfetched.isEmpty() && stale.isEmpty() && unreadable == 0));
   }
 
   private long countedWindows(int number) {

@@ -5,13 +5,16 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.saved.SavedJson;
 import org.tallyway.protocol.amendment.Charter;
@@ -40,6 +43,7 @@ public final class StatementFile {
   private final Map<Integer, WatchWord<Outcomes>> lastWord = new HashMap<>();
   private final UnlistedWatches unlisted;
   private final boolean hasOutcomes;
+  private final OlderHolds olderHolds = new OlderHolds();
   private @Nullable StatementEntry last;
 
   private StatementFile(AccountHistory history, UnlistedWatches unlisted, boolean hasOutcomes) {
@@ -83,8 +87,10 @@ public final class StatementFile {
       history.couldNotFetch(rest.path("lane").asInt(), rest.path("first_ordinal").asLong());
     }
     sink.begin(history);
-    new StatementFile(history, unlisted, !first).readEntries(file, sink);
+    var reading = new StatementFile(history, unlisted, !first);
+    reading.readEntries(file, sink);
     Verdict verdict = history.verdict(first ? Verdict.Watched.NOT_ASKED : history.watched());
+    int rest = reading.takesOlderHolds(outline, version) ? StatementFields.THIRD_VERSION : version;
     try {
       SavedJson.requireSame(
           outline,
@@ -93,7 +99,7 @@ public final class StatementFile {
             out.writeArrayFieldStart(ENTRIES);
             out.writeEndArray();
             if (version >= StatementFields.THIRD_VERSION) {
-              StatementFields.tail(out, verdict, version);
+              StatementFields.tail(out, verdict, rest);
             } else {
               StatementFields.olderTail(out, verdict, history.counts(), version);
             }
@@ -107,6 +113,19 @@ public final class StatementFile {
     Verdict believed = history.verdict(unlisted.believed(verdict.watched()), unlisted.totals());
     sink.end(believed);
     return believed;
+  }
+
+  /** Removes {@code still_held} if it is as {@link OlderHolds} has it, and says whether it did. */
+  private boolean takesOlderHolds(JsonNode outline, int version) {
+    JsonNode saved = outline.path("still_held");
+    Map<String, Optional<BigInteger>> older = olderHolds.left();
+    Predicate<Map.Entry<String, Optional<BigInteger>>> isSaved =
+        sum -> saved.path(sum.getKey()).toString().equals(String.valueOf(sum.getValue().orElse(null)));
+    return version > StatementFields.THIRD_VERSION
+        && saved.isObject()
+        && saved.size() == older.size()
+        && older.entrySet().stream().allMatch(isSaved)
+        && ((ObjectNode) outline).remove("still_held") != null;
   }
 
   private static JsonNode readOutline(Path file) throws IOException {
@@ -189,6 +208,7 @@ public final class StatementFile {
         last == null || StatementEntry.ORDER.compare(last, entry) < 0,
         "the entries are not in the order in which they were sealed");
     last = entry;
+    entry.decision().ifPresent(its -> olderHolds.add(its, entry.outcome(), entry.returnedMinor()));
     SavedJson.requireSame(
         saved,
         out -> {

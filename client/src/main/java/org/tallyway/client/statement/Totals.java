@@ -52,8 +52,11 @@ public final class Totals {
                 sum.returnedMinor().add(more.returnedMinor())));
   }
 
-  SortedMap<String, Optional<BigInteger>> stillHeld() {
-    return holds.left();
+  /** An entry that is not there may have ended any hold. */
+  SortedMap<String, Optional<BigInteger>> stillHeld(boolean hasEveryEntry) {
+    SortedMap<String, Optional<BigInteger>> left = holds.left();
+    left.replaceAll((_, minor) -> minor.filter(_ -> hasEveryEntry));
+    return left;
   }
 
   List<Row> rows() {

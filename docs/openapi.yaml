@@ -1978,7 +1978,7 @@ components:
       required: [status, lane, slot, reference]
       properties:
         status: {enum: [unclaimed, in_doubt, executed, bank_rejected, cancelled]}
-        outcome: {enum: [at_bank], description: "With in_doubt: it is being handed over, or the bank has it."}
+        outcome: {enum: [at_bank, recorded], description: "With in_doubt, at_bank means that it is being handed over, or the bank has it. With executed, recorded means that no money moved."}
         lane: {$ref: "#/components/schemas/Count"}
         slot: {$ref: "#/components/schemas/Count"}
         reference: {type: string}

@@ -32,6 +32,7 @@ import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.gateway.doubt.LogKeys;
 import org.tallyway.gateway.doubt.ReturnFeed;
 import org.tallyway.gateway.doubt.Ruling;
+import org.tallyway.gateway.doubt.SealedDecisions;
 import org.tallyway.gateway.doubt.UnderWay;
 import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.ServedBank;
@@ -402,19 +403,16 @@ public final class GatewayRoutes {
             slot,
             PaymentReply.requiredAttempt(body),
             Codes.read(body, "outcome", Ruling.values()).ending());
-    controls.recordThen(
-        call,
-        "rule",
-        slot,
-        () ->
+    boolean overruleBank = body.has(Ruling.OVERRULE_BANK) && body.bool(Ruling.OVERRULE_BANK);
+    String gone = body.has(Ruling.GONE_GATEWAY) ? body.text(Ruling.GONE_GATEWAY) : "";
+    Consumer<String> declined = why -> call.respond(Problem.unavailable(why).response());
+    Consumer<Settlement> apply =
+        ruled ->
             core(call)
                 .inquiries()
-                .rule(
-                    ruling,
-                    body.has(Ruling.OVERRULE_BANK) && body.bool(Ruling.OVERRULE_BANK),
-                    body.has(Ruling.GONE_GATEWAY) ? body.text(Ruling.GONE_GATEWAY) : "",
-                    state -> answer(call, state.map(known -> known::writeFields)),
-                    why -> call.respond(Problem.unavailable(why).response())));
+                .rule(ruled, overruleBank, gone, state -> answer(call, state.map(known -> known::writeFields)), declined);
+    var sealed = new SealedDecisions(core(call).world(), logKeys);
+    controls.recordThen(call, "rule", slot, () -> sealed.asRuled(ruling, overruleBank, apply, declined));
   }
 
   private void returned(Exchange call, SlotId slot) {

@@ -82,6 +82,15 @@ class LostReturnsTest extends WitnessedShard {
   }
 
   @Test
+  void aForgottenRecordReadsRecordedOnceItIsRuledOnAndAPaymentNeverDoes() {
+    loseTheReturnOf(1);
+    settle(Settlement.ofForgottenRecord(slot(2)));
+    settle(Settlement.ofForgottenRecord(slot(5)));
+
+    assertThat(told(2, 5)).containsExactly(UNKNOWN, PaymentOutcome.RECORDED);
+  }
+
+  @Test
   void aRollbackThatLostNoReturnLeavesPaymentsPaid() {
     recordReturn(1, true);
     Runnable putBack = snapshotOfTheSite();

@@ -157,6 +157,14 @@ public final class LedgerRule {
     return true;
   }
 
+  /** The same for a receipt that was {@linkplain #record recorded}. */
+  public static void recordForgotten(Slot slot) {
+    if (look(slot) == Verdict.UNKNOWABLE) {
+      check(slot, EXECUTED);
+      slot.correctToExecuted(NO_BANK);
+    }
+  }
+
   /** Whether an attempt has ended, or may have before a rollback, so that it can be corrected. */
   public static boolean mayCorrect(Slot slot, long attempt) {
     return slot.isBarred() || !(slot.state().isHeld() && slot.attempt() == attempt);

@@ -18,9 +18,20 @@ public record Settlement(SlotId slot, long attempt, Ending ending) implements Wi
   /** Not the forgotten attempt's own number, so that no bank's answer about that ends it. */
   private static final long RULING_ON_FORGOTTEN = Long.MIN_VALUE;
 
+  private static final long RULING_ON_FORGOTTEN_RECORD = Long.MIN_VALUE + 1;
+
   /** A person's word on a slot that a rollback has barred. */
   public static Settlement ofForgotten(SlotId slot, Ending ending) {
     return new Settlement(slot, RULING_ON_FORGOTTEN, ending);
+  }
+
+  /** The same for a receipt that was executed at no bank. */
+  public static Settlement ofForgottenRecord(SlotId slot) {
+    return new Settlement(slot, RULING_ON_FORGOTTEN_RECORD, Ending.EXECUTED);
+  }
+
+  public boolean isOfForgottenRecord() {
+    return attempt == RULING_ON_FORGOTTEN_RECORD;
   }
 
   public boolean isOfForgotten() {

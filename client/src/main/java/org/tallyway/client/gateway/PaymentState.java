@@ -12,8 +12,13 @@ import org.tallyway.runtime.json.JsonValue;
  * What became of one slot's payment, as {@code GET /v1/payments/LANE/SLOT} reports it.
  *
  * @param atBank whether a payment with no outcome yet is being handed over, or its bank has it
+ * @param recorded whether an executed decision was only recorded, and moved no money
  */
-public record PaymentState(SlotId slot, String reference, Status status, boolean atBank) {
+public record PaymentState(SlotId slot, String reference, Status status, boolean atBank, boolean recorded) {
+  public PaymentState(SlotId slot, String reference, Status status, boolean atBank) {
+    this(slot, reference, status, atBank, false);
+  }
+
   /** Where the payment stands. The last three are final. */
   public enum Status {
     UNCLAIMED,
@@ -39,6 +44,8 @@ public record PaymentState(SlotId slot, String reference, Status status, boolean
     out.writeStringField("reference", reference);
     if (atBank) {
       out.writeStringField("outcome", PaymentOutcome.AT_BANK.code());
+    } else if (recorded) {
+      out.writeStringField("outcome", PaymentOutcome.RECORDED.code());
     }
   }
 
@@ -55,6 +62,7 @@ public record PaymentState(SlotId slot, String reference, Status status, boolean
         new SlotId(json.count("lane"), json.number("slot")),
         json.text("reference"),
         Codes.read(json, "status", Status.values()),
-        json.has("outcome"));
+        PaymentOutcome.AT_BANK.code().equals(json.textOrNull("outcome")),
+PaymentOutcome.RECORDED.code().equals(json.textOrNull("outcome")));
   }
 }

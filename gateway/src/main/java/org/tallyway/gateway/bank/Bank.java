@@ -30,10 +30,14 @@ public interface Bank {
   }
 
   /**
-   * What every gateway of this bank must have alike, or nothing. Where two differ, neither pays.
+   * What every gateway of this bank must have alike, or nothing. Where two differ, neither pays. By default it is the kinds that it carries.
    */
   default String setup() {
-    return "";
+    var kinds = new StringBuilder();
+    for (Kind kind : Kind.values()) {
+      kinds.append(carries(kind) ? '1' : '0');
+    }
+    return kinds.toString();
   }
 
   /**

@@ -71,10 +71,29 @@ public final class Inquiries {
               } else if (reply.orElse(null) instanceof SlotState.Held(OpenClaim doubt)) {
                 // The ledger hears of an execution a moment after the client does.
                 askBank(doubt, false, answer -> done.accept(Optional.of(stateOf(doubt, answer))));
+              } else if (reply.map(Inquiries::statusOf).equals(Optional.of(Status.EXECUTED))) {
+                executedState(slot, done);
               } else {
                 done.accept(reply.map(state -> stateOf(slot, statusOf(state))));
               }
             });
+  }
+
+  private void executedState(SlotId slot, Consumer<Optional<PaymentState>> done) {
+    String reference = slot.reference(world.genesis());
+    outcomeOf(
+        slot,
+        outcome ->
+            done.accept(outcome.map(known -> new PaymentState(slot, reference, Status.EXECUTED, false, known == PaymentOutcome.RECORDED))));
+  }
+
+  private void outcomeOf(SlotId slot, Consumer<Optional<PaymentOutcome>> done) {
+    world
+        .ledger()
+        .outcomes(
+            world.ledger().shardOf(slot),
+            List.of(new OutcomeQuery(slot, Optional.empty())),
+            reports -> done.accept(reports.map(all -> all.getFirst().outcome())));
   }
 
   /** The overdue claims of all shards, in slot order. */
@@ -171,6 +190,10 @@ public final class Inquiries {
       Consumer<Optional<PaymentState>> done,
       Consumer<String> declined) {
     Runnable answer = () -> state(ruling.slot(), done);
+    if (ruling.isOfForgottenRecord()) {
+      settler.now(ruling, _ -> answer.run());
+      return;
+    }
     world
         .ledger()
         .look(
@@ -222,18 +245,10 @@ public final class Inquiries {
             done.accept(state);
             return;
           }
-          world
-              .ledger()
-              .outcomes(
-                  world.ledger().shardOf(slot),
-                  List.of(new OutcomeQuery(slot, Optional.empty())),
-                  reports ->
-                      done.accept(
-                          reports.map(
-                              all ->
-                                  all.getFirst().outcome() == PaymentOutcome.IN_DOUBT
-                                      ? stateOf(slot, Status.IN_DOUBT)
-                                      : state.get())));
+          outcomeOf(
+              slot,
+              outcome ->
+                  done.accept(outcome.map(known -> known == PaymentOutcome.IN_DOUBT ? stateOf(slot, Status.IN_DOUBT) : state.get())));
         });
   }
 

@@ -262,10 +262,12 @@ final class ClaimConditions {
   }
 
   private Verdict spendAt(ServedBank bank, Decision decision, int shard) {
-    if (bank.desk().carriageOf(decision) == Carriage.RECORDED) {
+    boolean onlyRecorded = bank.desk().carriageOf(decision) == Carriage.RECORDED;
+    if (onlyRecorded && !bank.desk().knowsRail()) {
+      // Only an adapter whose kinds are fixed has to learn its rail from its bank.
       return new RecordOnly();
     }
-    if (!bank.desk().knowsRail() || bank.desk().holdsBack(decision)) {
+    if (!onlyRecorded && (!bank.desk().knowsRail() || bank.desk().holdsBack(decision))) {
       return new AnswerIfUnspent(Answers.BANK_DOWN);
     }
 
@@ -274,6 +276,9 @@ final class ClaimConditions {
     }
     if (enrolments.isDisagreedOn(bank, shard)) {
       return new AnswerIfUnspent(Answers.SETUPS_DIFFER);
+    }
+    if (onlyRecorded) {
+      return new RecordOnly();
     }
     return enrolments.mayUse(bank, shard) ? SPEND : new AnswerIfUnspent(Answers.RAIL_REFUSED);
   }

@@ -222,7 +222,7 @@ public final class Enrolments {
           bank.name()
               + "'s payments wait, since "
               + said.differing().getFirst()
-              + " has another directory, paying account, SEPA setting or way of sending files for it. Give every gateway the same.");
+              + " has other kinds, or another directory, paying account, SEPA setting or way of sending files for it. Give every gateway the same.");
     }
     return said == null || bank.waitForSeal() || said.waitingForSeal().isEmpty()
         ? Optional.empty()

@@ -25,11 +25,11 @@ import org.tallyway.protocol.window.WindowProof;
  * receipt has only that id, and a bank knows the reference. No server is trusted: what is found is
  * compared with its seal.
  */
-record RefSearch(World world, Passbook passbook, String id) {
-  record Found(Kind kind, String reference) {}
+public record RefSearch(World world, Passbook passbook, String id) {
+  public record Found(Kind kind, String reference) {}
 
   /** Empty if no server shows it now. It never fails. */
-  static CompletableFuture<Optional<Found>> find(World world, Decision follower) {
+  public static CompletableFuture<Optional<Found>> find(World world, Decision follower) {
     BankKey key = requireNonNull(requireNonNull(world.banks().get(follower.bank())).key());
     var search =
         new RefSearch(

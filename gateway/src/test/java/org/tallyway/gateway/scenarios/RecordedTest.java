@@ -2,7 +2,9 @@ package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,9 +17,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.gateway.PaymentState;
+import org.tallyway.client.log.LockedKeys;
+import org.tallyway.gateway.bank.HttpBank;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.doubt.FactFeed;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
+import org.tallyway.gateway.doubt.LogKeys;
+import org.tallyway.gateway.doubt.SealedDecisions;
 import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerClient;
@@ -25,6 +32,7 @@ import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -32,8 +40,14 @@ import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.Fact;
+import org.tallyway.spend.Settlement;
+import org.tallyway.testkit.ScriptedHttp;
 
 /** Holds, releases and claw-backs at a bank that carries only payments. */
 class RecordedTest {
@@ -138,6 +152,55 @@ class RecordedTest {
 
     assertThat(side.pay(0, receipt)).isEqualTo("executed");
     assertThat(side.line(BANK).sent).map(each -> each.decision().kind()).containsExactly(Kind.PAY);
+  }
+
+  @Test
+  void itsStateSaysThatNoMoneyMoved() {
+    Receipt receipt = issue(Kind.CLAWBACK, null);
+    side.sealAndAudit();
+    side.pay(0, receipt);
+
+    CompletableFuture<Optional<PaymentState>> asked =
+        side.on(0, (core, done) -> core.inquiries().state(SlotId.of(receipt.publicPart()), done));
+
+    byte[] answer = Json.object(side.clock.await(asked).orElseThrow()::writeFields);
+    assertThat(PaymentState.read(Json.parse(answer))).matches(state -> state.recorded() && !state.atBank());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PAY", "CLAWBACK"})
+  void aRulingOnAForgottenSlotGoesByItsSealedDecision(Kind kind) {
+    Receipt receipt = issue(kind, null);
+    Hash locked = side.stage.bankKey.lock(receipt.body().key(), receipt.body().published().commitment());
+    var log = new ScriptedHttp(side.loopOf(0), _ -> Optional.of(new HttpResult.Answered(Response.json(new LockedKeys(List.of(locked))::writeFields))));
+    var sealed = new SealedDecisions(side.gateway(0).world(), new LogKeys(log, _ -> List.of(URI.create("http://log")), () -> ""));
+    var ruling = new Settlement(SlotId.of(receipt.publicPart()), AttemptNumber.FORGOTTEN.bits(), Settlement.Ending.EXECUTED);
+    List<Settlement> ruled = new ArrayList<>();
+    List<String> declined = new ArrayList<>();
+    Runnable rule = () -> sealed.asRuled(ruling, false, ruled::add, declined::add);
+
+    side.loopOf(0).execute(rule);
+    side.runFor(Duration.ofSeconds(6));
+    assertThat(declined).as("before the seal").hasSize(1);
+
+    side.sealAndAudit();
+    side.loopOf(0).execute(rule);
+    side.runFor(Duration.ofSeconds(1));
+    assertThat(ruled).containsExactly(kind == Kind.PAY ? ruling : Settlement.ofForgottenRecord(ruling.slot()));
+  }
+
+  @Test
+  void nothingIsRecordedWhileAnotherGatewayMaySendIt() {
+    for (int gateway = 0; gateway < 2; gateway++) {
+      var terms = new HttpBank.Terms(BANK, "rail", URI.create("http://bank"), () -> "", gateway == 0 ? Set.of(Kind.PAY) : Kind.ALL, true, false, false, Set.of());
+      side.line(BANK).setup = new HttpBank(new ScriptedHttp(side.outside, _ -> Optional.empty()), terms).setup();
+      side.startGateway(gateway);
+    }
+    side.runFor(Duration.ofSeconds(15));
+    Receipt receipt = issue(Kind.HOLD, null);
+    side.sealAndAudit();
+
+    assertThat(side.pay(0, receipt)).isEqualTo("retry bank_down");
   }
 
   /** As a payment, it would come on top of money that the bank has frozen. */

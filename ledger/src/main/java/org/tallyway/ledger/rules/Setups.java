@@ -17,16 +17,16 @@ public final class Setups {
   /** Longer than even 300 gateways take between two enrolments. */
   private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(45);
 
-  private record Heard(List<Enrolment> banks, Map<String, Long> byBank, long at) {}
+  private record Heard(List<Enrolment> banks, Map<String, Enrolment> byBank, long at) {}
 
   private final Map<String, Heard> gateways = new TreeMap<>();
 
   public void hear(String gateway, List<Enrolment> banks, long now) {
     gateways.values().removeIf(heard -> now - heard.at() > REMEMBERED_NANOS);
-    Map<String, Long> byBank =
+    Map<String, Enrolment> byBank =
         banks.stream()
             .filter(bank -> bank.setup() != Enrolment.ANY_SETUP)
-            .collect(Collectors.toMap(Enrolment::bank, Enrolment::setup, (first, _) -> first));
+            .collect(Collectors.toMap(Enrolment::bank, bank -> bank, (first, _) -> first));
     gateways.put(gateway, new Heard(banks, byBank, now));
   }
 
@@ -50,13 +50,18 @@ public final class Setups {
         .toList();
   }
 
+  /** A gateway may keep a bank's old rail, to end its doubts. */
+  private static boolean differ(Enrolment own, Enrolment other) {
+    return other.rail() == own.rail() && other.setup() != own.setup();
+  }
+
   private List<String> differingFrom(Enrolment own) {
     if (own.setup() == Enrolment.ANY_SETUP) {
       return List.of();
     }
     return gateways.entrySet().stream()
         .filter(
-            each -> each.getValue().byBank().getOrDefault(own.bank(), own.setup()) != own.setup())
+            each -> differ(own, each.getValue().byBank().getOrDefault(own.bank(), own)))
         .map(Map.Entry::getKey)
         .toList();
   }

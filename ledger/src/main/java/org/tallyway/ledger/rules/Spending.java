@@ -166,6 +166,10 @@ public final class Spending {
     StoredSlot slot = at(settlements.all().getFirst().slot());
     for (Settlement given : settlements.all()) {
       WholeClaim before = slot.moveTo(given.slot()).whole();
+      if (given.isOfForgottenRecord()) {
+        LedgerRule.recordForgotten(slot);
+        continue;
+      }
       if (given.isOfForgotten() && slot.isReopened()) {
         ruleOnReopened(slot, given.ending());
       }

@@ -410,9 +410,15 @@ public final class GatewayRoutes {
         ruled ->
             core(call)
                 .inquiries()
-                .rule(ruled, overruleBank, gone, state -> answer(call, state.map(known -> known::writeFields)), declined);
+                .rule(
+                    ruled,
+                    overruleBank,
+                    gone,
+                    state -> answer(call, state.map(known -> known::writeFields)),
+                    declined);
     var sealed = new SealedDecisions(core(call).world(), logKeys);
-    controls.recordThen(call, "rule", slot, () -> sealed.asRuled(ruling, overruleBank, apply, declined));
+    controls.recordThen(
+        call, "rule", slot, () -> sealed.asRuled(ruling, overruleBank, apply, declined));
   }
 
   private void returned(Exchange call, SlotId slot) {

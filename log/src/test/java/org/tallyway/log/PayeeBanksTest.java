@@ -30,7 +30,8 @@ class PayeeBanksTest {
       String account, String paidAt, @Nullable String takenAt, String result) {
     log.pay(decision("wage", Kind.PAY, account, paidAt, null));
 
-    assertThat(log.pay(decision("back", Kind.CLAWBACK, account, takenAt, "wage"))).isEqualTo(result);
+    assertThat(log.pay(decision("back", Kind.CLAWBACK, account, takenAt, "wage")))
+        .isEqualTo(result);
   }
 
   /** Expected to fail: a passbook comes from the account alone, so these two workers share one. */
@@ -38,11 +39,13 @@ class PayeeBanksTest {
   void oneNumberAtTwoBanksIsNotLoggedUnderOneTag() {
     List<Hash> tags =
         Stream.of("021000021", "026009593")
-            .filter(bank -> log.pay(decision(bank, Kind.PAY, "0012345678", bank, null)).equals("paid"))
+            .filter(
+                bank -> log.pay(decision(bank, Kind.PAY, "0012345678", bank, null)).equals("paid"))
             .map(id -> Receipt.publicPartOf(log.engine().lookUp(id).receipt()).leaf().tag())
             .toList();
 
-    assertThatThrownBy(() -> assertThat(tags).doesNotHaveDuplicates()).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThat(tags).doesNotHaveDuplicates())
+        .isInstanceOf(AssertionError.class);
   }
 
   private static Decision decision(

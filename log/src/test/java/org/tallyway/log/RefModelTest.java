@@ -77,8 +77,8 @@ class RefModelTest {
 
   private final List<Item> items = new ArrayList<>();
   private final List<String> story = new ArrayList<>();
-  private RefRig log;
-  private SplittableRandom random;
+  private RefRig log = new RefRig(0, 1);
+  private SplittableRandom random = new SplittableRandom(0);
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 6));

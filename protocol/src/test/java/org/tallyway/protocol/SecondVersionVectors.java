@@ -88,17 +88,22 @@ final class SecondVersionVectors {
     ArrayNode listed = out.putArray("entries");
     for (Told told : entries) {
       OptionalLong change =
-          holds.add(told.decision(), told.outcome(), told.returnedMinor()).map(Holds.Change::minor).orElse(OptionalLong.of(0));
+          holds
+              .add(told.decision(), told.outcome(), told.returnedMinor())
+              .map(Holds.Change::minor)
+              .orElse(OptionalLong.of(0));
       listed
           .addObject()
           .put("decision", base64(told.decision().toBytes()))
           .put("outcome", told.outcome().code())
           .put("returned_minor", told.returnedMinor())
-.put("change_in_held", change.isPresent() ? Long.valueOf(change.getAsLong()) : null);
+          .put("change_in_held", change.isPresent() ? Long.valueOf(change.getAsLong()) : null);
     }
     ObjectNode left = out.putObject("still_held");
     holds.left().forEach((currency, minor) -> left.put(currency, minor.orElse(null)));
-    assertThat(left).hasToString("{\"EUR\":4300,\"GBP\":0,\"JPY\":0,\"NOK\":35,\"PLN\":null,\"SEK\":null,\"USD\":null}");
+    assertThat(left)
+        .hasToString(
+            "{\"EUR\":4300,\"GBP\":0,\"JPY\":0,\"NOK\":35,\"PLN\":null,\"SEK\":null,\"USD\":null}");
   }
 
   private static Decision decision(

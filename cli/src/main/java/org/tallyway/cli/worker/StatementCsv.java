@@ -25,31 +25,32 @@ import org.tallyway.runtime.text.Money;
 
 /** Writes a statement for a spreadsheet, where text must stay text and amounts be numbers. */
 final class StatementCsv implements StatementSink {
-  private static final List<String> COLUMNS = List.of(
-        "sealed_at",
-        "kind",
-        "amount",
-        "amount_minor",
-        "currency",
-        "reason",
-        "id",
-        "worker",
-        "payee_name",
-        "ref",
-        "bank",
-        "account",
-        "reference",
-        "lane",
-        "slot",
-        "ordinal",
-        "outcome",
-        "returned_minor",
-        "local_date",
-        "paid",
-        "held",
-        "taken_back",
-        "released",
-        "replaces");
+  private static final List<String> COLUMNS =
+      List.of(
+          "sealed_at",
+          "kind",
+          "amount",
+          "amount_minor",
+          "currency",
+          "reason",
+          "id",
+          "worker",
+          "payee_name",
+          "ref",
+          "bank",
+          "account",
+          "reference",
+          "lane",
+          "slot",
+          "ordinal",
+          "outcome",
+          "returned_minor",
+          "local_date",
+          "paid",
+          "held",
+          "taken_back",
+          "released",
+          "replaces");
 
   private final CSVPrinter out;
   private final Genesis genesis;
@@ -68,8 +69,10 @@ final class StatementCsv implements StatementSink {
     Optional<Decision> decision = entry.decision();
     Function<Function<Decision, @Nullable String>, String> text =
         field -> decision.isPresent() ? SpreadsheetText.of(field.apply(decision.get())) : "";
-    Optional<Holds.Change> held = decision.flatMap(its -> holds.add(its, entry.outcome(), entry.returnedMinor()));
-    boolean inOwnCurrency = held.map(Holds.Change::currency).equals(decision.map(Decision::currency));
+    Optional<Holds.Change> held =
+        decision.flatMap(its -> holds.add(its, entry.outcome(), entry.returnedMinor()));
+    boolean inOwnCurrency =
+        held.map(Holds.Change::currency).equals(decision.map(Decision::currency));
     out.printRecord(
         entry.sealedAt().toString(),
         decision.map(its -> its.kind().code()).orElse("unreadable"),
@@ -100,7 +103,10 @@ final class StatementCsv implements StatementSink {
     }
   }
 
-  /** A hold that is paid out in another currency ends in a row of its own, so that each currency adds up. */
+  /**
+   * A hold that is paid out in another currency ends in a row of its own, so that each currency
+   * adds up.
+   */
   private void printExchange(StatementEntry entry, Holds.Change held) throws IOException {
     Map<String, Object> cells =
         Map.of(

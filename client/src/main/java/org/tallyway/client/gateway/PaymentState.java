@@ -14,7 +14,8 @@ import org.tallyway.runtime.json.JsonValue;
  * @param atBank whether a payment with no outcome yet is being handed over, or its bank has it
  * @param recorded whether an executed decision was only recorded, and moved no money
  */
-public record PaymentState(SlotId slot, String reference, Status status, boolean atBank, boolean recorded) {
+public record PaymentState(
+    SlotId slot, String reference, Status status, boolean atBank, boolean recorded) {
   public PaymentState(SlotId slot, String reference, Status status, boolean atBank) {
     this(slot, reference, status, atBank, false);
   }
@@ -63,6 +64,6 @@ public record PaymentState(SlotId slot, String reference, Status status, boolean
         json.text("reference"),
         Codes.read(json, "status", Status.values()),
         PaymentOutcome.AT_BANK.code().equals(json.textOrNull("outcome")),
-PaymentOutcome.RECORDED.code().equals(json.textOrNull("outcome")));
+        PaymentOutcome.RECORDED.code().equals(json.textOrNull("outcome")));
   }
 }

@@ -400,7 +400,8 @@ public final class AccountHistory {
         brokenReceipts.proven(this::wouldList),
         moment.signedByLeavers(),
         sums.rows(),
-        sums.stillHeld(missing.isEmpty() && unfetched.isEmpty() && stale.isEmpty() && unreadable == 0));
+        sums.stillHeld(
+            missing.isEmpty() && unfetched.isEmpty() && stale.isEmpty() && unreadable == 0));
   }
 
   private long countedWindows(int number) {

@@ -120,7 +120,8 @@ public final class StatementFile {
     JsonNode saved = outline.path("still_held");
     Map<String, Optional<BigInteger>> older = olderHolds.left();
     Predicate<Map.Entry<String, Optional<BigInteger>>> isSaved =
-        sum -> saved.path(sum.getKey()).toString().equals(String.valueOf(sum.getValue().orElse(null)));
+        sum ->
+            saved.path(sum.getKey()).toString().equals(String.valueOf(sum.getValue().orElse(null)));
     return version > StatementFields.THIRD_VERSION
         && saved.isObject()
         && saved.size() == older.size()

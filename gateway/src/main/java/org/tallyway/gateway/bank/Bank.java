@@ -30,7 +30,8 @@ public interface Bank {
   }
 
   /**
-   * What every gateway of this bank must have alike, or nothing. Where two differ, neither pays. By default it is the kinds that it carries.
+   * What every gateway of this bank must have alike, or nothing. Where two differ, neither pays. By
+   * default it is the kinds that it carries.
    */
   default String setup() {
     var kinds = new StringBuilder();

@@ -84,7 +84,15 @@ public final class Inquiries {
     outcomeOf(
         slot,
         outcome ->
-            done.accept(outcome.map(known -> new PaymentState(slot, reference, Status.EXECUTED, false, known == PaymentOutcome.RECORDED))));
+            done.accept(
+                outcome.map(
+                    known ->
+                        new PaymentState(
+                            slot,
+                            reference,
+                            Status.EXECUTED,
+                            false,
+                            known == PaymentOutcome.RECORDED))));
   }
 
   private void outcomeOf(SlotId slot, Consumer<Optional<PaymentOutcome>> done) {
@@ -248,7 +256,12 @@ public final class Inquiries {
           outcomeOf(
               slot,
               outcome ->
-                  done.accept(outcome.map(known -> known == PaymentOutcome.IN_DOUBT ? stateOf(slot, Status.IN_DOUBT) : state.get())));
+                  done.accept(
+                      outcome.map(
+                          known ->
+                              known == PaymentOutcome.IN_DOUBT
+                                  ? stateOf(slot, Status.IN_DOUBT)
+                                  : state.get())));
         });
   }
 

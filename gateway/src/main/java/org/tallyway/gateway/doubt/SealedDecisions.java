@@ -37,9 +37,11 @@ public record SealedDecisions(World world, LogKeys keys) {
    *
    * @param insists whether the ruling stands as it is if the decision cannot be read
    */
-  public void asRuled(Settlement ruling, boolean insists, Consumer<Settlement> done, Consumer<String> declined) {
+  public void asRuled(
+      Settlement ruling, boolean insists, Consumer<Settlement> done, Consumer<String> declined) {
     SlotId slot = ruling.slot();
-    if (!AttemptNumber.isForgotten(ruling.attempt()) || ruling.ending() != Settlement.Ending.EXECUTED) {
+    if (!AttemptNumber.isForgotten(ruling.attempt())
+        || ruling.ending() != Settlement.Ending.EXECUTED) {
       done.accept(ruling);
       return;
     }
@@ -65,7 +67,8 @@ public record SealedDecisions(World world, LogKeys keys) {
                     ? CompletableFuture.completedFuture(UNREADABLE)
                     : keys.from(slot)
                         .thenApplyAsync(
-                            given -> given.map(all -> open(entry.get(), all)).orElse(UNREADABLE), world.loop()));
+                            given -> given.map(all -> open(entry.get(), all)).orElse(UNREADABLE),
+                            world.loop()));
   }
 
   private Read open(Entry entry, LockedKeys given) {
@@ -79,19 +82,24 @@ public record SealedDecisions(World world, LogKeys keys) {
         .flatMap(key -> entry.open(key.lock(locked, entry.leaf().commitment())).stream())
         .findFirst()
         .map(decision -> new Read(Optional.of(decision), Optional.empty()))
-        .orElse(Read.failed("Only a gateway that serves that payment's bank can read its decision"));
+        .orElse(
+            Read.failed("Only a gateway that serves that payment's bank can read its decision"));
   }
 
   /** Empty if that is not known. */
   private CompletableFuture<Optional<Boolean>> isRecorded(Read read) {
     Optional<Carriage> carriage =
         read.decision()
-            .flatMap(it -> Optional.ofNullable(world.banks().get(it.bank())).map(bank -> bank.desk().carriageOf(it)));
+            .flatMap(
+                it ->
+                    Optional.ofNullable(world.banks().get(it.bank()))
+                        .map(bank -> bank.desk().carriageOf(it)));
     if (carriage.equals(Optional.of(Carriage.REVERSAL))) {
       return RefSearch.find(world, read.decision().orElseThrow())
           .thenApply(named -> named.map(it -> !it.kind().paysWorker()));
     }
     return CompletableFuture.completedFuture(
-        Optional.of(carriage.equals(Optional.of(Carriage.RECORDED))).filter(_ -> read.obstacle().isEmpty()));
+        Optional.of(carriage.equals(Optional.of(Carriage.RECORDED)))
+            .filter(_ -> read.obstacle().isEmpty()));
   }
 }

@@ -164,17 +164,32 @@ class RecordedTest {
         side.on(0, (core, done) -> core.inquiries().state(SlotId.of(receipt.publicPart()), done));
 
     byte[] answer = Json.object(side.clock.await(asked).orElseThrow()::writeFields);
-    assertThat(PaymentState.read(Json.parse(answer))).matches(state -> state.recorded() && !state.atBank());
+    assertThat(PaymentState.read(Json.parse(answer)))
+        .matches(state -> state.recorded() && !state.atBank());
   }
 
   @ParameterizedTest
   @EnumSource(names = {"PAY", "CLAWBACK"})
   void aRulingOnAForgottenSlotGoesByItsSealedDecision(Kind kind) {
     Receipt receipt = issue(kind, null);
-    Hash locked = side.stage.bankKey.lock(receipt.body().key(), receipt.body().published().commitment());
-    var log = new ScriptedHttp(side.loopOf(0), _ -> Optional.of(new HttpResult.Answered(Response.json(new LockedKeys(List.of(locked))::writeFields))));
-    var sealed = new SealedDecisions(side.gateway(0).world(), new LogKeys(log, _ -> List.of(URI.create("http://log")), () -> ""));
-    var ruling = new Settlement(SlotId.of(receipt.publicPart()), AttemptNumber.FORGOTTEN.bits(), Settlement.Ending.EXECUTED);
+    Hash locked =
+        side.stage.bankKey.lock(receipt.body().key(), receipt.body().published().commitment());
+    var log =
+        new ScriptedHttp(
+            side.loopOf(0),
+            _ ->
+                Optional.of(
+                    new HttpResult.Answered(
+                        Response.json(new LockedKeys(List.of(locked))::writeFields))));
+    var sealed =
+        new SealedDecisions(
+            side.gateway(0).world(),
+            new LogKeys(log, _ -> List.of(URI.create("http://log")), () -> ""));
+    var ruling =
+        new Settlement(
+            SlotId.of(receipt.publicPart()),
+            AttemptNumber.FORGOTTEN.bits(),
+            Settlement.Ending.EXECUTED);
     List<Settlement> ruled = new ArrayList<>();
     List<String> declined = new ArrayList<>();
     Runnable rule = () -> sealed.asRuled(ruling, false, ruled::add, declined::add);
@@ -186,14 +201,26 @@ class RecordedTest {
     side.sealAndAudit();
     side.loopOf(0).execute(rule);
     side.runFor(Duration.ofSeconds(1));
-    assertThat(ruled).containsExactly(kind == Kind.PAY ? ruling : Settlement.ofForgottenRecord(ruling.slot()));
+    assertThat(ruled)
+        .containsExactly(kind == Kind.PAY ? ruling : Settlement.ofForgottenRecord(ruling.slot()));
   }
 
   @Test
   void nothingIsRecordedWhileAnotherGatewayMaySendIt() {
     for (int gateway = 0; gateway < 2; gateway++) {
-      var terms = new HttpBank.Terms(BANK, "rail", URI.create("http://bank"), () -> "", gateway == 0 ? Set.of(Kind.PAY) : Kind.ALL, true, false, false, Set.of());
-      side.line(BANK).setup = new HttpBank(new ScriptedHttp(side.outside, _ -> Optional.empty()), terms).setup();
+      var terms =
+          new HttpBank.Terms(
+              BANK,
+              "rail",
+              URI.create("http://bank"),
+              () -> "",
+              gateway == 0 ? Set.of(Kind.PAY) : Kind.ALL,
+              true,
+              false,
+              false,
+              Set.of());
+      side.line(BANK).setup =
+          new HttpBank(new ScriptedHttp(side.outside, _ -> Optional.empty()), terms).setup();
       side.startGateway(gateway);
     }
     side.runFor(Duration.ofSeconds(15));

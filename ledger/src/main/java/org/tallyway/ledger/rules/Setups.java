@@ -60,8 +60,7 @@ public final class Setups {
       return List.of();
     }
     return gateways.entrySet().stream()
-        .filter(
-            each -> differ(own, each.getValue().byBank().getOrDefault(own.bank(), own)))
+        .filter(each -> differ(own, each.getValue().byBank().getOrDefault(own.bank(), own)))
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -51,7 +51,8 @@ public final class BankCodes {
     return !first.equals(second)
         && !Ibans.isValid(account)
         && routingNumberIn(account).isEmpty()
-        && ((first.isPresent() && second.isPresent()) || account.chars().noneMatch(Character::isLetter));
+        && ((first.isPresent() && second.isPresent())
+            || account.chars().noneMatch(Character::isLetter));
   }
 
   /** A BIC of 8 characters means the branch XXX. */

@@ -64,7 +64,9 @@ public final class Holds {
     } else {
       // Only a whole return frees a taker's part.
       balance.takenMinor.merge(
-          decision.currency(), decision.amountMinor(), (sum, more) -> Math.min(sum + more, Long.MAX_VALUE / 2));
+          decision.currency(),
+          decision.amountMinor(),
+          (sum, more) -> Math.min(sum + more, Long.MAX_VALUE / 2));
     }
     OptionalLong minor =
         unknown || (isHold && balance.unknownOutcomes > 0)
@@ -85,7 +87,8 @@ public final class Holds {
       if (balance.currency != null) {
         sums.merge(
             balance.currency,
-            Optional.of(BigInteger.valueOf(balance.left())).filter(_ -> balance.unknownOutcomes == 0),
+            Optional.of(BigInteger.valueOf(balance.left()))
+                .filter(_ -> balance.unknownOutcomes == 0),
             (sum, more) -> sum.flatMap(known -> more.map(known::add)));
       }
     }

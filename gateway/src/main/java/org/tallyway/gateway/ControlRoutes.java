@@ -128,6 +128,7 @@ record ControlRoutes(Function<Exchange, Gateway> cores) {
     core.freezes()
         .relay(
             order.freezes(),
+            order.partial(),
             order.countFor(),
             answer -> call.respond(Response.of(200, FreezeOrder.TYPE, answer.toBytes())));
   }

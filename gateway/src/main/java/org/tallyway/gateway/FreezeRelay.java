@@ -55,10 +55,11 @@ public final class FreezeRelay {
     }
   }
 
-  /** Takes all of the log's freezes to the shards. */
-  public void relay(Freezes ofLog, String countFor, Consumer<FreezeOrder.Answer> done) {
+  /** Takes the log's freezes to the shards. A resumed shard waits on if they may not be all. */
+  public void relay(
+      Freezes ofLog, boolean partial, String countFor, Consumer<FreezeOrder.Answer> done) {
     known = known.with(ofLog);
-    round(Lack.RESUMED, countFor, ledger.shards(), ROUNDS, done);
+    round(partial ? Lack.NONE : Lack.RESUMED, countFor, ledger.shards(), ROUNDS, done);
   }
 
   /**

@@ -15,7 +15,10 @@ import org.tallyway.runtime.http.ResultSink;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 
-/** Finds out whether any lane of the log has a leader that is ready. */
+/**
+ * Finds out whether any lane of the log has a leader that is ready, and waits for none of its
+ * history.
+ */
 public interface LogProbe {
   Duration TIMEOUT = Duration.ofSeconds(1);
 
@@ -39,7 +42,8 @@ public interface LogProbe {
     try {
       return result instanceof HttpResult.Answered(Response health)
           && health.status() == 200
-          && Json.parse(health.body()).bool("leader");
+          && Json.parse(health.body()).bool("leader")
+          && !Json.parse(health.body()).has("detail");
     } catch (JsonException garbled) {
       return false;
     }

@@ -34,6 +34,17 @@ class FreezeRelayTest {
     assertThat(lack).as("once a working log has sent none").isEqualTo(Lack.NONE);
   }
 
+  @Test
+  void aRestoredLedgerDoesNotTakeTheWordOfALogThatMayBeRestoredToo() {
+    var relay = new FreezeRelay(new SimulatedClock().newLoop(), onlyShard());
+
+    relay.relay(Freezes.NONE, true, "", _ -> {});
+    assertThat(lack).isEqualTo(Lack.RESUMED);
+
+    relay.relay(Freezes.NONE, false, "", _ -> {});
+    assertThat(lack).isEqualTo(Lack.NONE);
+  }
+
   /** The relay makes only one of the ledger's calls. */
   @SuppressWarnings("unchecked")
   private LedgerApi onlyShard() {

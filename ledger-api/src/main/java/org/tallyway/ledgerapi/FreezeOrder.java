@@ -15,8 +15,10 @@ import org.tallyway.protocol.wire.Wire;
  * engine that makes two calls holds the gateways' token. A copy that is sent again adds nothing.
  *
  * @param countFor see {@link ShardFreezes.Offer}
+ * @param partial whether the sender may be on old disks, and so lack some freezes
  */
-public record FreezeOrder(Freezes freezes, String countFor, PublicKey key, Signature signature)
+public record FreezeOrder(
+    Freezes freezes, String countFor, PublicKey key, Signature signature, boolean partial)
     implements Wire {
   public static final String PATH = "/v1/freeze-orders";
   public static final String TYPE = "application/octet-stream";
@@ -40,7 +42,12 @@ public record FreezeOrder(Freezes freezes, String countFor, PublicKey key, Signa
 
   public static FreezeOrder sign(
       Freezes freezes, String countFor, Genesis genesis, SigningKey key) {
-    return new FreezeOrder(freezes, countFor, key.publicKey(), key.sign(signed(freezes, genesis)));
+    return new FreezeOrder(
+        freezes, countFor, key.publicKey(), key.sign(signed(freezes, genesis)), false);
+  }
+
+  public FreezeOrder partialIf(boolean mayLackSome) {
+    return new FreezeOrder(freezes, countFor, key, signature, mayLackSome);
   }
 
   public boolean isSigned(Genesis genesis) {
@@ -49,12 +56,20 @@ public record FreezeOrder(Freezes freezes, String countFor, PublicKey key, Signa
 
   public static FreezeOrder decode(Decoder in) {
     return new FreezeOrder(
-        Freezes.decode(in), in.text(in.remaining()), PublicKey.decode(in), Signature.decode(in));
+        Freezes.decode(in),
+        in.text(in.remaining()),
+        PublicKey.decode(in),
+        Signature.decode(in),
+        in.remaining() > 0 && in.bool());
   }
 
   @Override
   public void encode(Encoder out) {
     out.put(freezes).text(countFor).put(key).put(signature);
+    // A gateway of release 0.3.0 reads no more, and must still take a freeze.
+    if (partial) {
+      out.bool(true);
+    }
   }
 
   /** The native signer takes no message over 1 MiB, and freezes pile up. */

@@ -39,6 +39,7 @@ import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.Copier;
 import org.tallyway.log.lanes.Donor;
 import org.tallyway.log.lanes.EarlierLanes;
+import org.tallyway.log.lanes.Lasting;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.TermsExchange;
 import org.tallyway.log.lanes.WorkingLanes;
@@ -141,10 +142,18 @@ public final class LogCore {
         new Lane(
             world.lane(), operator, loop, world.replication(), world.stores(), world.recentIds());
     feed = new StatusFeed(world.board(), threads.board(), StatusFeed.Pace.EVERY_BLOCK);
+    recovery =
+        new Recovery(
+            lane,
+            operator,
+            world.board(),
+            feed,
+            new Helpers(loop, threads.readers(), world.rpc(), () -> peers(world), world.watches()));
     keeper =
         new WindowKeeper(
             lane,
             operator,
+            recovery,
             new WindowKeeper.Surroundings(
                 loop,
                 world.rpc(),
@@ -156,19 +165,14 @@ public final class LogCore {
                 world.accountLimit(),
                 world.random()));
     safeStop = new SafeStop(world.name(), lane, keeper, loop, world.rpc(), () -> peers(world));
-    recovery =
-        new Recovery(
-            lane,
-            operator,
-            world.board(),
-            feed,
-            new Helpers(loop, threads.readers(), world.rpc(), () -> peers(world), world.watches()));
+
     var leaders =
         new Leaders(
             threads.forwarding(),
             world.rpc(),
             number -> nodesOf(world, number),
             () -> lane.replica().leading() && !lane.replica().mayBeReplaced());
+    Lasting.serve(leaders, lane);
     var working = new WorkingLanes(operator.genesis());
     leaders.connect(working.count());
     feed.onRise(

@@ -349,20 +349,13 @@ class CatchUpTest {
   }
 
   private List<RigNode> backUp() {
-    List<RigNode> old = rig.node(0).startCopyOfLane();
-    old.forEach(node -> node.reachesBoard = false);
-    return old;
+    return new Backups(rig).take();
   }
 
   private void forceBackTo(List<RigNode> old) {
     rig.run(1);
-    rig.nodes.forEach(RigNode::crash);
-    rig.nodes.clear();
-    rig.nodes.addAll(old);
     rig.watch.running = true;
-    old.forEach(node -> node.reachesBoard = true);
-    old.forEach(node -> node.reachesWatch = true);
-    rig.run(10);
+    new Backups(rig).restore(old);
   }
 
   private void resume() {

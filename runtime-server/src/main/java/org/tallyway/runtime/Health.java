@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param ready whether the node can do its job now
  * @param leader whether it leads its group
- * @param detail why it is not ready, for a person; or empty
+ * @param detail why it is not ready, or what it still waits for, for a person; or empty
  * @param concerns what needs a person's attention whether or not the node is ready. Each is a
  *     sentence that says what to do, and nodes that share a concern word it alike.
  */

@@ -40,16 +40,18 @@ public record CurrentClearing(Lane lane, WindowKeeper keeper, Loop replicaLoop) 
         reader);
   }
 
-  /** For its methods that any thread may call. Empty unless this node leads. */
+  /**
+   * For its methods that any thread may call. Empty unless this node leads a lane that is whole.
+   */
   public Optional<Clearing> ifLeading() {
-    return lane.machine().filter(_ -> lane.replica().leading()).map(LaneMachine::clearing);
+    return lane.machine().filter(_ -> lane.leadsWhole()).map(LaneMachine::clearing);
   }
 
   /** Says whether it was applied. Only a later read shows whether it counted. */
   public CompletableFuture<Boolean> submit(ClearingCommand command) {
     byte[] bytes = new Command.Clear(command).toBytes();
     return completedFuture(bytes)
-        .thenComposeAsync(lane.replica()::submit, replicaLoop)
+        .thenComposeAsync(lane::submit, replicaLoop)
         .thenApply(Outcome.Applied.class::isInstance);
   }
 

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.control.AuditPage;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.log.lanes.Lasting;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.state.Command;
@@ -56,6 +59,10 @@ public final class Acts {
   /** `pause` repeats its order until all is sealed, and that is one act. */
   private static final long REPEAT_MS = 1000;
 
+  /** Orders that go on while their record is made to last, so that they work without the board. */
+  private static final Set<String> NEED_NO_BOARD =
+      Set.of("cancel", "cancel_batch", "pause", "resume", "begin_shutdown");
+
   private final Lane lane;
   private final Loop replicaLoop;
   private final Leaders leaders;
@@ -83,15 +90,29 @@ public final class Acts {
     leaders.serve(LIST, this::list);
   }
 
-  /** Call it after the checks and before the deed. It fails with the 503 if no lane takes it. */
+  /**
+   * Call it after the checks and before the deed. It fails with the 503 unless a lane has the
+   * record, and no restore could lose that unnoticed.
+   */
   public CompletableFuture<Void> record(
       Caller caller, String action, String reason, Json.Fields subject) {
     return offer(act(caller, action, reason, subject), lastTaker, lanes.getAsInt())
+        .thenCompose(
+            taker -> {
+              var lasting =
+                  Lasting.in(
+                      leaders,
+                      taker.orElseThrow(
+                          () ->
+                              Problem.unavailable(
+                                  "No lane has a leader that is known to have its whole history, so the order was not carried out.")));
+              return NEED_NO_BOARD.contains(action) ? completedFuture(true) : lasting;
+            })
         .thenAccept(
-            taken -> {
-              if (!taken) {
+            lasts -> {
+              if (!lasts) {
                 throw Problem.unavailable(
-                    "No lane has a leader, so the order was not carried out.");
+                    "The log is at rest and cannot reach the board, so the order was not carried out.");
               }
             });
   }
@@ -133,8 +154,9 @@ public final class Acts {
   private void keepOffering(Act act, CompletableFuture<Void> done) {
     offer(act, lastTaker, lanes.getAsInt())
         .thenAcceptAsync(
-            taken -> {
-              if (taken) {
+            taker -> {
+              if (taker.isPresent()) {
+                var _ = Lasting.in(leaders, taker.getAsInt());
                 done.complete(null);
               } else {
                 leaders.loop().schedule(URGENT_WAIT, () -> keepOffering(act, done));
@@ -143,7 +165,7 @@ public final class Acts {
             leaders.loop());
   }
 
-  private CompletableFuture<Boolean> offer(Act act, int to, int triesLeft) {
+  private CompletableFuture<OptionalInt> offer(Act act, int to, int triesLeft) {
     return Controls.ask(leaders, to, RECORD, act.toBytes(), Decoder::bool)
         .thenCompose(
             taken -> {
@@ -151,7 +173,7 @@ public final class Acts {
                 lastTaker = to;
               }
               return taken.isPresent() || triesLeft == 1
-                  ? completedFuture(taken.isPresent())
+                  ? completedFuture(taken.isPresent() ? OptionalInt.of(to) : OptionalInt.empty())
                   : offer(act, (to + 1) % lanes.getAsInt(), triesLeft - 1);
             });
   }
@@ -165,8 +187,7 @@ public final class Acts {
     CompletableFuture<Boolean> recording =
         repeat
             ? completedFuture(true)
-            : lane.replica()
-                .submit(new Command.RecordAct(act).toBytes())
+            : lane.submit(new Command.RecordAct(act).toBytes())
                 .thenApply(Outcome.Applied.class::isInstance);
     recording.thenAccept(
         recorded -> {
@@ -186,6 +207,7 @@ public final class Acts {
                         (_, page) -> LedgerActs.PAGE.encode(page),
                         world.readers())
                     .thenApply(page -> page.filter(_ -> current)))
+        .thenCompose(page -> lane.whenLasting().thenApply(lasts -> page.filter(_ -> lasts)))
         .thenAccept(page -> request.reply(page.orElse(new byte[0])));
   }
 

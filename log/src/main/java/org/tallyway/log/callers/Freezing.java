@@ -252,6 +252,7 @@ final class Freezing {
   private CompletableFuture<FreezeOrder.Answer> relay(
       Freezes news, String countFor, Predicate<FreezeOrder.Answer> enough) {
     Operator operator = world.operator();
+    boolean partial = !lane.isWhole();
     Freezes all = known().with(news);
     return operator
         .signingKey(
@@ -259,7 +260,7 @@ final class Freezing {
                 .get()
                 .map(status -> status.keys().newest())
                 .orElse(operator.genesis().operator().signingKey()))
-        .map(key -> FreezeOrder.sign(all, countFor, operator.genesis(), key))
+        .map(key -> FreezeOrder.sign(all, countFor, operator.genesis(), key).partialIf(partial))
         .map(
             order ->
                 world

@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.control.LogControls;
+import org.tallyway.log.lanes.Lasting;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Lane;
@@ -161,17 +162,31 @@ public final class SettingsExchange {
     return current;
   }
 
-  /** True once every lane has committed the news, and each node has it or is not current. */
+  /** True once the news lasts in every lane, and each node has it or is not current. */
   CompletableFuture<Boolean> announce(Settings news) {
-    return spread(news).thenCompose(all -> all ? refreshAllNodes() : completedFuture(false));
+    return commit(news)
+        .thenCompose(
+            all ->
+                whenLasting()
+                    .thenCombine(
+                        all ? refreshAllNodes() : completedFuture(false), Boolean::logicalAnd));
   }
 
-  /** True once every lane has committed the news. */
+  /** True once every lane has the news, and no restore could lose it unnoticed. */
   CompletableFuture<Boolean> spread(Settings news) {
+    return commit(news).thenCompose(all -> whenLasting().thenApply(lasts -> all && lasts));
+  }
+
+  private CompletableFuture<Boolean> whenLasting() {
+    return Controls.all(IntStream.range(0, lanes()).mapToObj(each -> Lasting.in(leaders, each)))
+        .thenApply(lasts -> !lasts.contains(false));
+  }
+
+  private CompletableFuture<Boolean> commit(Settings news) {
     int lanes = lanes();
     return Controls.all(IntStream.range(0, lanes).mapToObj(each -> offer(each, news)))
         .thenComposeAsync(
-            taken -> lanes() > lanes ? spread(news) : completedFuture(!taken.contains(false)),
+            taken -> lanes() > lanes ? commit(news) : completedFuture(!taken.contains(false)),
             loop);
   }
 
@@ -289,10 +304,9 @@ public final class SettingsExchange {
                       CompletableFuture<Boolean> current =
                           ours.covers(next)
                               ? lane.replica().awaitCurrent()
-                              : lane.replica()
-                                  .submitInOrder(
-                                      Terms.NONE.with(next).commandsFrom(Terms.NONE.with(ours)));
-                      current.thenAccept(is -> answer(request, is));
+                              : lane.submitInOrder(
+                                  Terms.NONE.with(next).commandsFrom(Terms.NONE.with(ours)));
+                      current.thenAccept(is -> answer(request, is && lane.isWhole()));
                     }));
   }
 

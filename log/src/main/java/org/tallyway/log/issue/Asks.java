@@ -2,9 +2,13 @@ package org.tallyway.log.issue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.log.book.Ask;
 import org.tallyway.log.book.PayoutRules;
@@ -44,8 +48,21 @@ final class Asks {
 
   /** Finishes the tickets. Any thread. */
   void record(List<Asking> askings) {
+    Map<Boolean, List<Asking>> byWish =
+        askings.stream()
+            .collect(Collectors.partitioningBy(asking -> asking.ticket().handling().asked()));
+    look(byWish.getOrDefault(false, List.of()), () -> CompletableFuture.completedFuture(true));
+    // An earlier request for the same payout may be in the book, and never have been answered.
+    look(byWish.getOrDefault(true, List.of()), lane::whenLasting);
+  }
+
+  private void look(List<Asking> askings, Supplier<CompletableFuture<Boolean>> mayTell) {
+    if (askings.isEmpty()) {
+      return;
+    }
     List<Long> slots = askings.stream().map(asking -> asking.placement().slot()).toList();
     lane.readBook(book -> book.get(slots), (_, known) -> known, readers)
+        .thenCompose(known -> mayTell.get().thenApply(may -> known.filter(_ -> may)))
         .thenAcceptAsync(
             known ->
                 known.ifPresentOrElse(
@@ -108,8 +125,8 @@ final class Asks {
         askings.stream()
             .map(asking -> new Ask(asking.placement(), asking.ticket().handling()))
             .toList();
-    lane.replica()
-        .submit(new Command.AskToPay(rules.clock().millis(), asks).toBytes())
+    lane.submit(new Command.AskToPay(rules.clock().millis(), asks).toBytes())
+        .thenCompose(this::onceLasting)
         .thenAccept(
             outcome ->
                 finish(
@@ -122,6 +139,12 @@ final class Asks {
                           case Outcome.Unknown<?> _ ->
                               NoReceiptResults.leaderChanged(asking.ticket().id());
                         }));
+  }
+
+  private <R> CompletableFuture<Outcome<R>> onceLasting(Outcome<R> outcome) {
+    return outcome instanceof Outcome.Applied
+        ? lane.whenLasting().thenApply(lasts -> lasts ? outcome : new Outcome.Unknown<>())
+        : CompletableFuture.completedFuture(outcome);
   }
 
   private static void finish(List<Asking> askings, Function<Asking, DecisionResult> result) {

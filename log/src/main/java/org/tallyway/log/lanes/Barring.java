@@ -62,8 +62,7 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
             _ ->
                 lane.machine().filter(machine -> !machine.schedule().inHand().isEmpty()).isPresent()
                     ? completedFuture(true)
-                    : lane.replica()
-                        .submit(new Command.Bar(0, List.of()).toBytes())
+                    : lane.submit(new Command.Bar(0, List.of()).toBytes())
                         .thenCompose(
                             outcome ->
                                 outcome instanceof Outcome.Applied
@@ -92,11 +91,10 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
   }
 
   private CompletableFuture<?> submit(Command.Bar command) {
-    return keeper.holdsWholeHistory()
-            && lane.machine()
-                .filter(its -> its.store().ids().isFresh(command.absentBelow()))
-                .isPresent()
-        ? lane.replica().submit(command.toBytes())
+    return lane.machine()
+            .filter(its -> its.store().ids().isFresh(command.absentBelow()))
+            .isPresent()
+        ? lane.submit(command.toBytes())
         : CompletableFuture.completedFuture(null);
   }
 }

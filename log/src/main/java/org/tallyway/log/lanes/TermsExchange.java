@@ -214,8 +214,7 @@ public final class TermsExchange {
       answer(request);
     } else {
       List<byte[]> commands = next.commandsFrom(ours);
-      replicaLoop.execute(
-          () -> lane.replica().submitInOrder(commands).thenRun(() -> answer(request)));
+      replicaLoop.execute(() -> lane.submitInOrder(commands).thenRun(() -> answer(request)));
     }
   }
 

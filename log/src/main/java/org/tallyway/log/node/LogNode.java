@@ -233,7 +233,10 @@ public final class LogNode {
       return new Health(false, lane.replica().leading(), "catching up with its lane");
     }
     return lane.replica().inTouch()
-        ? new Health(true, lane.replica().leading())
+        ? new Health(
+            true,
+            lane.replica().leading(),
+            lane.replica().leading() && !lane.isWhole() ? "it may lack some of its history" : "")
         : new Health(false, false, lane.replica().outOfTouch());
   }
 

@@ -84,14 +84,15 @@ public final class ObjectStoreRoutes {
             Act.reason(asked.get(Act.REASON)),
             out -> writeChoice(out, next))
         .thenComposeAsync(
-            _ -> lane.replica().submit(new Command.Agree(Terms.NONE.with(next)).toBytes()),
-            replicaLoop)
-        .whenCompleteAsync((_, _) -> confirm(exchange, next), replicaLoop);
+            _ -> lane.submit(new Command.Agree(Terms.NONE.with(next)).toBytes()), replicaLoop)
+        .thenCompose(_ -> lane.whenLasting())
+        .whenCompleteAsync(
+            (lasts, _) -> confirm(exchange, next, Boolean.TRUE.equals(lasts)), replicaLoop);
   }
 
-  private void confirm(Exchange exchange, StorePlan wanted) {
+  private void confirm(Exchange exchange, StorePlan wanted, boolean lasts) {
     follow();
-    if (plan.equals(wanted) && lane.replica().leading()) {
+    if (lasts && plan.equals(wanted) && lane.replica().leading()) {
       respond(exchange, objects.report());
     } else {
       exchange.respond(

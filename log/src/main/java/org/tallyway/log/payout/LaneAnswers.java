@@ -183,7 +183,7 @@ final class LaneAnswers {
 
     BiConsumer<List<IdState>, Boolean> answering =
         (states, whole) -> {
-          if (!whole && states.contains(IdState.Unplaced.FREE)) {
+          if (!whole && (method.equals(LOOK_UP) || states.contains(IdState.Unplaced.FREE))) {
             request.decline(PARTIAL);
             return;
           }
@@ -338,7 +338,7 @@ final class LaneAnswers {
             rules.isOlder(decision, filter.olderThan())
                 && filter.bank().map(decision.bank()::equals).orElse(true)
                 && (filter.needsPerson() ? decision.needsPerson() : !decision.isFinished());
-    whenCurrent(
+    whenWhole(
         request,
         book -> {
           StoredBook.Found found =
@@ -348,11 +348,7 @@ final class LaneAnswers {
           return new Booked<>(found, book, found.items().stream().map(Tracked::slot).toList());
         },
         this::listed,
-        (listed, whole) -> {
-          if (!whole) {
-            request.decline(PARTIAL);
-            return;
-          }
+        listed -> {
           withOutcomes(
               listed.stored(),
               LIST,
@@ -393,16 +389,19 @@ final class LaneAnswers {
     // Only a leader that is current can say that the feed is shorter than a cursor.
     Runnable askAgain =
         () ->
-            whenCurrent(
+            whenWhole(
                 request,
                 query,
                 read,
-                (page, _) ->
-                    reply(
+                page ->
+                    replyOnceLasting(
                         request,
                         page.orElse(out -> out.writeBooleanField(Questions.BEYOND_END, true))));
     consult(
-        request, query, read, page -> page.ifPresentOrElse(some -> reply(request, some), askAgain));
+        request,
+        query,
+        read,
+        page -> page.ifPresentOrElse(some -> replyOnceLasting(request, some), askAgain));
   }
 
   private Json.Fields events(LaneStore store, List<DatedChange> changes) {
@@ -522,6 +521,20 @@ final class LaneAnswers {
             }));
   }
 
+  /** For an answer that a restore must not take back. */
+  void replyOnceLasting(RpcRequest request, Json.Fields fields) {
+    lane.whenLasting()
+        .thenAcceptAsync(
+            lasts -> {
+              if (lasts) {
+                reply(request, fields);
+              } else {
+                request.decline("the board has yet to record this lane's newest changes");
+              }
+            },
+            world.loop());
+  }
+
   private void reply(RpcRequest request, List<Payout> payouts, OptionalLong next) {
     reply(
         request,
@@ -556,6 +569,25 @@ final class LaneAnswers {
                         request.decline("the lane has no quorum");
                       }
                     }));
+  }
+
+  /** The same, but it declines unless the history is whole. */
+  <T, U> void whenWhole(
+      RpcRequest request,
+      Function<StoredBook, T> query,
+      BiFunction<LaneStore, T, U> read,
+      Consumer<U> then) {
+    whenCurrent(
+        request,
+        query,
+        read,
+        (found, whole) -> {
+          if (whole) {
+            then.accept(found);
+          } else {
+            request.decline(PARTIAL);
+          }
+        });
   }
 
   private <T, U> void consult(

@@ -22,6 +22,7 @@ import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.StoredHandlings.Span;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.LaneTime;
+import org.tallyway.log.lanes.Lasting;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
@@ -63,11 +64,13 @@ public final class LanePages {
   private final PayoutWorld world;
   private final Lane lane;
   private final LaneTime time;
+  private final Leaders leaders;
   private final Barring barring;
 
   LanePages(PayoutWorld world, Lane lane, Leaders leaders, Barring barring, Notes notes) {
     this.world = world;
     this.lane = lane;
+    this.leaders = leaders;
     time = new LaneTime(leaders, lane.number());
     this.barring = barring;
     LaneTime.serve(leaders, notes::advanceTime);
@@ -115,7 +118,19 @@ public final class LanePages {
                     ? lane.readBook(query, read, world.readers())
                     : CompletableFuture.completedFuture(Optional.empty()),
             barring.replicaLoop())
-        .thenApply(found -> found.flatMap(inner -> inner));
+        .thenApply(found -> found.flatMap(inner -> inner))
+        .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? CompletableFuture.completedFuture(found)
+                    : whenLasting().thenApply(lasts -> found.filter(_ -> lasts)));
+  }
+
+  /** A page closes periods. Only a lane at rest needs its leader for that. */
+  private CompletableFuture<Boolean> whenLasting() {
+    return lane.machine().filter(machine -> machine.tenureAfterChanges() == 0).isPresent()
+        ? CompletableFuture.completedFuture(true)
+        : Lasting.in(leaders, lane.number());
   }
 
   /**

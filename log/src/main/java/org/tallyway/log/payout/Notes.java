@@ -98,7 +98,7 @@ final class Notes {
 
   private CompletableFuture<Boolean> submit(Command.ForBook news, long leastUtcMs) {
     byte[] bytes = new Command.Dated(Math.max(leastUtcMs, clock.reachedMillis()), news).toBytes();
-    return CompletableFuture.supplyAsync(() -> lane.replica().submit(bytes), replicaLoop)
+    return CompletableFuture.supplyAsync(() -> lane.submit(bytes), replicaLoop)
         .thenCompose(ending -> ending)
         .thenApply(outcome -> outcome instanceof Outcome.Applied);
   }

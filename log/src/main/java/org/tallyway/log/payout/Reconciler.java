@@ -119,7 +119,7 @@ final class Reconciler {
   private void beat() {
     beat++;
 
-    if (!lane.replica().leading() || !world.rules().clock().isSettled()) {
+    if (!lane.leadsWhole() || !world.rules().clock().isSettled()) {
       standDown();
       return;
     }

@@ -236,11 +236,11 @@ final class Resuming {
       LaneAnswers answers,
       String caller,
       Function<StoredBook, StoredBook.Found> search) {
-    answers.whenCurrent(
+    answers.whenWhole(
         request,
         search,
         (store, found) -> choose(store, found, caller),
-        (found, _) -> {
+        found -> {
           List<Long> slots = found.slots();
           List<Note> news = slots.stream().map(slot -> new Note(slot, Note.Next.RESUME)).toList();
           Json.Fields reply =
@@ -255,7 +255,7 @@ final class Resuming {
               .thenAcceptAsync(
                   entered -> {
                     if (entered) {
-                      answers.reply(request, reply);
+                      answers.replyOnceLasting(request, reply);
                     } else {
                       request.decline(
                           "the lane has another leader, or no gateway reaches the ledger");

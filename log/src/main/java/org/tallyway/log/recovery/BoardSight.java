@@ -86,6 +86,9 @@ final class BoardSight {
     boolean confirmed = recorded.filter(awaited::equals).isPresent();
     boolean atRest =
         status().filter(status -> status.lane(lane.number()).open().isEmpty()).isPresent();
+    if (status().isEmpty()) {
+      awaitedSinceNanos = now;
+    }
     boolean eager = !confirmed && now - awaitedSinceNanos < SLOW_PERIOD_NANOS;
     if (status().isPresent()
         && (eager || ((atRest || !confirmed) && now - askedAtNanos >= SLOW_PERIOD_NANOS))) {

@@ -66,6 +66,10 @@ final class CatchUp {
         : obstacle.map(why -> "It cannot catch up from a watch: " + why + ".");
   }
 
+  boolean isDue(LaneMachine machine) {
+    return running || board.status().filter(status -> isBehind(machine, status)).isPresent();
+  }
+
   private void review() {
     if (running) {
       return;

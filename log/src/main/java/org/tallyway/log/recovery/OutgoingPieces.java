@@ -16,6 +16,7 @@ import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
 
@@ -123,6 +124,11 @@ final class OutgoingPieces {
     return page;
   }
 
+  /** A lane draws a tenure only after the board has confirmed its last. */
+  private static boolean holdsOrFollows(Tenure own, Tenure newest) {
+    return own.equals(newest) || own.number() == newest.number() + 1;
+  }
+
   private Optional<JournalPiece> outgoing(LaneMachine machine, Status status, Journal.Piece piece) {
     LaneStore store = machine.store();
     long window = piece.name().window();
@@ -132,7 +138,10 @@ final class OutgoingPieces {
             ? window < store.journal().openWindow()
             : window == onBoard.sealedWindows()
                 && !piece.last()
-                && board.tenure().filter(machine.tenure()::equals).isPresent();
+                && board
+                    .tenure()
+                    .filter(newest -> holdsOrFollows(machine.tenure(), newest))
+                    .isPresent();
     return keyOf(store.archive(), status, window)
         .filter(_ -> isOwn)
         .map(key -> JournalPiece.encrypt(piece.name(), piece.last(), piece.text(), key, logId()));

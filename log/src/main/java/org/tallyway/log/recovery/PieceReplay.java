@@ -3,9 +3,11 @@ package org.tallyway.log.recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.journal.Event;
@@ -15,6 +17,7 @@ import org.tallyway.log.state.Grant;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Pause;
+import org.tallyway.log.state.Terms;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
@@ -28,19 +31,41 @@ import org.tallyway.protocol.wire.Lots;
 import org.tallyway.replication.Outcome;
 
 /**
- * Has a lane do again what one piece of its journal tells of, by ordinary commands in its log.
- * Doing a piece twice does no harm, so a new leader starts the window over. A window is closed, and
- * a tenure adopted, only after all that came before has been applied. Used on the replica's loop.
+ * Has a lane do again what one piece of its journal tells of, by ordinary commands in its log. It
+ * keeps the journal's order and passes over what the lane has, so a new leader starts the window
+ * over. A window is closed, and a tenure adopted, only after all that came before has been applied.
+ * Used on the replica's loop.
  *
  * <p>Its futures fail with {@link Uncovered}.
  */
-record PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers helpers) {
+final class PieceReplay {
   private static final int COMMANDS_IN_FLIGHT = 8;
   private static final String ANOTHER_HISTORY =
       "its own decisions are not those that the board has sealed";
 
+  private final Lane lane;
+  private final LaneMachine machine;
+  private final HistoryApi watch;
+  private final Helpers helpers;
+  private @Nullable CompletableFuture<OwnNews> ownNews;
+
+  PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers helpers) {
+    this.lane = lane;
+    this.machine = machine;
+    this.watch = watch;
+    this.helpers = helpers;
+  }
+
   /** {@code window} is empty for what followed the last seal. */
   CompletableFuture<Void> apply(Optional<WindowRecord> window, List<Event> events) {
+    if (ownNews == null) {
+      ownNews = readOwnNews();
+    }
+    return ownNews.thenCompose(own -> apply(window, events, own));
+  }
+
+  private CompletableFuture<Void> apply(
+      Optional<WindowRecord> window, List<Event> events, OwnNews own) {
     List<Event.Placed> placed =
         events.stream()
             .filter(Event.Placed.class::isInstance)
@@ -53,12 +78,45 @@ record PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers hel
     }
     Uncovered.unless(
         window.isPresent() || placed.isEmpty(), "the copy has decisions that are not sealed");
-    List<byte[]> commands = events.stream().flatMap(event -> commandFor(event).stream()).toList();
     return submitAll(opening(window))
         .thenCompose(
-            _ -> placed.isEmpty() ? submitAll(List.of()) : restore(window.orElseThrow(), placed))
-        .thenCompose(_ -> submitAll(commands))
+            _ ->
+                placed.isEmpty()
+                    ? completedFuture(List.<Command.Restore.Run>of())
+                    : runsOf(window.orElseThrow(), placed))
+        .thenCompose(runs -> submitAll(inOrder(events, runs.iterator(), own)))
         .thenCompose(_ -> submitAll(ending(window, events.getLast())));
+  }
+
+  /** Terms with no news change nothing, and end the piece that is being filled. */
+  private CompletableFuture<OwnNews> readOwnNews() {
+    LaneStore store = machine.store();
+    return submitAll(List.of(new Command.Agree(Terms.NONE).toBytes()))
+        .thenCompose(_ -> helpers.whenWritten(store))
+        .thenCompose(_ -> helpers.read(store, () -> OwnNews.in(store.journal())))
+        .thenApply(own -> own.orElseThrow(() -> new Uncovered("its own files cannot be read")));
+  }
+
+  /** A decision's date depends on the news before it. */
+  private List<byte[]> inOrder(
+      List<Event> events, Iterator<Command.Restore.Run> runs, OwnNews own) {
+    List<byte[]> commands = new ArrayList<>();
+    List<Command.Restore.Run> adjacent = new ArrayList<>();
+    for (Event event : events) {
+      if (event instanceof Event.Placed) {
+        adjacent.add(runs.next());
+      } else {
+        commands.addAll(restoring(adjacent));
+        adjacent.clear();
+        commandFor(event, own).ifPresent(commands::add);
+      }
+    }
+    commands.addAll(restoring(adjacent));
+    return commands;
+  }
+
+  private static List<byte[]> restoring(List<Command.Restore.Run> runs) {
+    return Lots.of(runs).stream().map(lot -> new Command.Restore(lot).toBytes()).toList();
   }
 
   /** It is paused, so that only a person can make it take over from another copy of the lane. */
@@ -77,12 +135,13 @@ record PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers hel
   }
 
   /** A barred id was free when its window began. */
-  private Optional<byte[]> commandFor(Event event) {
+  private Optional<byte[]> commandFor(Event event, OwnNews own) {
     return switch (event) {
       case Event.Barred(_, var ids) ->
           Optional.of(
               new Command.Bar(Windows.firstSlot(machine.schedule().closed()), ids).toBytes());
-      case Event.Booked(_, Bytes command) -> Optional.of(command.array());
+      case Event.Booked(_, Bytes command) ->
+          own.tickOff(command) ? Optional.empty() : Optional.of(command.array());
       case Event.Agreed(Bytes command) -> Optional.of(command.array());
       case Event.Begun _, Event.Opened _, Event.Placed _, Event.Tenured _, Event.Closed _ ->
           Optional.empty();
@@ -102,7 +161,8 @@ record PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers hel
     return List.of();
   }
 
-  private CompletableFuture<Void> restore(WindowRecord window, List<Event.Placed> placed) {
+  private CompletableFuture<List<Command.Restore.Run>> runsOf(
+      WindowRecord window, List<Event.Placed> placed) {
     long firstSlot = placed.getFirst().firstSlot();
     long nextSlot = machine.nextSlot();
     Uncovered.unless(firstSlot <= nextSlot, "its disks are older than the journal");
@@ -121,18 +181,13 @@ record PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers hel
                         firstSlot,
                         (int) (placed.getLast().endSlot() - firstSlot),
                         new ArrayList<>())
-                    .thenCompose(
+                    .thenApply(
                         entries -> {
                           Uncovered.unless(
                               own.equals(Optional.of(entries.subList(0, held))), ANOTHER_HISTORY);
-                          List<Command.Restore.Run> runs =
-                              placed.stream()
-                                  .map(batch -> runOf(batch, entries, firstSlot))
-                                  .toList();
-                          return submitAll(
-                              Lots.of(runs).stream()
-                                  .map(lot -> new Command.Restore(lot).toBytes())
-                                  .toList());
+                          return placed.stream()
+                              .map(batch -> runOf(batch, entries, firstSlot))
+                              .toList();
                         }));
   }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.archive.JournalPiece;
 
@@ -52,6 +53,18 @@ public final class Recovery {
         board.tenure().isPresent() ? completedFuture(null) : board.refresh();
     return heard.thenCompose(
         _ -> board.tenure().isPresent() ? copyWait.whenCopied() : completedFuture(true));
+  }
+
+  /** Whether the board has said which tenure of the lane is its newest. */
+  public boolean hasHeardTenure() {
+    return board.tenure().isPresent();
+  }
+
+  /**
+   * Whether the board shows a seal or a tenure that the lane has yet to catch up with. On the loop.
+   */
+  public boolean isBehind(LaneMachine machine) {
+    return catchUp.isDue(machine);
   }
 
   /** What a person should know of a lane that is behind the board. On the loop. */

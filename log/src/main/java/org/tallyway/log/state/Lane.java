@@ -16,6 +16,7 @@ import org.tallyway.log.book.Book;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
 import org.tallyway.runtime.Loop;
@@ -26,6 +27,15 @@ public final class Lane {
   /** A store forgets the flaws that a failed rebuild has met once it is opened again. */
   private static final Duration TIME_TO_MEND = Duration.ofSeconds(30);
 
+  /** How the lane stands with the board, which only its windows' keeper knows. */
+  public interface Guard {
+    /** See {@link Lane#isWhole}. Any thread. */
+    boolean isWhole();
+
+    /** See {@link Lane#whenLasting}. On the loop. */
+    CompletableFuture<Boolean> whenLasting(LaneMachine machine);
+  }
+
   private final int number;
   private final Loop loop;
   private final AmountCipher cipher;
@@ -33,6 +43,7 @@ public final class Lane {
   private volatile @Nullable LaneMachine newest;
   private volatile Cession formerCession = Cession.NONE;
   private volatile Runnable onSeal = () -> {};
+  private volatile Optional<Guard> guard = Optional.empty();
 
   /** {@code recentIds}, a power of two, is how many of the newest ids are kept in memory. */
   public Lane(
@@ -88,6 +99,61 @@ public final class Lane {
 
   public Replica<List<Fate>> replica() {
     return replica;
+  }
+
+  /** Until it has one, the lane is not whole. */
+  public void guardWith(Guard keeper) {
+    guard = Optional.of(keeper);
+  }
+
+  /**
+   * Whether the board has been heard, and shows no work on the lane that this replica lacks. A lane
+   * that is not whole may be on old disks, so it must decide nothing. Any thread.
+   */
+  public boolean isWhole() {
+    return guard.filter(Guard::isWhole).isPresent();
+  }
+
+  /** Whether this replica may act and speak for the lane. Any thread. */
+  public boolean leadsWhole() {
+    return replica.leading() && isWhole();
+  }
+
+  /**
+   * The way to change the book or the terms. It takes nothing unless the lane is whole, since that
+   * would come before all that a catch-up has yet to put back. On the loop.
+   */
+  public CompletableFuture<Outcome<List<Fate>>> submit(byte[] command) {
+    return isWhole()
+        ? replica.submit(command)
+        : CompletableFuture.completedFuture(new Outcome.NotLeader<>(Optional.empty()));
+  }
+
+  /** The same for {@link Replica#submitInOrder}. */
+  public CompletableFuture<Boolean> submitInOrder(List<byte[]> commands) {
+    return isWhole() ? replica.submitInOrder(commands) : CompletableFuture.completedFuture(false);
+  }
+
+  /**
+   * Completes on the loop with whether all that this leader has applied may be told: a lane that is
+   * restored from before it will catch up, or stay stopped. Any thread.
+   */
+  public CompletableFuture<Boolean> whenLasting() {
+    return CompletableFuture.completedFuture(true).thenComposeAsync(this::whenLastingIf, loop);
+  }
+
+  /** The same for all that any leader has applied. */
+  public CompletableFuture<Boolean> whenCurrentAndLasting() {
+    return CompletableFuture.completedFuture(replica)
+        .thenComposeAsync(Replica::awaitCurrent, loop)
+        .thenComposeAsync(this::whenLastingIf, loop);
+  }
+
+  private CompletableFuture<Boolean> whenLastingIf(boolean current) {
+    return machine()
+        .filter(_ -> current && isWhole())
+        .flatMap(machine -> guard.map(keeper -> keeper.whenLasting(machine)))
+        .orElse(CompletableFuture.completedFuture(false));
   }
 
   /** Empty while the replica is catching up or being repaired. Any thread. */

@@ -57,7 +57,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       long barrings,
       long tenureOwed,
       Optional<RecentIds> recent,
-      Bytes clearing)
+      Bytes clearing,
+      long tenureAfterChanges)
       implements Wire {
     static Marker decode(Decoder in) {
       long appliedIndex = in.number();
@@ -84,7 +85,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           barrings,
           tenureOwed,
           recent,
-          clearing);
+          clearing,
+          in.remaining() == 0 ? 0 : in.number());
     }
 
     static Marker atFirstLevel(long appliedIndex, Schedule schedule, Terms terms) {
@@ -98,7 +100,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           0,
           0,
           Optional.empty(),
-          Clearing.NEW);
+          Clearing.NEW,
+          0);
     }
 
     @Override
@@ -106,7 +109,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       out.number(appliedIndex).put(schedule);
       out.number(level).put(tenure).put(cession);
       out.put(terms).number(barrings).number(tenureOwed);
-      recent.ifPresent(ids -> out.put(ids).bytes(clearing));
+      recent.ifPresent(ids -> out.put(ids).bytes(clearing).number(tenureAfterChanges));
     }
   }
 
@@ -126,6 +129,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private volatile Terms terms;
   private long barrings;
   private long tenureOwed;
+  private volatile long tenureAfterChanges;
   private @Nullable Parsed lastParsed;
 
   LaneMachine(LaneStore store, int recentIds, int foundingLanes, AmountCipher cipher) {
@@ -143,6 +147,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     terms = marker.terms();
     barrings = marker.barrings();
     tenureOwed = marker.tenureOwed();
+    tenureAfterChanges = marker.tenureAfterChanges();
     nextSlot = store.archive().nextSlot();
     ids = new IdIndex(store.ids(), recentIds, marker.recent().orElse(RecentIds.none(nextSlot)));
     clearing = new Clearing(marker.clearing(), foundingLanes, cipher, this::enter);
@@ -183,6 +188,14 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
    */
   public long tenureOwed() {
     return tenureOwed;
+  }
+
+  /**
+   * The same for every change to the book and the terms, though that tenure is taken only when an
+   * answer waits for it. Any thread.
+   */
+  public long tenureAfterChanges() {
+    return tenureAfterChanges;
   }
 
   /** How many commands have barred ids. Read it on the loop. */
@@ -255,6 +268,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       }
       case Command.Clear(var command) -> clearing.apply(command, schedule.inHand());
       case Command.ForBook news -> {
+        noteChange();
         bookEntries.incrementAndGet();
         store.enter(new Event.Booked(index, Bytes.wrap(bytes)), book -> news.enter(book, index));
         if (news.mustOutlastBackups()) {
@@ -265,11 +279,15 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       case Command.Steer steer -> {
         steer.confirmed().forEach(window -> schedule = schedule.taking(window));
         tenureOwed = schedule.inHand().isEmpty() ? tenureOwed : 0;
+        tenureAfterChanges = schedule.inHand().isEmpty() ? tenureAfterChanges : 0;
         closeBelow(steer.closeBelow());
         schedule = schedule.granting(steer.grant());
       }
       case Command.Bar(long absentBelow, var absent) -> bar(absent, absentBelow);
       case Command.Agree(Terms news) -> {
+        if (!terms.covers(news)) {
+          noteChange();
+        }
         terms = terms.with(news);
         clearing.follow(terms);
         store.record(new Event.Agreed(Bytes.wrap(bytes)));
@@ -293,6 +311,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private void enter(ClearingCommand.Result result) {
     var news = new Command.Clear(result);
     long index = appliedIndex;
+    noteChange();
     bookEntries.incrementAndGet();
     store.enter(
         new Event.Booked(index, Bytes.wrap(news.toBytes())), book -> news.enter(book, index));
@@ -308,6 +327,13 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     }
     store.bar(new Event.Barred(++barrings, barred));
     oweTenureIfAtRest();
+  }
+
+  /** A lane that has never had a window cannot catch up, so a tenure would not help it. */
+  private void noteChange() {
+    if (schedule.inHand().isEmpty() && schedule.known() > 0) {
+      tenureAfterChanges = tenure.number() + 1;
+    }
   }
 
   private void oweTenureIfAtRest() {
@@ -447,7 +473,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
             barrings,
             tenureOwed,
             Optional.of(ids.recent(nextSlot)),
-            clearing.save())
+            clearing.save(),
+            tenureAfterChanges)
         .toBytes();
   }
 

@@ -136,15 +136,20 @@ final class TenureCheck {
    * @param vouchedFor whether the peers show that this group is no copy
    */
   void pursue(LaneMachine machine, Status status, boolean vouchedFor, Runnable onProgress) {
-    step(machine, status, vouchedFor, drawn -> own = drawn, onProgress);
+    step(machine, status, vouchedFor, drawn -> own = drawn, _ -> true, onProgress);
   }
 
   /**
    * The same, for a tenure that only leaves the lane's backups behind. It gives no right to lead,
    * since a copy may take over unseen while the lane rests on.
    */
-  void mark(LaneMachine machine, Status status, boolean vouchedFor, Runnable onProgress) {
-    step(machine, status, vouchedFor, _ -> {}, onProgress);
+  void mark(
+      LaneMachine machine,
+      Status status,
+      boolean vouchedFor,
+      Predicate<Tenure> mayBid,
+      Runnable onProgress) {
+    step(machine, status, vouchedFor, _ -> {}, mayBid, onProgress);
   }
 
   private void step(
@@ -152,6 +157,7 @@ final class TenureCheck {
       Status status,
       boolean vouchedFor,
       Consumer<Tenure> onDraw,
+      Predicate<Tenure> mayBid,
       Runnable onProgress) {
     if (busy || loop.nanoTime() - askAtNanos < 0) {
       return;
@@ -167,6 +173,9 @@ final class TenureCheck {
           lane.replica().submit(new Command.BeginTenure(next).toBytes()),
           Outcome.Applied.class::isInstance,
           onProgress);
+      return;
+    }
+    if (!mayBid.test(last)) {
       return;
     }
     int number = lane.number();

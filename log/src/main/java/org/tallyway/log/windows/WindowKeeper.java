@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.StatusFeed;
+import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
@@ -36,7 +37,7 @@ import org.tallyway.runtime.rpc.RpcRequest;
  * review compares the board's status with the replicated schedule and acts on the difference, so a
  * new leader or a restarted node carries on where another left off.
  */
-public final class WindowKeeper implements AutoCloseable {
+public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   private static final Duration REVIEW_PERIOD = Duration.ofMillis(50);
   private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long CENSUS_NANOS = Duration.ofMillis(400).toNanos();
@@ -49,9 +50,6 @@ public final class WindowKeeper implements AutoCloseable {
 
   /** A peer computes a seal at about the same moment, so it is worth asking again soon. */
   private static final Duration AGREEMENT_PAUSE = Duration.ofMillis(10);
-
-  /** A tenure takes a block or two, and an election in the lane may come between. */
-  private static final long TENURE_PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final String LACKS_KEY =
       "It lacks a signing key that the board names, so it leads only if no other replica can. Copy the operator's keys/signing to it.";
@@ -86,6 +84,8 @@ public final class WindowKeeper implements AutoCloseable {
   private final Peers peers;
   private final Relay relay;
   private final TenureCheck tenureCheck;
+  private final Recovery recovery;
+  private final RestoreGuard restores;
   private final Pledger pledger;
   private final Impairment impairment;
   private volatile Loop.Timer reviews = () -> {};
@@ -100,8 +100,10 @@ public final class WindowKeeper implements AutoCloseable {
   private long windDownEndsAtNanos;
   private long rivalSinceNanos;
   private boolean rivalled;
+  private volatile boolean whole;
 
-  public WindowKeeper(Lane lane, Operator operator, Surroundings around) {
+  public WindowKeeper(Lane lane, Operator operator, Recovery recovery, Surroundings around) {
+    this.recovery = recovery;
     this.lane = lane;
     this.operator = operator;
     this.around = around;
@@ -110,6 +112,7 @@ public final class WindowKeeper implements AutoCloseable {
     relay =
         new Relay(lane.number(), loop, operator, peers, around.board()::write, lane::reportDamage);
     tenureCheck = new TenureCheck(lane, operator, loop, around.random(), this::bid);
+    restores = new RestoreGuard(lane, loop, tenureCheck, recovery, this::outlook);
     pledger = new Pledger(lane.number(), operator, loop, around.board());
     impairment = new Impairment(lane, loop, peers);
     askedAtNanos = loop.nanoTime();
@@ -123,6 +126,7 @@ public final class WindowKeeper implements AutoCloseable {
     around.rpc().serve(Peers.BID, loop, this::bidForPeer);
     around.feed().onRise(_ -> loop.execute(this::review));
     lane.onSeal(this::review);
+    lane.guardWith(this);
     reviews = loop.every(REVIEW_PERIOD, this::review);
   }
 
@@ -131,35 +135,43 @@ public final class WindowKeeper implements AutoCloseable {
     return rivalled && loop.nanoTime() - rivalSinceNanos >= RIVALRY_NANOS;
   }
 
-  /** Whether the board has been heard, and shows no work on the lane that this group lacks. */
+  @Override
+  public boolean isWhole() {
+    return whole;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> whenLasting(LaneMachine machine) {
+    return restores.whenLasting(machine);
+  }
+
+  /** What {@link Lane#isWhole} will say after the next review. */
   public boolean holdsWholeHistory() {
-    return !rivalled
-        && lane.machine()
-            .flatMap(machine -> policy(machine.schedule()))
-            .filter(policy -> !policy.behindBoard())
-            .isPresent();
+    return !rivalled && lane.machine().filter(this::holdsWholeHistory).isPresent();
+  }
+
+  private boolean holdsWholeHistory(LaneMachine machine) {
+    return policy(machine.schedule())
+        .map(policy -> !policy.behindBoard() && restores.holdsNewestTenure(machine))
+        // A lane that is being added has no history until the board shows it.
+        .orElseGet(
+            () ->
+                machine.schedule().known() == 0
+                    && around
+                        .feed()
+                        .latest()
+                        .filter(seen -> lane.number() >= seen.status().lanes().size())
+                        .isPresent());
   }
 
   /**
    * Completes with whether the board will stop a lane that is restored from before the bars so far.
-   * A lane at work leaves its backups behind with each seal. One at rest needs a tenure for that.
    */
   public CompletableFuture<Boolean> whenBarsOutlastBackups() {
-    var outlast = new CompletableFuture<Boolean>();
-    lane.machine()
-        .ifPresentOrElse(
-            machine ->
-                awaitTenure(machine.tenureOwed(), loop.nanoTime() + TENURE_PATIENCE_NANOS, outlast),
-            () -> outlast.complete(false));
-    return outlast;
-  }
-
-  private void awaitTenure(long number, long deadlineNanos, CompletableFuture<Boolean> recorded) {
-    if (tenureCheck.hasRecorded(number) || loop.nanoTime() - deadlineNanos >= 0) {
-      recorded.complete(tenureCheck.hasRecorded(number));
-    } else {
-      loop.schedule(REVIEW_PERIOD, () -> awaitTenure(number, deadlineNanos, recorded));
-    }
+    return lane.machine()
+        .map(LaneMachine::tenureOwed)
+        .map(owed -> restores.whenRecorded(() -> owed))
+        .orElse(CompletableFuture.completedFuture(false));
   }
 
   /** Why this leader may give out no slot now, if so. */
@@ -194,6 +206,7 @@ public final class WindowKeeper implements AutoCloseable {
     outlook().ifPresent(seen -> tenureCheck.observe(seen.status()));
     lane.replica().setUnfit(unfitness());
     lane.machine().ifPresent(this::review);
+    whole = holdsWholeHistory();
     impairment.review(this::allSealed);
     if (lane.isImpaired() && isCensusDue()) {
       askPeers();
@@ -248,6 +261,7 @@ public final class WindowKeeper implements AutoCloseable {
     rivalled =
         leading
             && (tenureCheck.isOusted(machine)
+                || recovery.isBehind(machine)
                 || policy(machine.schedule()).filter(WindowPolicy::overtaken).isPresent());
     // A stopping replica that froze may wake, complete the quorum for a reservation, and go.
     windingDown =
@@ -350,8 +364,13 @@ public final class WindowKeeper implements AutoCloseable {
         && (due.isPresent() || owesSeals || !machine.schedule().inHand().isEmpty())) {
       tenureCheck.pursue(
           machine, status, peers.ruleOutCopy(tenureCheck.heldTenure()), this::review);
-    } else if (!tenureCheck.hasRecorded(machine.tenureOwed())) {
-      tenureCheck.mark(machine, status, peers.ruleOutCopy(tenureCheck.heldTenure()), this::review);
+    } else if (!tenureCheck.hasRecorded(restores.tenureDue(machine))) {
+      tenureCheck.mark(
+          machine,
+          status,
+          peers.ruleOutCopy(tenureCheck.heldTenure()),
+          restores::mayBid,
+          this::review);
     }
   }
 

@@ -1,0 +1,198 @@
+package org.tallyway.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallyway.log.RigHttp.OPERATOR;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.log.DecisionJson;
+import org.tallyway.log.book.Origin;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/** What a lane has told its callers holds while it is on old disks, and once it has caught up. */
+class RestoredLaneTest {
+  private static final String FEED = "/v1/events?wait_ms=0";
+
+  private final Rig rig = new Rig(1, 1);
+  private final RigHttp http = new RigHttp(rig);
+  private final Backups backups = new Backups(rig);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPayoutThatIsAskedForInAPauseIsPaidAfterARestore(boolean backedUpInPause) {
+    rig.decide(Rig.decision("a"));
+    List<RigNode> old = backUpAndPause(backedUpInPause);
+    rig.gateway.bankDown = true;
+    assertThat(payOut("a")).isEqualTo("pending");
+
+    backups.restore(old);
+    rig.gateway.bankDown = false;
+    rig.run(30);
+
+    assertThat(rig.gateway.paidSlots).hasSize(1);
+  }
+
+  @Test
+  void aPausedLaneThatCannotReachTheBoardAcknowledgesNothingButStillStopsWhatItCan() {
+    String leaked = create("leaked");
+    rig.decide(Rig.decision("a"));
+    rig.pause();
+    rig.board.running = false;
+    rig.gateway.bankDown = true;
+
+    assertThat(List.of(payOut("a"), payOut("a"))).doesNotContain("pending");
+    assertThat(status("PUT", "/v1/limits", OPERATOR, "{'limits': []}")).isEqualTo(503);
+    assertThat(status("DELETE", "/v1/tokens/leaked", OPERATOR, "")).isEqualTo(503);
+    assertThat(status("GET", "/v1/keys", leaked, "")).isEqualTo(401);
+    ok("POST", "/v1/freezes", "{'reason': 'x'}");
+    assertThat(text("POST", "/v1/cancellations", "{'ids': ['a']}")).contains("cancelled");
+  }
+
+  @Test
+  void aRevocationInAPauseNeedsNoWatchAndIsNotUndone() {
+    String leaked = create("leaked");
+    List<RigNode> old = backUpAndPause(true);
+    rig.watch.running = false;
+    ok("DELETE", "/v1/tokens/leaked", "");
+
+    backups.restore(old);
+
+    assertThat(status("GET", "/v1/keys", leaked, "")).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaneThatIsBehindTakesOnlyTheOperatorsFreeze(boolean backedUpInPause) {
+    String leaked = create("leaked");
+    rig.gateway.bankDown = true;
+    payOut("waiting");
+    List<RigNode> old = backUpAndPause(backedUpInPause);
+    String freeze = ok("POST", "/v1/freezes", "{'reason': 'x'}").text("id");
+    ok("DELETE", "/v1/tokens/leaked", "");
+    rig.run(2);
+    int presented = rig.gateway.presented;
+
+    rig.watch.running = false;
+    backups.restore(old);
+
+    assertThat(status("GET", "/v1/keys", leaked, "")).isEqualTo(503);
+    for (String path : List.of(FEED, "/v1/limits", "/v1/tokens", "/v1/payouts?id=waiting")) {
+      assertThat(status("GET", path, OPERATOR, "")).as(path).isEqualTo(503);
+    }
+    for (String path : List.of("/v1/freezes/" + freeze, "/v1/tokens/leaked")) {
+      assertThat(status("DELETE", path, OPERATOR, "")).as(path).isEqualTo(503);
+    }
+    assertThat(ok("GET", "/v1/audit-events", "").get("events").list()).isEmpty();
+    assertThat(payOut("waiting")).isEqualTo("retry");
+    assertThat(rig.gateway.presented).isEqualTo(presented);
+    ok("POST", "/v1/freezes", "{'reason': 'y'}");
+    assertThat(rig.gateway.freezes.standing()).hasSize(2);
+
+    rig.watch.running = true;
+    rig.run(5);
+    assertThat(status("GET", "/v1/keys", leaked, "")).isEqualTo(401);
+  }
+
+  /** The backup is taken before that step, and the lane is lost straight after its last answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19})
+  void aLaneThatHasCaughtUpAnswersAsTheLostOneDid(int step) {
+    var engine = new RigEngine(rig, rig.node(0));
+    var sender = new Origin("engine", "");
+    List<Runnable> steps =
+        List.of(
+            () -> create("ann"),
+            () -> engine.setLimits(LimitsTest.limits("EUR", 100, -1)),
+            () -> engine.send(sender, List.of(Rig.decision("large", 1, 101))),
+            () -> rig.decide(Rig.decision("asked later")),
+            () -> rig.gateway.bankDown = true,
+            () -> payOut("slow"),
+            () -> payOut("cancelled"),
+            () -> ok("POST", "/v1/cancellations", "{'ids': ['cancelled', 'barred']}"),
+            () -> engine.send(new Origin("engine", "b"), RigEngine.decisions(Rig.BANK, 3)),
+            () -> ok("POST", "/v1/pause", ""),
+            () -> rig.run(2.0 * RigNode.MAX_PAYOUT_AGE.toSeconds()),
+            () -> rig.gateway.bankDown = false,
+            () -> ok("POST", "/v1/payouts/resume", "{'ids': ['slow']}"),
+            () -> payOut("asked later"),
+            () -> ok("POST", "/v1/payouts/resume", "{'ids': ['large']}"),
+            () -> ok("POST", "/v1/batches/b/cancel", ""),
+            () -> ok("DELETE", "/v1/tokens/ann", ""),
+            () -> ok("PUT", "/v1/limits", "{'limits': []}"),
+            () -> rig.run(5),
+            () -> ok("POST", "/v1/freezes", "{'reason': 'x'}"));
+    steps.subList(0, step).forEach(Runnable::run);
+    List<RigNode> old = backups.take();
+    steps.subList(step, steps.size()).forEach(Runnable::run);
+    rig.clock.await(rig.node(1).core.payouts().pages().page(0, 0, true));
+    List<Object> before = allAnswers();
+    assertThat(rig.gateway.paidSlots).hasSize(3);
+
+    backups.restore(old);
+
+    assertThat(allAnswers()).containsExactlyElementsOf(before);
+  }
+
+  private List<Object> allAnswers() {
+    List<Object> answers = new ArrayList<>();
+    for (String path :
+        List.of(
+            FEED,
+            "/v1/audit-events",
+            "/v1/tokens",
+            "/v1/limits",
+            "/v1/batches/b",
+            "/v1/payouts?needs_person=1",
+            "/v1/payouts?id=slow",
+            "/v1/payouts?id=large",
+            "/v1/payouts?id=cancelled")) {
+      answers.add(text("GET", path, "").replaceAll("\"(now|as_of)_ms\":\\d+", ""));
+    }
+    answers.add(
+        rig.clock.await(rig.node(1).core.payouts().pages().page(0, 0, false)).orElseThrow());
+    return answers;
+  }
+
+  private List<RigNode> backUpAndPause(boolean pauseFirst) {
+    if (pauseFirst) {
+      rig.pause();
+    }
+    List<RigNode> old = backups.take();
+    rig.pause();
+    return old;
+  }
+
+  private String create(String name) {
+    return ok("POST", "/v1/tokens", "{'name': '" + name + "', 'scopes': ['read']}").text("token");
+  }
+
+  private String payOut(String id) {
+    byte[] body = Json.list("decisions", List.of(Rig.decision(id)), DecisionJson::write);
+    return ok("POST", "/v1/payouts", new String(body, UTF_8))
+        .get("results")
+        .list()
+        .getFirst()
+        .text("status");
+  }
+
+  private JsonValue ok(String method, String path, String json) {
+    return Json.parse(text(method, path, json).getBytes(UTF_8));
+  }
+
+  private String text(String method, String path, String json) {
+    Response answer = http.call(rig.node(1), method, path, OPERATOR, json);
+    String body = new String(answer.body(), UTF_8);
+    assertThat(answer.status()).as(path + ": " + body).isEqualTo(200);
+    return body;
+  }
+
+  private int status(String method, String path, String token, String json) {
+    return http.call(rig.node(1), method, path, token, json).status();
+  }
+}

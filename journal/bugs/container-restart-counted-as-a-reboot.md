@@ -10,4 +10,4 @@
 
 **Cost.** A container needs one more mount. An image of the user's own must set the variable itself.
 
-**Test.** The two tests of containers in `replication.world.MarkFilesTest`. No container engine was at hand.
+**Test.** The two tests of containers in `replication.world.MarkFilesTest`. No container engine was at hand. A real replica in a mount namespace of its own refused no mount and a tmpfs of its own. With the host's directory it rejoined a bare majority, and nobody was convicted. The script that first showed this gives no such mount, so it now stands for a reboot.

@@ -11,4 +11,4 @@ A thousand failures no longer stop the walks either. Further ones are found agai
 
 **Cost.** The command takes up to a second longer for each node, and one lost copy costs each node that finds it a request for every object. In a long history, a single lost object is still found only by the daily round.
 
-**Test.** In `UpkeepTest`: `aCheckFindsALossThatNoWalkHasMet` and the two after it.
+**Test.** In `UpkeepTest`: `aCheckFindsALossThatNoWalkHasMet` and the two after it. Neither case shows on real processes any more.

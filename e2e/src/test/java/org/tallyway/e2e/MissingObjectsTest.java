@@ -76,6 +76,7 @@ class MissingObjectsTest {
           "the replica says that it is fetching",
           () -> health(replica).body().contains("fetching old history"));
       assertThat(health(replica).status()).isEqualTo(503);
+      assertThat(cluster.run("stores", "show").expect(3).out()).contains("cannot tell yet");
       assertThat(backUp(cluster, replica).expect(1).err()).contains("could not gather");
       assertThat(cluster.run("member", "remove", "log-0-1", "--timeout", "1").err())
           .contains("log-0-0 still lacks objects that log-0-1 may hold", "is not finished");

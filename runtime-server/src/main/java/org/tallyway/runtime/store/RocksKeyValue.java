@@ -300,8 +300,15 @@ public final class RocksKeyValue implements KeyValue {
 
   private boolean compact(byte[] first, byte[] last, CompactRangeOptions options)
       throws RocksDBException {
-    db.compactRange(db.getDefaultColumnFamily(), first, last, options);
-    return true;
+    try {
+      db.compactRange(db.getDefaultColumnFamily(), first, last, options);
+      return true;
+    } catch (RocksDBException failure) {
+      if (options.canceled()) {
+        return false;
+      }
+      throw failure;
+    }
   }
 
   @Override

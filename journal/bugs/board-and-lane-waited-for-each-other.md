@@ -2,7 +2,7 @@
 
 **Found by** reading, in independent testing of restarts and object stores.
 
-**How it showed.** In the test rig, a board that waited for a lane gave that lane no record of its members. A lane needs that record to elect a leader if its trust file lists a silent node that is no member. Both would wait out the board's 10 minutes.
+**How it showed.** A board that waited for a lane gave that lane no record of its members. A lane needs that record to elect a leader if its trust file lists a silent node that is no member. On real processes both still waited after a minute, and only the board's 10 minutes would have ended that.
 
 **Cause.** Every read needed a certificate under 1.5 s old, and a board that waits makes none.
 
@@ -10,4 +10,4 @@
 
 **Cost.** None. Four board nodes must run this release for it to help.
 
-**Test.** `FullStopTest.aBoardThatWaitsTellsALaneOfItsLastChangeOfMembers`.
+**Test.** `FullStopTest.aBoardThatWaitsTellsALaneOfItsLastChangeOfMembers`. On real processes the lane now issues again, and nobody is convicted.

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.brakes.BatchReport.State;
 import org.tallyway.client.brakes.BatchSums;
+import org.tallyway.client.brakes.Limits;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
@@ -179,6 +181,19 @@ class BatchesTest {
   }
 
   @Test
+  void whatALimitStopsIsDatedAfterTheApproval() {
+    engine.setLimits(
+        new Limits(List.of(new Limits.Limit("EUR", OptionalLong.of(50), OptionalLong.empty()))));
+    engine.send(IN_BATCH, file.subList(0, 1));
+    rig.run(20);
+    long approvedMs = RigNode.FOUNDED.plusNanos(rig.clock.nanoTime()).toEpochMilli();
+    engine.approve(NAME, 1);
+
+    assertThat(engine.events().getLast().particulars().outcomeAtMs())
+        .isGreaterThanOrEqualTo(approvedMs);
+  }
+
+  @Test
   void anUnknownBatchIsNotFound() {
     assertThat(statusOf(batches().show(NAME))).isEqualTo(404);
     assertThat(statusOf(approve("ana", sums(1)))).isEqualTo(404);
@@ -337,6 +352,33 @@ class BatchesTest {
   }
 
   @Test
+  void rowsThatWereLoggedOverSomeTimeAllAgeFromTheApproval() {
+    engine.send(IN_BATCH, file.subList(0, 1));
+    rig.board.running = false;
+    file.stream().gather(Gatherers.windowFixed(10)).forEach(list -> engine.send(IN_BATCH, list));
+    rig.board.running = true;
+    rig.run(100);
+
+    assertThat(engine.approve(NAME, 40).count(PaymentOutcome.PAID)).isEqualTo(40);
+  }
+
+  @Test
+  void theTimeForWhichAnApprovedBatchStoodIsPartOfItsAge() {
+    engine.send(IN_BATCH, file);
+    rig.pause();
+    rig.clock.await(approve("ana", sums(40)));
+    rig.run(50);
+    rig.gateway.bankDown = true;
+    rig.order(rig.node(0), Control.Order.RESUME);
+    rig.run(20);
+    rig.gateway.bankDown = false;
+    rig.run(60);
+
+    assertThat(rig.gateway.paidSlots).isEmpty();
+    assertThat(engine.needingPerson()).hasSize(40);
+  }
+
+  @Test
   void aDoubtThatProvesUnsentAfterItsBatchWasCancelledIsCancelledToo() {
     engine.send(IN_BATCH, file.subList(0, 1));
     rig.gateway.script =
@@ -386,7 +428,7 @@ class BatchesTest {
           return command;
         };
     one.order(one.node(0), Control.Order.RESUME);
-    one.run(40);
+    one.run(22);
     assertThat(one.gateway.paidSlots).hasSize(4096);
 
     one.order(one.node(0), Control.Order.RESUME);

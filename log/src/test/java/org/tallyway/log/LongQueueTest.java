@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +17,8 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 
 /** A file that its bank needs several age limits for. The limit is a simulated minute. */
 class LongQueueTest {
@@ -109,6 +113,101 @@ class LongQueueTest {
     putOff = _ -> true;
     rig.run(65);
     assertThat(engine.lookUp(file.getLast().id()).expectedAt()).isEmpty();
+  }
+
+  @Test
+  void aMomentOfProgressBetweenTwoOutagesMakesNoPayoutYoung() {
+    putOff = _ -> true;
+    engine.send(file);
+    rig.run(40);
+    putOff = _ -> false;
+    rig.run(6);
+    putOff = _ -> true;
+    int unpaid = file.size() - rig.gateway.paidSlots.size();
+    rig.run(40);
+
+    assertThat(unpaid).isLessThan(file.size());
+    assertThat(rig.gateway.parked.size()).isEqualTo(unpaid);
+  }
+
+  @Test
+  void cancellationsAtTheHeadOfTheQueueAreNoProgress() {
+    answerOneInFiveSeconds(
+        slot -> {
+          rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.CANCELLED));
+          return new PaymentReply(
+              new PaymentResult.Refused(PaymentResult.Refusal.CANCELLED, "", false));
+        });
+    engine.send(file);
+    rig.run(70);
+
+    assertThat(isParked(file.getLast())).isTrue();
+  }
+
+  @Test
+  void transfersThatABankAcceptsAndThenGivesBackAreNoProgress() {
+    answerOneInFiveSeconds(
+        slot -> {
+          engine
+              .node()
+              .loop
+              .schedule(Duration.ofSeconds(8), () -> rig.gateway.reports.remove(slot));
+          return accept(slot);
+        });
+    engine.send(file);
+    rig.run(80);
+
+    assertThat(isParked(file.getLast())).isTrue();
+  }
+
+  @Test
+  void aQueueDoesNotAgeAtABankThatSettlesLater() {
+    rig.gateway.script =
+        receipt ->
+            delayOf(receipt.open())
+                .map(LongQueueTest::retry)
+                .or(() -> Optional.of(accept(receipt.publicPart().slot())));
+    engine.send(file);
+    rig.run(SECONDS_OF_WORK + 30);
+
+    assertThat(rig.gateway.reports.size()).isEqualTo(file.size());
+    assertThat(rig.gateway.parked).isEmpty();
+  }
+
+  @Test
+  void aPayoutThatFallsIntoDoubtAfterItsLongWaitIsPresentedAgain() {
+    Decision lost = file.get(1000);
+    putOff = lost::equals;
+    engine.send(file);
+    rig.run(105);
+    long slot = engine.lookUp(lost.id()).slot();
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    rig.run(5);
+    rig.gateway.script = _ -> Optional.empty();
+    rig.run(5);
+
+    assertThat(rig.gateway.paidSlots.contains(slot)).isTrue();
+  }
+
+  private boolean isParked(Decision payout) {
+    return rig.gateway.parked.contains(engine.lookUp(payout.id()).slot());
+  }
+
+  /** For all other presentations, the bank is down. */
+  private void answerOneInFiveSeconds(LongFunction<PaymentReply> answer) {
+    rig.gateway.script =
+        receipt -> {
+          if (rig.clock.nanoTime() < lineEndsAt) {
+            return Optional.of(retry(PaymentResult.Delay.BANK_DOWN));
+          }
+          lineEndsAt = rig.clock.nanoTime() + 5 * SECOND;
+          return Optional.of(answer.apply(receipt.publicPart().slot()));
+        };
+  }
+
+  private PaymentReply accept(long slot) {
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.AT_BANK));
+    return new PaymentReply(new PaymentResult.InDoubt("r"), OptionalLong.empty(), true);
   }
 
   /** As at a gateway, the line holds a second's work. */

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.control.Freeze;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Payout;
@@ -19,8 +21,11 @@ import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.Resumed;
 import org.tallyway.client.payout.WaitReason;
+import org.tallyway.ledgerapi.Freezes;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.wire.Decoder;
@@ -89,6 +94,43 @@ class NeedsPersonTest {
         engine.events().stream().map(event -> event.particulars().outcomeAtMs()).toList();
     assertThat(times).hasSize(2);
     assertThat(times.getLast() - times.getFirst()).isBetween(50_000L, 50_500L);
+  }
+
+  @Test
+  void oneBanksFreezeKeepsOnlyItsOwnRowsOfABatchYoung() {
+    addBank();
+    var inBatch = new Origin("engine", "week-1");
+    engine.send(inBatch, RigEngine.decisions(OTHER_BANK, 1));
+    engine.send(inBatch, three);
+    rig.gateway.freezes =
+        Freezes.of(new Freeze("f", OTHER_BANK, "why", "ann", RigNode.FOUNDED.toEpochMilli(), 0));
+    rig.pause();
+    engine.approve(inBatch.batch(), 4);
+    rig.run(70);
+    rig.order(rig.node(0), Control.Order.RESUME);
+    rig.run(60);
+
+    assertTold(all(three, WaitReason.TOO_OLD));
+  }
+
+  @Test
+  void aYoungPayThatWasStoppedGoesOnceItsRivalForAHoldIsCancelled() {
+    Function<String, Decision> taker =
+        id -> new Decision(id, "w", Kind.PAY, 60, "EUR", Rig.BANK, "A1", null, null, "hold");
+    engine.send(List.of(taker.apply("first"), taker.apply("second")));
+    rig.gateway.script =
+        receipt -> {
+          rig.gateway.bankDown = receipt.open().id().equals("first");
+          return Optional.empty();
+        };
+    engine.pay(new Decision("hold", "w", Kind.HOLD, 60, "EUR", Rig.BANK, "A1", null, null, null));
+    rig.run(8);
+    assertThat(rig.gateway.parked).containsExactly(engine.lookUp("second").slot());
+    rig.clock.await(engine.lookUps().cancel(engine.node().loop, List.of("first")));
+    rig.run(60);
+
+    assertTold(Map.of());
+    assertThat(engine.lookUp("second").outcome()).isEqualTo(PaymentOutcome.PAID);
   }
 
   @Test

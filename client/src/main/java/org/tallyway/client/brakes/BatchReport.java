@@ -49,12 +49,12 @@ public record BatchReport(
 
   /** How many a gateway has taken to a bank. */
   public long alreadyLeft() {
-    return sums.count() - count(PaymentOutcome.CANCELLED) - count(PaymentOutcome.NOT_SENT);
+    return sums.count() - count(PaymentOutcome.CANCELLED) - uncleared - unconfirmed();
   }
 
   /** How many the log had let go, and has yet to hear of as either cancelled or left. */
   public long unconfirmed() {
-    return count(PaymentOutcome.NOT_SENT) - uncleared;
+    return count(PaymentOutcome.NOT_SENT) - uncleared + count(PaymentOutcome.IN_DOUBT);
   }
 
   public static BatchReport read(JsonValue json) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -189,9 +190,11 @@ public final class Book {
   public void take(long index, List<Note> notes, long utcMs) {
     if (isNew(index)) {
       notes.forEach(note -> take(note, utcMs));
-      if (notes.size() == 1 && notes.getFirst().next() == Note.Next.TURN) {
-        takeTurn(notes.getFirst().slot(), utcMs);
+      if (!notes.isEmpty() && notes.getFirst().next() == Note.Next.TURN) {
+        takeTurn(
+            notes.getFirst().slot(), notes.stream().skip(1).mapToLong(Note::slot).findAny(), utcMs);
       }
+      takeBackTurns(notes);
       publish();
     }
   }
@@ -249,14 +252,32 @@ public final class Book {
     }
   }
 
+  private void takeBackTurns(List<Note> notes) {
+    Set<String> banks = new TreeSet<>();
+    for (Note note : notes) {
+      if (note.outcome() == PaymentOutcome.NOT_SENT) {
+        toChange(note.slot()).get(note.slot()).ifPresent(payout -> banks.add(payout.bank()));
+      }
+    }
+    boolean any = false;
+    for (String bank : banks) {
+      any |= Turn.takeBack(unwritten, store, bank, this::outcomeOf);
+    }
+    if (any) {
+      publish();
+      writeOut();
+    }
+  }
+
   /** It is written out at once, since the next is added to what the store has. */
-  private void takeTurn(long slot, long utcMs) {
+  private void takeTurn(long slot, OptionalLong witness, long utcMs) {
     toChange(slot)
         .get(slot)
         .filter(payout -> !payout.isFinished() && !payout.stopped())
+        .filter(_ -> witness.stream().allMatch(taken -> outcomeOf(taken).hasReachedBank()))
         .ifPresent(
             payout ->
-                new Turn(slot, payout.urgent(), payout.sinceUtcMs(), utcMs)
+                new Turn(slot, payout.urgent(), payout.sinceUtcMs(), utcMs, witness)
                     .addTo(unwritten, store, payout.bank()));
     publish();
     writeOut();

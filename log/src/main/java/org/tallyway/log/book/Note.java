@@ -39,10 +39,18 @@ public record Note(long slot, PaymentOutcome outcome, Next next, Remarks remarks
     /** As {@link #CARRY}, and someone is waiting for the money, though it may be logged as bulk. */
     HURRY,
     /**
-     * Its bank has just taken payouts that stood before it. It comes alone, and makes a {@link
-     * Turn}.
+     * Its bank has just taken payouts that stood before it. It comes alone or with its witness, and
+     * makes a {@link Turn}.
      */
-    TURN
+    TURN,
+    /**
+     * The turn before this note rests on it: its bank has accepted it, and may yet give it back.
+     */
+    WITNESS,
+    /** Its cancellation has not ended, and it is never sent again. */
+    CANCEL,
+    /** It was stopped for its {@code ref}, which now lets it go. That ends no listing. */
+    GO_ON
   }
 
   public Note(long slot, PaymentOutcome outcome, Next next) {

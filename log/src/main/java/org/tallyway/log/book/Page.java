@@ -76,6 +76,9 @@ final class Page implements Wire {
   /** Those whose batch is cancelled. It is not stored, and only a page that is read has it. */
   private final BitSet inCancelledBatch = new BitSet();
 
+  /** The unfinished slots that were cancelled by their ids. */
+  private final BitSet cancelling = new BitSet();
+
   private int used;
   private long loggedUtcMs;
 
@@ -126,6 +129,9 @@ final class Page implements Wire {
           page.batches.put(in.text(Origin.MAX_BATCH_BYTES), Offsets.decode(in));
         }
       }
+      if (in.remaining() > 0) {
+        page.cancelling.or(Offsets.decode(in));
+      }
     }
     return page;
   }
@@ -151,7 +157,7 @@ final class Page implements Wire {
     }
     out.number(remarks.size());
     remarks.forEach((at, given) -> out.number(at).put(given));
-    boolean braked = !uncleared.isEmpty() || !batches.isEmpty();
+    boolean braked = !uncleared.isEmpty() || !batches.isEmpty() || !cancelling.isEmpty();
     boolean flagged = braked || !plain.isEmpty() || !executed.isEmpty();
     if (flagged || !early.isEmpty()) {
       Change.encodeAll(out, List.copyOf(early.values()));
@@ -166,6 +172,9 @@ final class Page implements Wire {
       out.number(releasedUtcMs);
       out.number(batches.size());
       batches.forEach((name, slots) -> Offsets.encode(out.text(name), slots));
+    }
+    if (!cancelling.isEmpty()) {
+      Offsets.encode(out, cancelling);
     }
   }
 
@@ -245,14 +254,16 @@ final class Page implements Wire {
     if (OutcomeRule.hasEnded(note.outcome())) {
       return finish(new Change(note.slot(), note.outcome(), note.remarks()));
     }
-    if (uncleared.get(at) && note.next() != Note.Next.RESUME) {
+    if (uncleared.get(at) && note.next() != Note.Next.RESUME && note.next() != Note.Next.CANCEL) {
       return Optional.empty();
     }
     Change before = standing(at);
     boolean isNews =
-        note.next() == Note.Next.DOUBT
-            ? outcome(at) == PaymentOutcome.NOT_SENT
-            : note.outcome() != outcome(at);
+        switch (note.next()) {
+          case DOUBT -> outcome(at) == PaymentOutcome.NOT_SENT;
+          case WITNESS -> outcome(at) == PaymentOutcome.NOT_SENT && !has(at, STOPPED);
+          default -> note.outcome() != outcome(at);
+        };
     if (isNews && note.outcome() != PaymentOutcome.UNKNOWN) {
       flag(at, note.outcome().ordinal(), OUTCOME & ~note.outcome().ordinal());
       executed.clear(at);
@@ -358,7 +369,14 @@ final class Page implements Wire {
 
   private void follow(int at, Note.Next next, long utcMs) {
     switch (next) {
-      case NO_CHANGE, DOUBT, TURN -> {}
+      case NO_CHANGE, DOUBT, TURN, WITNESS -> {}
+      case CANCEL -> cancelling.set(at);
+      case GO_ON -> {
+        if (stage(at) == Stage.STOPPED && remarks(at).reason().isEmpty()) {
+          flag(at, 0, STOPPED);
+          markedUtcMs.remove(at);
+        }
+      }
       case CARRY -> flag(at, HANDED_BACK, AWAITS_REF);
       case HURRY -> flag(at, HANDED_BACK | URGENT, AWAITS_REF);
       case STOP -> flag(at, STOPPED, 0);
@@ -374,6 +392,9 @@ final class Page implements Wire {
       }
       case REDATE -> {
         sinceUtcMs.put(at, Math.min(since(at), utcMs));
+        if (releasedUtcMs > utcMs) {
+          released.clear(at);
+        }
         markedUtcMs.computeIfPresent(at, (_, marked) -> Math.min(marked, utcMs));
       }
     }
@@ -413,6 +434,7 @@ final class Page implements Wire {
   private void finish(int at, PaymentOutcome outcome, Remarks given) {
     states[at] = (byte) ((states[at] & ASKED) | outcome.ordinal());
     plain.clear(at);
+    cancelling.clear(at);
     executed.clear(at);
     forget(sinceUtcMs, at);
     forget(markedUtcMs, at);
@@ -567,9 +589,14 @@ final class Page implements Wire {
     return remarks.isEmpty() ? Remarks.NONE : remarks.getOrDefault(at, Remarks.NONE);
   }
 
+  /**
+   * A batch's payout may also have the time at which it was logged, which is no part of its age.
+   */
   private long since(int at) {
-    long shared = released.get(at) ? releasedUtcMs : loggedUtcMs;
-    return sinceUtcMs.isEmpty() ? shared : sinceUtcMs.getOrDefault(at, shared);
+    if (released.get(at)) {
+      return Math.max(releasedUtcMs, sinceUtcMs.isEmpty() ? 0 : sinceUtcMs.getOrDefault(at, 0L));
+    }
+    return sinceUtcMs.isEmpty() ? loggedUtcMs : sinceUtcMs.getOrDefault(at, loggedUtcMs);
   }
 
   private Change standing(int at) {
@@ -587,6 +614,7 @@ final class Page implements Wire {
         has(at, STOPPED),
         has(at, AWAITS_REF),
         uncleared.get(at) || (inCancelledBatch.get(at) && outcome(at) == PaymentOutcome.NOT_SENT),
+        !uncleared.get(at) && (inCancelledBatch.get(at) || cancelling.get(at)),
         since(at),
         markedUtcMs.isEmpty() ? since(at) : markedUtcMs.getOrDefault(at, since(at)),
         has(at, URGENT),

@@ -33,38 +33,79 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
   /** A transfer settles within days, even across a holiday. */
   private static final Duration LONGEST_AT_BANK = Duration.ofDays(7);
 
+  /** A payout's age up to the last moment at which its queue moved, or at which it joined that. */
+  private record Age(long stoodMs, long movedUtcMs) {}
+
   /**
-   * Whether the log may not present it, since it is withheld or a person may be dealing with it.
+   * The one rule for whether the log may present a payout now. It may not if that is withheld or
+   * cancelled, or a person may be dealing with it. One that follows another must then pass its ref.
    */
   public boolean isBarred(Tracked payout) {
     return payout.withheld()
+        || payout.cancelling()
         || (!payout.isFinished() && payout.asked() && (payout.stopped() || isTooOld(payout)));
+  }
+
+  /** Whether only a stop bars it, of which no person has been told. */
+  public boolean mayGoOn(Tracked payout) {
+    return payout.stopped() && !payout.needsPerson() && !payout.cancelling() && !isTooOld(payout);
   }
 
   /** Until it reaches its age limit. */
   public Duration timeLeft(Tracked payout) {
-    long from = payout.stopped() ? payout.sinceUtcMs() : ageFrom(payout);
-    long frozenMs = clock.frozenMs(payout.bank(), from);
-    return maxAge.minusMillis(Math.max(0, clock.millis() - from - frozenMs));
+    Age age = ageOf(payout);
+    long frozenMs = clock.frozenMs(payout.bank(), age.movedUtcMs);
+    return maxAge.minusMillis(
+        age.stoodMs + Math.max(0, clock.millis() - age.movedUtcMs - frozenMs));
   }
 
-  /** A payout does not age while its bank takes those before it, unless it was overdue already. */
-  private long ageFrom(Tracked payout) {
-    long from = payout.sinceUtcMs();
-    for (Turn turn : payout.turns()) {
-      if (turn.slot() <= payout.slot()
-          && (turn.hurried() || !payout.urgent())
-          && turn.sinceUtcMs() - from < maxAge.toMillis()
-          && turn.utcMs() - clock.millis() < REPORTING.toMillis()) {
-        from = Math.max(from, turn.utcMs());
+  /**
+   * A payout does not age while its bank takes those before it. Each standstill between two turns
+   * counts, and no turn helps one that was overdue already.
+   */
+  private Age ageOf(Tracked payout) {
+    List<Turn> turns = payout.turns();
+    long forgottenBefore = turns.size() == Turn.KEPT ? turns.getFirst().utcMs() : 0;
+    long pauseMs = turns.isEmpty() ? 0 : longestPause().toMillis();
+    long stoodMs = 0;
+    long moved = payout.sinceUtcMs();
+    for (Turn turn : turns) {
+      if (!waitedFor(payout, turn) || turn.sinceUtcMs() - moved >= maxAge.toMillis()) {
+        continue;
       }
+      long from = Math.max(moved, forgottenBefore);
+      long gapMs = turn.utcMs() - from;
+      if (gapMs > pauseMs) {
+        gapMs -= clock.frozenMs(payout.bank(), from) - clock.frozenMs(payout.bank(), turn.utcMs());
+      }
+      if (gapMs > pauseMs) {
+        if (stoodMs + gapMs >= maxAge.toMillis()) {
+          break;
+        }
+        // The queue may have gone on moving until another turn was due.
+        stoodMs += gapMs - betweenTurns().toMillis();
+      }
+      moved = Math.max(moved, turn.utcMs());
     }
-    return from;
+    return new Age(stoodMs, moved);
+  }
+
+  private boolean waitedFor(Tracked payout, Turn turn) {
+    return turn.slot() <= payout.slot()
+        && (turn.hurried() || !payout.urgent())
+        && (!payout.isMarked() || turn.utcMs() <= payout.markedUtcMs())
+        && turn.utcMs() - clock.millis() < REPORTING.toMillis();
+  }
+
+  /** A queue or a batch that moves on again within this time has not stood still. */
+  public Duration longestPause() {
+    Duration slowTrip = Collections.min(List.of(firstTry, maxAge.dividedBy(2)));
+    return Collections.max(List.of(betweenTurns().multipliedBy(2), slowTrip));
   }
 
   /** Whether a queue that has moved on to this payout should be given another {@link Turn}. */
   public boolean needsTurn(Tracked payout) {
-    return clock.millis() - ageFrom(payout) >= betweenTurns().toMillis();
+    return clock.millis() - ageOf(payout).movedUtcMs >= betweenTurns().toMillis();
   }
 
   public Duration betweenTurns() {
@@ -144,7 +185,7 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
   /** How soon a doubt or a stopped payout can be listed, if it was too soon when it was read. */
   public Optional<Duration> untilListed(Tracked had, long readUtcMs) {
     long dueUtcMs = had.markedUtcMs() + dyingDown().toMillis();
-    return (had.stopped() || had.outcome() == PaymentOutcome.IN_DOUBT) && dueUtcMs > readUtcMs
+    return had.isMarked() && dueUtcMs > readUtcMs
         ? Optional.of(Duration.ofMillis(Math.max(0, dueUtcMs - clock.millis())))
         : Optional.empty();
   }
@@ -153,7 +194,7 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
     if (had.outcome() == PaymentOutcome.NOT_SENT) {
       return Optional.of(whyUnsent(had, heard)).filter(_ -> marked.compareTo(dyingDown()) >= 0);
     }
-    boolean overdue = isOlder(had, LONGEST_AT_BANK);
+    boolean overdue = clock.millis() - ageOf(had).movedUtcMs >= LONGEST_AT_BANK.toMillis();
     if (had.outcome() == PaymentOutcome.AT_BANK) {
       return Optional.of(WaitReason.LONG_AT_BANK).filter(_ -> overdue);
     }

@@ -106,7 +106,7 @@ public final class StoredBook {
   UnaryOperator<Tracked> withTurns() {
     Map<String, List<Turn>> byBank = new HashMap<>();
     return payout ->
-        payout.outcome() == PaymentOutcome.NOT_SENT
+        !payout.isFinished()
             ? payout.withTurns(byBank.computeIfAbsent(payout.bank(), bank -> Turn.of(store, bank)))
             : payout;
   }

@@ -18,11 +18,13 @@ import org.tallyway.spend.OutcomeRule;
  * @param stopped whether the log sends it no more
  * @param withheld whether it is not cleared, or is unsent in a cancelled batch. It is then never
  *     sent, and no answer has its receipt's private part.
+ * @param cancelling whether it was cleared, and it or its batch has been cancelled. Only the ledger
+ *     can say whether that came in time.
  * @param sinceUtcMs when it was resumed, or else asked for, or else logged. It may be off by a
  *     second.
  * @param markedUtcMs when it was stopped, or fell into doubt
  * @param urgent whether it is unfinished, and someone is waiting for the money
- * @param turns its bank's, if it is unsent
+ * @param turns its bank's, if it is unfinished
  */
 public record Tracked(
     long slot,
@@ -34,12 +36,20 @@ public record Tracked(
     boolean stopped,
     boolean awaitsRef,
     boolean withheld,
+    boolean cancelling,
     long sinceUtcMs,
     long markedUtcMs,
     boolean urgent,
     List<Turn> turns) {
   public boolean isFinished() {
     return OutcomeRule.hasEnded(outcome);
+  }
+
+  /**
+   * Whether it has left its bank's queue, at {@link #markedUtcMs}, and may come to need a person.
+   */
+  boolean isMarked() {
+    return stopped || outcome == PaymentOutcome.IN_DOUBT;
   }
 
   Tracked withBank(String name) {
@@ -61,6 +71,7 @@ public record Tracked(
         stopped,
         awaitsRef,
         withheld,
+        cancelling,
         sinceUtcMs,
         markedUtcMs,
         urgent,

@@ -165,6 +165,8 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
             _ ->
                 orUnknown(
                     tellAll(name, BatchStanding.CANCELLED)
+                        .thenCompose(
+                            parts -> inLanes(0, parts.size(), lanes::park).thenApply(_ -> parts))
                         .thenCompose(parts -> whenLasting(name, parts))
                         .thenCompose(_ -> whenSettled(name, deadline)),
                     "The batch may be cancelled" + UNCONFIRMED));
@@ -178,7 +180,8 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
     return show(name)
         .thenCompose(
             report -> {
-              if (report.count(PaymentOutcome.NOT_SENT) == 0 || loop.nanoTime() - deadline >= 0) {
+              if (report.uncleared() + report.unconfirmed() == 0
+                  || loop.nanoTime() - deadline >= 0) {
                 return completedFuture(report);
               }
               var later = new CompletableFuture<Boolean>();
@@ -218,9 +221,9 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
                     tellRest(name, standing, Stream.concat(told.stream(), more.stream()).toList()));
   }
 
-  private static CompletableFuture<List<Part>> inLanes(
-      int from, int below, IntFunction<CompletableFuture<Part>> call) {
-    List<CompletableFuture<Part>> calls = IntStream.range(from, below).mapToObj(call).toList();
+  private static <T> CompletableFuture<List<T>> inLanes(
+      int from, int below, IntFunction<CompletableFuture<T>> call) {
+    List<CompletableFuture<T>> calls = IntStream.range(from, below).mapToObj(call).toList();
     return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
         .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
   }

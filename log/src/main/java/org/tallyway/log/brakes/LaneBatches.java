@@ -43,6 +43,9 @@ public final class LaneBatches {
   /** Each takes memory in every lane, and an engine may name a new one in each request. */
   public static final int MAX_OPEN = 1000;
 
+  /** Has a leader park what its cancelled batches had let go. */
+  public static final RpcMethod PARK = RpcMethod.of("log.batches.park", Role.LOG);
+
   static final int FIRST_LANE = 0;
 
   private static final RpcMethod TELL = RpcMethod.of("log.batches.tell", Role.LOG);
@@ -148,6 +151,11 @@ public final class LaneBatches {
   /** Completes once no restore of a lane could lose the standings that it has now. */
   CompletableFuture<Part> whenLasting(int in, String name) {
     return call(in, new News(name, BatchStanding.NONE, true));
+  }
+
+  /** Completes once the ledger has done that, or has long been out of reach. */
+  CompletableFuture<Boolean> park(int in) {
+    return call(in, PARK, _ -> {}, Decoder::bool);
   }
 
   CompletableFuture<List<String>> openNames() {

@@ -31,8 +31,8 @@ final class BatchRounds {
     CompletableFuture<OptionalLong> take(Due batch, Unsent part, long fromSlot);
   }
 
-  /** {@code movedUtcMs} is when it was approved, or last had payouts released. */
-  record Due(String name, long movedUtcMs) {}
+  /** {@code sinceUtcMs} is when it was approved, plus the time for which it has been moving. */
+  record Due(String name, long sinceUtcMs) {}
 
   private record Place(long slot, long restsUntil) {}
 

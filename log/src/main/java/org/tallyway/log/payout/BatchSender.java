@@ -18,7 +18,6 @@ import java.util.function.IntSupplier;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.book.BatchCounts.Unsent;
 import org.tallyway.log.book.BatchStanding;
-import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.brakes.CurrentClearing;
@@ -49,21 +48,28 @@ final class BatchSender {
 
   private record Waiting(Courier.Frame frame, Before before) {}
 
+  /** When a batch last had payouts released, and how old it was. */
+  private record Move(long utcMs, long ageMs) {}
+
   private final PayoutWorld world;
   private final CurrentClearing clearing;
   private final Courier courier;
+  private final Notes notes;
   private final IntSupplier room;
   private final Queue<Waiting> queue = new ArrayDeque<>();
+  private final Map<String, Move> moving = new HashMap<>();
   private CompletableFuture<Boolean> queueShort = new CompletableFuture<>();
   private int queued;
   private int untaken;
   private int unfinished;
 
   /** {@code room} is how many payouts may be between the log and their banks. */
-  BatchSender(PayoutWorld world, CurrentClearing clearing, Courier courier, IntSupplier room) {
+  BatchSender(
+      PayoutWorld world, CurrentClearing clearing, Courier courier, Notes notes, IntSupplier room) {
     this.world = world;
     this.clearing = clearing;
     this.courier = courier;
+    this.notes = notes;
     this.room = room;
   }
 
@@ -132,23 +138,18 @@ final class BatchSender {
     if (rows.isEmpty()) {
       return completedFuture(true);
     }
-    PayoutRules rules = world.rules();
-    long now = rules.clock().millis();
-    long stoodMs =
-        now
-            - batch.movedUtcMs()
-            - rules.clock().frozenMs(rows.getFirst().release.bank(), batch.movedUtcMs());
-    // After a long outage, someone may have paid by hand. Otherwise they are as new as a file's
-    // rows.
-    long since = stoodMs >= rules.maxAge().toMillis() ? batch.movedUtcMs() : now;
+    long since = ageFrom(batch);
     List<Long> slots = rows.stream().map(row -> row.release.slot()).toList();
-    return clearing
-        .submit(
-            Release.of(
-                before.steps,
-                since,
-                rows.stream().map(Row::release).toList(),
-                clearing.lane().amountCipher()))
+    var release =
+        Release.of(
+            before.steps,
+            since,
+            rows.stream().map(Row::release).toList(),
+            clearing.lane().amountCipher());
+    // What a limit stops is dated by the book's time, which stands still on a quiet lane.
+    return notes
+        .advanceTime(0)
+        .thenCompose(dated -> dated ? clearing.submit(release) : completedFuture(false))
         .thenCompose(
             _ ->
                 clearing
@@ -168,6 +169,19 @@ final class BatchSender {
               return queueShort;
             },
             world.loop());
+  }
+
+  /**
+   * A batch ages from its approval, except while it moves. Each payout's age later leaves out the
+   * freezes of its own bank.
+   */
+  private synchronized long ageFrom(BatchRounds.Due batch) {
+    long now = world.rules().clock().millis();
+    moving.values().removeIf(last -> now - last.utcMs > world.rules().longestPause().toMillis());
+    Move last = moving.get(batch.name());
+    long ageMs = last == null ? Math.max(0, now - batch.sinceUtcMs()) : last.ageMs;
+    moving.put(batch.name(), new Move(now, ageMs));
+    return now - ageMs;
   }
 
   /** Only the book says which were cleared. */

@@ -1,23 +1,34 @@
 package org.tallyway.log.payout;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.log.book.Note;
+import org.tallyway.log.lanes.Leaders;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.rpc.RpcMethod;
 
 /** Cancels by id: it spends the id's receipt without paying it, or bars an id that has none. */
-record Cancellations(IdSearch search, Courier courier) {
+record Cancellations(Questions questions, Courier courier) {
+  private static final RpcMethod REMEMBER = RpcMethod.of("log.payouts.cancelling", Role.LOG);
   private static final long RETRY_MILLIS = 1000;
 
   /** Call it on the loop. */
   CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
-    return search
+    return questions
+        .search()
         .orBar(ids)
         .thenComposeAsync(
             found -> {
@@ -25,9 +36,60 @@ record Cancellations(IdSearch search, Courier courier) {
                 throw Questions.noLeader();
               }
               return spend(loop, found)
+                  .thenCompose(spent -> remember(found, spent).thenApply(_ -> spent))
                   .thenApply(spent -> ids.stream().map(id -> result(id, found, spent)).toList());
             },
             loop);
+  }
+
+  /** Has the lanes send none again whose cancellation is in doubt, and cancel each if they can. */
+  private CompletableFuture<?> remember(FoundIds found, Map<String, PaymentResult> spent) {
+    Map<Integer, List<Long>> byLane = new TreeMap<>();
+    found
+        .payouts()
+        .forEach(
+            (id, payout) -> {
+              if (result(id, found, spent) instanceof PaymentResult.InDoubt) {
+                byLane.computeIfAbsent(payout.lane(), _ -> new ArrayList<>()).add(payout.slot());
+              }
+            });
+    return Questions.all(
+            byLane.entrySet().stream()
+                .map(
+                    each ->
+                        questions.ask(
+                            each.getKey(),
+                            REMEMBER,
+                            out -> out.list(each.getValue(), Encoder::number)))
+                .toList())
+        .exceptionally(
+            _ -> {
+              throw new Problem(
+                  503,
+                  "unknown",
+                  "The ids may be cancelled, but a lane has not confirmed it. Send the request again.");
+            });
+  }
+
+  /** The leader's side. */
+  static void serveOn(Leaders leaders, Notes notes, LaneAnswers answers) {
+    leaders.serve(
+        REMEMBER,
+        request -> {
+          List<Long> slots =
+              Decoder.parse(request.body(), in -> in.list(in.remaining(), Decoder::number));
+          notes
+              .enter(slots.stream().map(slot -> new Note(slot, Note.Next.CANCEL)).toList())
+              .thenAcceptAsync(
+                  entered -> {
+                    if (entered) {
+                      answers.reply(request, _ -> {});
+                    } else {
+                      request.decline("the lane has another leader");
+                    }
+                  },
+                  leaders.loop());
+        });
   }
 
   private static PaymentResult result(String id, FoundIds found, Map<String, PaymentResult> spent) {

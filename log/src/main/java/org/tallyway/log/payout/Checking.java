@@ -3,17 +3,19 @@ package org.tallyway.log.payout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.tallyway.log.book.Group;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stage;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.spend.PayerRule.Step;
@@ -40,6 +42,7 @@ final class Checking implements Errand {
   private final Notes notes;
   private final RefSifting sifting;
   private final Parking parking;
+  private final Canceller canceller;
   private final AwaitedFacts awaited;
   private final Group group;
   private final Takeover takeover;
@@ -60,6 +63,7 @@ final class Checking implements Errand {
     this.notes = notes;
     this.group = group;
     parking = new Parking(world.gateways(), world.loop(), lane.number());
+    canceller = new Canceller(world, lane, sifting.courier());
     this.takeover = takeover;
   }
 
@@ -107,17 +111,16 @@ final class Checking implements Errand {
             had.stream().map(decision -> new SlotId(lane.number(), decision.slot())).toList(),
             heard::complete);
     return heard
-        .thenCompose(
+        .thenApply(
             words -> {
+              cancelUnsent(had, words);
               List<Note> news = new ArrayList<>();
-              Set<Long> overdue = new HashSet<>();
+
               for (int i = 0; i < had.size(); i++) {
-                if (world.rules().isTooOld(had.get(i))) {
-                  overdue.add(had.get(i).slot());
-                }
+
                 world.rules().review(had.get(i), readUtcMs, words.get(i)).ifPresent(news::add);
               }
-              return sifting.withLateTakings(news, overdue::contains);
+              return news;
             })
         .thenComposeAsync(parking::parkFirst, world.loop())
         .thenCompose(news -> enter(had, news))
@@ -131,11 +134,28 @@ final class Checking implements Errand {
         .min(Comparator.naturalOrder());
   }
 
+  /** What is withheld has its batch's rounds. */
+  private void cancelUnsent(List<Tracked> had, List<PaymentReport> words) {
+    canceller.cancel(
+        IntStream.range(0, had.size())
+            .filter(i -> words.get(i).outcome() == PaymentOutcome.NOT_SENT)
+            .mapToObj(had::get)
+            .filter(payout -> payout.cancelling() && !payout.withheld())
+            .toList());
+  }
+
   private CompletableFuture<Boolean> enter(List<Tracked> had, List<Note> news) {
+    Set<Long> young =
+        had.stream().filter(world.rules()::mayGoOn).map(Tracked::slot).collect(Collectors.toSet());
     CompletableFuture<Boolean> entering =
-        news.isEmpty()
-            ? CompletableFuture.completedFuture(false)
-            : sifting.withTrueReasons(news).thenCompose(notes::enter);
+        sifting
+            .withTrueReasons(news, young::contains)
+            .thenCompose(parking::unparkFirst)
+            .thenCompose(
+                sound ->
+                    sound.isEmpty()
+                        ? CompletableFuture.completedFuture(false)
+                        : notes.enter(sound));
     return entering.thenComposeAsync(
         entered -> parking.parkStopped(had, entered ? news : List.of()).thenApply(_ -> entered),
         world.loop());

@@ -82,6 +82,13 @@ record Delivered(
         || (outcome != PaymentOutcome.NOT_SENT && outcome != PaymentOutcome.UNKNOWN);
   }
 
+  /** Whether it shows that its bank is at work. */
+  boolean isBanksWord() {
+    return outcome == PaymentOutcome.PAID
+        || outcome == PaymentOutcome.REJECTED
+        || outcome == PaymentOutcome.AT_BANK;
+  }
+
   /** "Not sent" speaks for one try, so it is no news of the payment. */
   Note note(long slot, boolean instant) {
     if (outcome != PaymentOutcome.NOT_SENT && outcome != PaymentOutcome.UNKNOWN) {

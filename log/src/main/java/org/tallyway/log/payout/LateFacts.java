@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.book.Tracked;
 import org.tallyway.log.payout.AwaitedFacts.Awaited;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
@@ -76,7 +78,7 @@ record LateFacts(
         .gateways()
         .reports(world.loop(), overdue.stream().map(this::idOf).toList(), heard::complete);
     return heard
-        .thenCompose(
+        .thenApply(
             reports -> {
               List<Note> paid = new ArrayList<>();
               List<Long> doubted = new ArrayList<>();
@@ -93,7 +95,7 @@ record LateFacts(
                 }
               }
               presentAgain(doubted);
-              return sifting.withLateTakings(paid, _ -> false);
+              return paid;
             })
         .thenCompose(
             news -> news.isEmpty() ? CompletableFuture.completedFuture(false) : notes.enter(news));
@@ -102,7 +104,7 @@ record LateFacts(
   /** Where a bank's look-ups lag, only the receipt lets a gateway learn what its key has paid. */
   private void presentAgain(List<Long> slots) {
     if (!slots.isEmpty()) {
-      lane.consult(_ -> slots, this::loads, world.readers())
+      lane.consult(book -> unbarred(book, slots), this::loads, world.readers())
           .thenAcceptAsync(
               found ->
                   found
@@ -133,6 +135,14 @@ record LateFacts(
                     .receipt(slot)
                     .map(receipt -> new Courier.Load(idOf(slot), receipt.format()))
                     .stream())
+        .toList();
+  }
+
+  private List<Long> unbarred(Book book, List<Long> slots) {
+    return book.written().get(slots).stream()
+        .flatMap(Optional::stream)
+        .filter(payout -> !world.rules().isBarred(payout))
+        .map(Tracked::slot)
         .toList();
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Tracked;
@@ -53,9 +54,23 @@ record Parking(Gateways gateways, Loop loop, int lane) {
 
   /** Says whether the log's claims for all of these slots are granted again. */
   CompletableFuture<Boolean> unpark(List<Long> slots) {
-    return set(slots, false)
-        .thenApply(
-            reports -> reports.stream().noneMatch(its -> its.outcome() == PaymentOutcome.UNKNOWN));
+    return set(slots, false).thenApply(Parking::allAnswered);
+  }
+
+  /** Says whether all of these slots are parked. */
+  CompletableFuture<Boolean> park(List<Long> slots) {
+    return set(slots, true).thenApply(Parking::allAnswered);
+  }
+
+  /** The same notes, less those that let a payout go on if its slot may still be parked. */
+  CompletableFuture<List<Note>> unparkFirst(List<Note> notes) {
+    Predicate<Note> goesOn = note -> note.next() == Note.Next.GO_ON;
+    return unpark(notes.stream().filter(goesOn).map(Note::slot).toList())
+        .thenApply(free -> free ? notes : notes.stream().filter(goesOn.negate()).toList());
+  }
+
+  private static boolean allAnswered(List<PaymentReport> reports) {
+    return reports.stream().noneMatch(its -> its.outcome() == PaymentOutcome.UNKNOWN);
   }
 
   private static List<Note> confirmed(List<Note> notes, Iterator<PaymentReport> ofListings) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Remarks;
@@ -122,7 +123,10 @@ final class PayoutOrder implements Courier.Listener {
         before.outcome() == PaymentOutcome.UNKNOWN
             && delivered.outcome() == PaymentOutcome.IN_DOUBT;
     if (!mayHaveEnded && (delivered.isTaken() || !perhapsSent.get(load))) {
-      untold.set(load, before.with(delivered.outcome(), delivered.remarks(), delivered.refusal()));
+      // One that is parked is pending, until it is cancelled or listed.
+      Optional<PaymentResult.Refused> refusal =
+          delivered.refusal().filter(given -> given.reason() != PaymentResult.Refusal.PARKED);
+      untold.set(load, before.with(delivered.outcome(), delivered.remarks(), refusal));
     }
   }
 

@@ -121,9 +121,11 @@ public final class Payouts {
             world,
             clearing,
             courier,
+            notes,
             () -> plain.map(path -> path.allowance().room()).orElse(Intake.PIECE))
         .start();
-    new BatchCanceller(world, clearing, courier).start();
+    new Canceller(world, lane, courier).start(clearing);
+    new BatchParking(world, lane).serveOn(leaders);
     var answers = new LaneAnswers(world, lane, earlier, barring, awaited, reconciler);
     answers.serveOn(leaders);
     pages = new LanePages(world, lane, leaders, barring, notes);
@@ -134,6 +136,7 @@ public final class Payouts {
     firstReceipts.serveOn(leaders, answers);
     resuming = new Resuming(world, lane.number(), notes, questions, working);
     resuming.serveOn(leaders, answers);
+    Cancellations.serveOn(leaders, notes, answers);
     attention = new Attention(lane.number(), reconciler::sizes, metrics);
     metrics.gauge(
         "tallyway_log_payouts_in_hand",
@@ -359,6 +362,9 @@ public final class Payouts {
                   ? new PayoutResult.NotLogged(Decisions.unanswered(unknown.id()))
                   : payout.asResult();
           if (unknown.reason().equals(Decisions.LOOK_UP_FIRST)
+              && payout != null
+              // Its batch may have been cancelled since the lane took the repeat.
+              && payout.hasWholeReceipt()
               && now instanceof PayoutResult.Logged logged
               && logged.isPending()
               && !logged.needsPerson()) {
@@ -392,7 +398,7 @@ public final class Payouts {
   /** See {@link Cancellations}. Call it on the loop. */
   CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
     requireGateways();
-    return new Cancellations(questions.search(), courier).cancel(loop, ids);
+    return new Cancellations(questions, courier).cancel(loop, ids);
   }
 
   /** Those of the ids that have slots, just as they are written. Any thread may ask. */

@@ -71,9 +71,10 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
 
   /**
    * The book has only that a payout has a {@code ref} to be judged. So one that is to be listed as
-   * awaiting it is judged now, and is merely too old if nothing stands in its way. It never fails.
+   * awaiting it is judged now. If nothing stands in its way, it goes on if it is {@code young}, and
+   * is otherwise merely too old. It never fails.
    */
-  CompletableFuture<List<Note>> withTrueReasons(List<Note> news) {
+  CompletableFuture<List<Note>> withTrueReasons(List<Note> news, LongPredicate young) {
     List<Long> slots =
         news.stream()
             .filter(note -> note.remarks().equals(Remarks.waiting(WaitReason.AWAITING_REF)))
@@ -90,19 +91,10 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
                     .map(
                         note ->
                             sound.contains(note.slot())
-                                ? new Note(
-                                    note.slot(),
-                                    note.outcome(),
-                                    note.next(),
-                                    Remarks.waiting(WaitReason.TOO_OLD))
+                                ? freed(note, young.test(note.slot()))
                                 : note)
                     .toList(),
             world.loop());
-  }
-
-  /** The book marks an execution for review as it enters it. */
-  CompletableFuture<List<Note>> withLateTakings(List<Note> news, LongPredicate overdue) {
-    return CompletableFuture.completedFuture(news);
   }
 
   private CompletableFuture<Map<Long, Decision>> decisionsIn(
@@ -131,10 +123,23 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
         .thenApply(
             verdicts -> {
               Iterator<RefVerdict> each = verdicts.each().iterator();
+
               return followers.keySet().stream()
-                  .filter(_ -> each.next() instanceof RefVerdict.Go)
+                  .filter(_ -> isUnopposed(each.next()))
                   .collect(Collectors.toSet());
             });
+  }
+
+  /** The attempt that frees a rival's part does not take it yet. */
+  private static boolean isUnopposed(RefVerdict verdict) {
+    return verdict instanceof RefVerdict.Go || verdict.equals(Reserving.CONTESTED);
+  }
+
+  private static Note freed(Note listing, boolean young) {
+    return young
+        ? new Note(listing.slot(), Note.Next.GO_ON)
+        : new Note(
+            listing.slot(), listing.outcome(), listing.next(), Remarks.waiting(WaitReason.TOO_OLD));
   }
 
   private static boolean follows(Sending.Due due) {

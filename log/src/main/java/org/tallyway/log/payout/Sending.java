@@ -1,6 +1,7 @@
 package org.tallyway.log.payout;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -77,6 +78,9 @@ final class Sending implements Errand {
   /** The lowest slot that the bank has taken since the last step. */
   private long takenSlot = Long.MAX_VALUE;
 
+  /** The last that the bank has taken, unless it has settled that. */
+  private OptionalLong witness = OptionalLong.empty();
+
   private CompletableFuture<?> enteringTurn = CompletableFuture.completedFuture(null);
   private boolean failed;
   private boolean bankDown;
@@ -103,7 +107,7 @@ final class Sending implements Errand {
     this.group = group;
   }
 
-  /** How many have left the queue this way. */
+  /** How many the bank has taken. */
   long taken() {
     return taken;
   }
@@ -230,7 +234,9 @@ final class Sending implements Errand {
 
   private void enterTurnAt(long slot) {
     enteredTurnAt = world.loop().nanoTime();
-    enteringTurn = notes.enter(List.of(new Note(slot, Note.Next.TURN)));
+    List<Note> turn = new ArrayList<>(List.of(new Note(slot, Note.Next.TURN)));
+    witness.ifPresent(last -> turn.add(new Note(last, PaymentOutcome.AT_BANK, Note.Next.WITNESS)));
+    enteringTurn = notes.enter(turn);
   }
 
   /** It still heads the queue, unless it became overdue while this process stood still. */
@@ -285,8 +291,14 @@ final class Sending implements Errand {
     awaitsAudit |= delivered.awaitsAudit();
     bankDown = delivered.delay().equals(Optional.of(PaymentResult.Delay.BANK_DOWN));
     if (moved) {
-      taken++;
       justTaken.putLast(slot, world.loop().nanoTime());
+    }
+    if (delivered.isBanksWord()) {
+      taken++;
+      witness =
+          delivered.outcome() == PaymentOutcome.AT_BANK
+              ? OptionalLong.of(slot)
+              : OptionalLong.empty();
       takenSlot = Math.min(takenSlot, slot);
       if (!turnedAway.isEmpty()
           && enteringTurn.isDone()

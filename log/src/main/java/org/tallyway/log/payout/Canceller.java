@@ -7,35 +7,48 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.book.BatchCounts.Unsent;
 import org.tallyway.log.book.BatchStanding;
+import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.brakes.CurrentClearing;
+import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.payment.SlotId;
 
 /**
- * Spends the unsent receipts of cancelled batches without paying them. The log sends none of them
- * anyway, but only the ledger's word lets a payout be issued anew.
+ * Spends the unsent receipts of cancelled batches and ids without paying them. The log sends none
+ * of them anyway, but only the ledger's word lets a payout be issued anew.
  */
-record BatchCanceller(PayoutWorld world, CurrentClearing clearing, Courier courier) {
+record Canceller(PayoutWorld world, Lane lane, Courier courier) {
   private static final int AT_ONCE = 2 * CancelRequest.MAX_RECEIPTS;
 
   /** Those that may be on their way do not wait for the others. */
-  void start() {
+  void start(CurrentClearing clearing) {
     for (Unsent part : Unsent.values()) {
       new BatchRounds(world, clearing, BatchStanding.Phase.CANCELLED, part, this::cancelSome)
           .start();
     }
   }
 
+  /** For those that proved unsent only after their cancellation. What fails comes round again. */
+  void cancel(List<Tracked> payouts) {
+    if (!payouts.isEmpty()) {
+      var _ = cancelFound(_ -> new StoredBook.Found(payouts, OptionalLong.empty()));
+    }
+  }
+
   private CompletableFuture<OptionalLong> cancelSome(
       BatchRounds.Due batch, Unsent part, long from) {
-    return clearing
-        .lane()
-        .readBook(
-            book -> book.inBatch(batch.name(), part, from, AT_ONCE),
+    return cancelFound(book -> book.inBatch(batch.name(), part, from, AT_ONCE));
+  }
+
+  private CompletableFuture<OptionalLong> cancelFound(
+      Function<StoredBook, StoredBook.Found> search) {
+    return lane.readBook(
+            search,
             (store, found) -> Map.entry(loads(store, found.items()), found.next()),
             world.readers())
         .thenComposeAsync(

@@ -1,0 +1,25 @@
+# A cancelled batch was paid, if its payouts were in doubt
+
+**Found by** independent testing of the payment core and of the brakes, and by simulator seed 910062 of `--brakes`.
+
+**How it showed.** A bank lost a batch's transfers, and the batch was cancelled. At a bank with fences, all 20 were claimed anew and paid 35 s later. At one with keys, 200 of 200 were sent again.
+An engine's repeat that raced the cancellation was refused as `invalid_receipt`, and could then be paid. A cancellation by id was forgotten in the same way, which a test confirmed.
+
+**Cause.** A cancelled batch withheld only what read `not_sent`, and nothing recorded a cancellation that met a held claim. So the log went on presenting the doubts, and each presentation is a whole new try.
+The repeat went by a check that could be seconds old, and presented a receipt without its private part.
+
+**Fix.**
+
+- `PayoutRules.isBarred` bars whatever is being cancelled, with its batch or by its id. The backlog, reminders, repeats, batches and the follow-up of late facts ask it, under any leader and after any resume or ruling.
+  A first try has no entry in the book to ask about. It rests on the verdict that logged it.
+- A cancellation by id that ends in doubt is replicated before it is answered. The leader cancels the payout once the ledger calls it unsent, and lists it as any other doubt until then.
+- A try that is under way is stopped at the ledger. Any cancellation that meets a held claim parks its slot, and a batch's answer waits up to 3 s for all that it had let go to be parked.
+  The log's resend under a key is now refused for a parked slot, too.
+- A batch's doubts count as `unconfirmed`, and no longer as `already_left`.
+- A repeat presents only a whole receipt.
+
+A doubt that is cancelled at a gateway is only parked. If it proves unsent and nobody repeats the cancellation, it is listed as `refused`.
+
+**Cost.** A batch with doubts takes the full 10 s to answer its cancellation. Three formats grew: a note, a page's tail, and the ledger's cancel and share. Earlier commands apply as they did.
+
+**Tests.** Each test of `CancelledDoubtsTest` fails without the fix. `LedgerMachineTest` has the ledger's part.

@@ -1,0 +1,117 @@
+package org.tallyway.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.brakes.BatchReport;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.payout.WaitReason;
+import org.tallyway.log.book.Origin;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+
+/** A payout that is cancelled while in doubt, with its batch or by its id, is never sent again. */
+class CancelledDoubtsTest {
+  private static final String BATCH = "week-1";
+
+  private final Rig rig = new Rig(1, 1);
+  private final RigEngine engine = new RigEngine(rig, rig.node(2));
+  private final Decision wage = Rig.decision("wage");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatProvesUnsentIsCancelledByAnyLeader(boolean byId) {
+    long slot = fallIntoDoubt();
+    cancel(byId);
+    int presented = rig.gateway.presented;
+    rig.gateway.bankDown = false;
+    rig.nodes.forEach(RigNode::persist);
+    rig.replaceLeader(0);
+    engine.send(List.of(wage));
+    rig.run(5);
+    rig.gateway.takesNoCancellations = false;
+    rig.gateway.reports.remove(slot);
+    rig.run(5);
+
+    assertThat(rig.gateway.presented).isEqualTo(presented);
+    assertThat(engine.lookUp(wage.id()).outcome()).isEqualTo(PaymentOutcome.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatLastsIsListedAndIsPaidIfItsTransferHadArrived(boolean byId) {
+    long slot = fallIntoDoubt();
+    cancel(byId);
+    int presented = rig.gateway.presented;
+    rig.run(50);
+    assertThat(engine.lookUp(wage.id()).remarks().reason()).contains(WaitReason.IN_DOUBT);
+
+    rig.gateway.recordExecution(slot);
+    rig.run(3);
+    assertThat(engine.show(BATCH).count(PaymentOutcome.PAID)).isOne();
+    assertThat(rig.gateway.presented).isEqualTo(presented);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"IN_DOUBT", "AT_BANK"})
+  void aBatchsAnswerComesOnceWhatHasGoneOutIsParked(PaymentOutcome outcome) {
+    long slot = goOut(outcome);
+    BatchReport report = rig.clock.await(cancelBatch(BATCH));
+
+    assertThat(rig.gateway.parked).contains(slot);
+    assertThat(report.unconfirmed()).isEqualTo(outcome == PaymentOutcome.IN_DOUBT ? 1 : 0);
+    assertThat(report.alreadyLeft()).isEqualTo(1 - report.unconfirmed());
+  }
+
+  @Test
+  void aRepeatThatRacesItsBatchsCancellationStaysPending() {
+    rig.gateway.bankDown = true;
+    rig.gateway.takesNoCancellations = true;
+    for (int lead = 0; lead < 60; lead++) {
+      Decision row = Rig.decision("row-" + lead);
+      engine.send(new Origin("engine", row.id()), List.of(row));
+      engine.approve(row.id(), 1);
+      engine.node().loop.schedule(Duration.ofNanos(lead * 100_000L), () -> cancelBatch(row.id()));
+
+      assertThat(engine.pay(row).isPending()).isTrue();
+    }
+  }
+
+  private long fallIntoDoubt() {
+    rig.gateway.takesNoCancellations = true;
+    return goOut(PaymentOutcome.IN_DOUBT);
+  }
+
+  private long goOut(PaymentOutcome outcome) {
+    rig.gateway.bankDown = true;
+    engine.send(new Origin("engine", BATCH), List.of(wage));
+    engine.approve(BATCH, 1);
+    long slot = engine.lookUp(wage.id()).slot();
+    rig.gateway.reports.put(slot, PaymentReport.of(outcome));
+    rig.run(3);
+    assertThat(engine.show(BATCH).count(outcome)).isOne();
+    return slot;
+  }
+
+  private void cancel(boolean byId) {
+    if (byId) {
+      assertThat(rig.clock.await(engine.lookUps().cancel(engine.node().loop, List.of(wage.id()))))
+          .singleElement()
+          .isInstanceOf(PaymentResult.InDoubt.class);
+    } else {
+      rig.clock.await(cancelBatch(BATCH));
+    }
+  }
+
+  private CompletableFuture<BatchReport> cancelBatch(String name) {
+    return engine.node().core.batches().cancel(name, () -> completedFuture(true));
+  }
+}

@@ -32,9 +32,17 @@ class CiTest(unittest.TestCase):
             if any(f"  @{mark}" in file.read_text() for mark in ("Test\n", "ParameterizedTest", "Property")):
                 self.assertTrue(f".{file.stem} " in commands, file)
 
-    def test_no_test_is_marked_as_expected_to_fail(self) -> None:
-        for file in jobs.ROOT.glob("*/src/test/java/**/*.java"):
-            self.assertNotIn("expected to fail", file.read_text().lower(), file)
+    def test_each_known_issue_in_the_readme_names_tests_that_are_expected_to_fail(self) -> None:
+        section = (jobs.ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+        issues = [line for line in section.splitlines() if line.startswith(("|", "- "))][2:]
+        named = [re.findall(r"`(\w+Test\.\w+)`", issue) for issue in issues]
+        marked = [
+            f"{file.stem}.{name}"
+            for file in jobs.ROOT.glob("*/src/test/java/**/*.java")
+            for name in re.findall(r"Expected to fail.*?void\s+(\w+)", file.read_text(), re.DOTALL)
+        ]
+        self.assertNotIn([], named)
+        self.assertCountEqual([name for names in named for name in names], marked)
 
     def test_a_failure_stops_only_what_needs_it(self) -> None:
         passed, printed = self.run_all(

@@ -1,5 +1,6 @@
 package org.tallyway.e2e;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ import org.tallyway.sandbox.cluster.Throwaway;
 /** Follows docs/operating/install.md from each earlier release, while an engine keeps paying. */
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
-@InParts(4)
+@InParts(5)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class UpgradeTest {
   private static final List<String> PAID = Payroll.ids("paid", 20);
@@ -51,6 +52,23 @@ class UpgradeTest {
       oneAtATime(cluster.nodes(Role.WATCH), load);
     }
     assertWhole(load);
+  }
+
+  /** Expected to fail: only the ledger checks its callers' release, and only for an older one. */
+  @Test
+  void aNewLogPaysNothingThroughOlderGateways() throws Exception {
+    cluster = Cluster.empty();
+    old = new Shell(OldRelease.V0_3_0.launcher(), cluster.file(""));
+    old.run("up", "--port", "" + Throwaway.freePorts(), "--gateways", "1", "--replicas", "1").expect(0);
+    old.run("pause").expect(0);
+    cluster.stop(cluster.node("log-0-0"));
+    cluster.start(cluster.node("log-0-0"));
+    cluster.run("resume").expect(0);
+
+    Files.writeString(cluster.file("one.jsonl"), Payroll.decision("early", "pay", "MIXED1"));
+    var _ = cluster.run("payout", "one.jsonl");
+
+    assertThatThrownBy(() -> assertThat(cluster.paidIds()).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -153,6 +153,6 @@ class LiveFuzzTest {
     }
     Web.until(
         "it is logged",
-        () -> contentOf(node.logFile().toFile()).contains("speaks version 4 of the peer protocol"));
+        () -> contentOf(node.logFile().toFile()).contains("speaks version 5 of the peer protocol"));
   }
 }

@@ -16,7 +16,7 @@ import org.tallyway.runtime.tls.Tls;
 
 /** A bare connection to a node's peer port, made as runtime/README.md describes. */
 final class PeerSocket {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   private static final int MAGIC = 0x54575250;
   private static final int GREETING_BYTES = 12;

@@ -1,7 +1,7 @@
 package org.tallyway.e2e;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.util.List;
@@ -59,7 +59,8 @@ class UpgradeTest {
   void aNewLogPaysNothingThroughOlderGateways() throws Exception {
     cluster = Cluster.empty();
     old = new Shell(OldRelease.V0_3_0.launcher(), cluster.file(""));
-    old.run("up", "--port", "" + Throwaway.freePorts(), "--gateways", "1", "--replicas", "1").expect(0);
+    old.run("up", "--port", "" + Throwaway.freePorts(), "--gateways", "1", "--replicas", "1")
+        .expect(0);
     old.run("pause").expect(0);
     cluster.stop(cluster.node("log-0-0"));
     cluster.start(cluster.node("log-0-0"));
@@ -68,7 +69,8 @@ class UpgradeTest {
     Files.writeString(cluster.file("one.jsonl"), Payroll.decision("early", "pay", "MIXED1"));
     var _ = cluster.run("payout", "one.jsonl");
 
-    assertThatThrownBy(() -> assertThat(cluster.paidIds()).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThat(cluster.paidIds()).isEmpty())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

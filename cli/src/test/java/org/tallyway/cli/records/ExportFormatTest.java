@@ -29,9 +29,7 @@ class ExportFormatTest {
   void aLongExportToParquetHasEveryRowInSeveralGroups(@TempDir Path folder) throws IOException {
     Path file = longExport(folder, 1000);
 
-    assertThat(Files.mismatch(file, longExport(folder, 48)))
-        .as("whatever its pages")
-        .isEqualTo(-1);
+    assertThat(Files.mismatch(file, longExport(folder, 48))).as("whatever its pages").isEqualTo(-1);
     assertThat(ParquetReader.readMetadata(file.toFile()).getBlocks())
         .hasSize(2)
         .matches(

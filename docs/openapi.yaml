@@ -2420,7 +2420,7 @@ components:
         lane: {$ref: "#/components/schemas/Count"}
         sealed_windows: {$ref: "#/components/schemas/Count", description: "Sealed on the board."}
         mirrored_windows: {$ref: "#/components/schemas/Count", description: "Copied, rebuilt and synced, whether or not they passed."}
-        lacks_entries: {type: boolean, description: "Present once it has gone past entries that nobody gave it."}
+        lacks_entries: {type: boolean, description: "It has gone past entries that nobody gave it, or cannot read old history from its own disk or stores."}
         counts_from: {$ref: "#/components/schemas/Count", description: "It cannot answer a demand that names the seal of an earlier window."}
         audited_windows: {$ref: "#/components/schemas/Count", description: "Spanned by the vouch."}
         lag_ms: {$ref: "#/components/schemas/Count", description: "How long, in board time, the oldest sealed window has waited for a vouch."}

@@ -34,9 +34,19 @@ Whatever such a rule does to the cheat, any account can do to an honest log. Som
 An honest log that four parties cannot reach gets no windows today either. A cheat must serve four parties, of which three pass the pages on.
 It needs a new level, a pledge for the longer reach, and the time stood still in the status, for `CountsReach`, `WatchCover` and `CountProbe`.
 
-## Open questions
+## What an independent check found
 
-- With three parties down, all four that are left must be refused, and one of them may be the liar.
-- The rate in rule 2 must be one that an honest log keeps up beside a crowd, with its history in stores.
-- A paused log may be switched off, so its watches must count as sources, and a cheat's own watch must not.
+The proposal fails both ways as it stands, so it must change before it is built.
+
+| Who | How | Needs |
+| --- | --- | --- |
+| A cheat | It builds a lag in short spells, and then serves only as fast as it seals. | A bound on the age of the oldest page that is owed, in place of a rate. |
+| A cheat | It keeps exactly three parties refused, in turn, or serves one page to end each refusal. | A clock that stops from the first asking. |
+| A cheat | With three parties down and one lying, nobody passes pages on. | |
+| A cheat | It pays one bond for a huge withheld window, and drags out the learning of its ordinals while the next bond's reach runs. | |
+| An account | It has the parties ask for cold or lost pages, and so stops an honest lane. | Requests only within the reach, and a share of the log's service for the parties. |
+| An account | It asks while a paused log is switched off, and holds up the withdrawal for ever. | Watches that count as sources, and a cheat's own that does not. |
+
+One more fault needs no withheld data:
+
 - The search takes one wrong window at a time, and 23 of its 24 deadlines. A slow search of a harmless root must not use up the next one's time.

@@ -6,7 +6,7 @@
 
 **Cause.** A watch counted that window as mirrored, and its report did not say that entries were missing.
 
-**Fix.** `/v1/audit` has `lacks_entries`, for a lost leaf or a lost body, and `pause` does not count such a watch. Going by the vouch's excluded windows was not taken, since those include windows that are held whole.
+**Fix.** `/v1/audit` has `lacks_entries`, for a lost leaf or a lost body, and `pause` does not count such a watch. The first fix read a missing field as false, and independent testing of it took the bond again beside a watch of 0.3.0. Such a watch now counts only if its vouch excludes no window.
 
 **Tests.** `WatchCoverTest`, and every case of `LostEntryTest` that passes a loss.
 

@@ -13,6 +13,10 @@ import java.util.Optional;
 public record PlaceReport(String place, long lacking, long failing, Optional<String> failure) {
   public static final String LOCAL = "local";
 
+  boolean isWell() {
+    return failing == 0 && failure.isEmpty();
+  }
+
   PlaceReport lackingSome() {
     return new PlaceReport(place, Math.max(1, lacking), failing, failure);
   }

@@ -16,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Counter;
@@ -314,6 +315,16 @@ public final class StoredObjects {
    */
   boolean mayDependOnPeers() {
     return places.plan.equals(StorePlan.NONE) && upkeep.map(Upkeep::isFillingAReplica).orElse(true);
+  }
+
+  /** Whether, by its latest checks, it could not read some object if its peers were down. */
+  public boolean needsPeers() {
+    Map<Boolean, List<PlaceReport>> byLocal =
+        report().stream()
+            .collect(Collectors.partitioningBy(each -> each.place().equals(PlaceReport.LOCAL)));
+    return !byLocal.getOrDefault(true, List.of()).stream().allMatch(PlaceReport::isWell)
+        || (places.plan.dropLocalCopies()
+            && byLocal.getOrDefault(false, List.of()).stream().noneMatch(PlaceReport::isWell));
   }
 
   /** What a person must put right. */

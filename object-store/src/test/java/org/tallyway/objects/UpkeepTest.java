@@ -107,6 +107,24 @@ class UpkeepTest {
   }
 
   @Test
+  void aNodeThatHasDroppedItsCopiesNeedsItsPeersWhileNoStoreAnswers() {
+    add(3);
+    run(DROP);
+    a.set(Condition.DOWN);
+    objects = restart();
+    run(DROP);
+    assertThat(objects.needsPeers()).isFalse();
+
+    b.set(Condition.DOWN);
+    run(DROP);
+    assertThat(objects.needsPeers()).isTrue();
+
+    a.set(Condition.WELL);
+    run(DROP);
+    assertThat(objects.needsPeers()).isFalse();
+  }
+
+  @Test
   void oneBucketUnderTwoNamesIsNotTwoStores() {
     buckets.put(B, a);
     add(2);

@@ -3,7 +3,14 @@ package org.tallyway.cli.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.window.Vouch;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.json.Json;
 
 class WatchCoverTest {
@@ -12,6 +19,19 @@ class WatchCoverTest {
     assertThat(holdsNine("{\"mirrored_windows\": 9}")).isTrue();
     assertThat(holdsNine("{\"mirrored_windows\": 8}")).isFalse();
     assertThat(holdsNine("{\"mirrored_windows\": 9, \"lacks_entries\": true}")).isFalse();
+  }
+
+  @Test
+  void anOlderWatchHoldsTheLaneOnlyIfItsVouchExcludesNothing() {
+    assertThat(holdsNine(olderReport(List.of()))).isTrue();
+    assertThat(holdsNine(olderReport(List.of(new Vouch.Span(3, 3))))).isFalse();
+  }
+
+  private static String olderReport(List<Vouch.Span> excluded) {
+    var vouch = new Vouch(0, 8, Hash.ZERO, Hash.ZERO, excluded);
+    var signed = new Signed<>(vouch, SigningKey.generate(new Random(1)).sign(new byte[0]));
+    return "{\"mirrored_windows\": 9, \"vouch\": {\"signed\": \"%s\"}}"
+        .formatted(Bytes.wrap(signed.toBytes()).base64());
   }
 
   private static boolean holdsNine(String report) {

@@ -65,9 +65,14 @@ public record HttpWatch(HttpClient http, URI url, int processes) implements Watc
         .map(bytes -> Decoder.parse(bytes, in -> Signed.decode(in, Vouch::decode)));
   }
 
-  /** Whether a lane's mirror has gone past entries that nobody gave it. */
+  /**
+   * Whether a watch may be unable to give some of a lane's entries by itself. An older release does
+   * not say, so any window that it excludes may lack some.
+   */
   public static boolean lacksEntriesIn(JsonValue lane) {
-    return lane.has("lacks_entries") && lane.bool("lacks_entries");
+    return lane.has("lacks_entries")
+        ? lane.bool("lacks_entries")
+        : vouchIn(lane).filter(vouch -> !vouch.message().excluded().isEmpty()).isPresent();
   }
 
   /** The first seal under which a lane's past counts are held. An older release holds none. */

@@ -372,6 +372,7 @@ final class Shells {
     ObjectRoute.addTo(routes, objects, life.newWorker(), 1);
     new AuditRoutes(
             watch,
+            objects,
             new Teammates(watch, life.http(life.loop), List::of),
             deployment.genesis(),
             self.publicKey(),

@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.client.watch.HttpWatch;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.board.Fork;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.PublicKey;
@@ -42,6 +43,7 @@ public final class AuditRoutes {
   private record Waiting(long knownWindows, Loop.Timer timeout) {}
 
   private final Watch watch;
+  private final StoredObjects objects;
   private final Genesis genesis;
   private final PublicKey key;
   private final Loop loop;
@@ -49,8 +51,15 @@ public final class AuditRoutes {
   private final View ofOwnLanes;
   private final View ofAllLanes;
 
-  public AuditRoutes(Watch watch, Teammates teammates, Genesis genesis, PublicKey key, Loop loop) {
+  public AuditRoutes(
+      Watch watch,
+      StoredObjects objects,
+      Teammates teammates,
+      Genesis genesis,
+      PublicKey key,
+      Loop loop) {
     this.watch = watch;
+    this.objects = objects;
     this.teammates = teammates;
     this.genesis = genesis;
     this.key = key;
@@ -184,9 +193,7 @@ public final class AuditRoutes {
     out.writeNumberField("lane", lane);
     out.writeNumberField("audited_windows", report.auditedWindows());
     out.writeNumberField("mirrored_windows", report.mirroredWindows());
-    if (report.lacksEntries()) {
-      out.writeBooleanField("lacks_entries", true);
-    }
+    out.writeBooleanField("lacks_entries", report.lacksEntries() || objects.needsPeers());
     out.writeNumberField("counts_from", report.countsFrom());
     Optional<Status> board = watch.boardStatus().filter(status -> lane < status.lanes().size());
     if (board.isPresent()) {

@@ -135,7 +135,7 @@ public final class WatchNode {
     node.reportConcerns(() -> concerns(watch));
     node.reportCanServe(() -> lanesWithRoom(node, watch));
     ConvictionIndex convictions = convictions(node, watch);
-    serve(node, watch, convictions);
+    serve(node, watch, objects, convictions);
     BackupSnapshot.serve(
         config.dataDir(),
         loop,
@@ -171,12 +171,14 @@ public final class WatchNode {
         () -> RocksKeyValue.open(directory));
   }
 
-  private static void serve(NodeContext node, Watch watch, ConvictionIndex convictions) {
+  private static void serve(
+      NodeContext node, Watch watch, StoredObjects objects, ConvictionIndex convictions) {
     Trust trust = node.config().trust();
     Loop front = node.newLoop("public");
     var audit =
         new AuditRoutes(
             watch,
+            objects,
             teammates(node, watch),
             trust.genesis(),
             node.config().self().publicKey(),

@@ -17,8 +17,13 @@ final class IdTwins {
   /** The usual id, which is no number or date, and has no marks and no letter to recode. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]*+");
 
-  private static final Pattern UUID =
-      Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}");
+  private static final int WORDS_RECASED_ALONE = 3;
+
+  /** A UUID counts as one. */
+  private static final Pattern WORD =
+      Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}|\\p{L}+");
+
+  private static final Pattern FIRST_LETTER = Pattern.compile("(?<!\\p{L})\\p{L}");
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=.)");
 
@@ -69,17 +74,29 @@ final class IdTwins {
             .filter(twin -> !twin.isEmpty() && !twin.equals(id));
   }
 
-  /** In small letters, in capitals, as a sentence begins, or with only a UUID in it changed. */
+  /**
+   * With each word small, in capitals or with a first capital. Words beyond the third change
+   * together.
+   */
   private static Stream<String> recased(String id) {
-    String small = id.toLowerCase(Locale.ROOT);
-    return Stream.of(
-            small,
-            id.toUpperCase(Locale.ROOT),
-            small.substring(0, 1).toUpperCase(Locale.ROOT) + small.substring(1),
-            UUID.matcher(id).replaceAll(uuid -> uuid.group().toUpperCase(Locale.ROOT)),
-            UUID.matcher(id).replaceAll(uuid -> uuid.group().toLowerCase(Locale.ROOT)))
-        .filter(twin -> !twin.equals(id))
-        .distinct();
+    List<String> forms = List.of("");
+    Matcher words = WORD.matcher(id);
+    int end = 0;
+    for (int count = 0; words.find(end); count++) {
+      int start = end;
+      end = count < WORDS_RECASED_ALONE ? words.end() : id.length();
+      List<String> cases = casesOf(id.substring(start, end));
+      forms = forms.stream().flatMap(head -> cases.stream().map(head::concat)).toList();
+    }
+    String rest = id.substring(end);
+    return forms.stream().map(head -> head + rest).filter(twin -> !twin.equals(id));
+  }
+
+  private static List<String> casesOf(String text) {
+    String small = text.toLowerCase(Locale.ROOT);
+    String titled =
+        FIRST_LETTER.matcher(small).replaceAll(letter -> letter.group().toUpperCase(Locale.ROOT));
+    return Stream.of(text, small, text.toUpperCase(Locale.ROOT), titled).distinct().toList();
   }
 
   /** Forms that nobody means as another id. Releases up to 0.2.0 logged them as they stood. */

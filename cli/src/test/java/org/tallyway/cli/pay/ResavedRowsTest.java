@@ -75,6 +75,8 @@ class ResavedRowsTest {
         "-Vx3k|#-Vx3k",
         "000779|#779",
         "wk01-7|Wk01-7",
+        "pay-2027-W01-17|PAY-2027-W01-17",
+        "Wage-Jan-18|wage-jan-18",
         "0b1e7c52-9d3a-4f60-8a11-5c2e9f7d4b30|0B1E7C52-9D3A-4F60-8A11-5C2E9F7D4B30",
         "pay-0B1E7C52-9D3A-4F60-8A11-5C2E9F7D4B30|pay-0b1e7c52-9d3a-4f60-8a11-5c2e9f7d4b30",
         "202701.10|202701.1",
@@ -120,6 +122,15 @@ class ResavedRowsTest {
       assertThat(read(ids, logOf(one, other), Duration.ZERO))
           .allMatch(row -> row.startsWith("sent"));
     }
+  }
+
+  /** Expected to fail: the log knows ids only by their hashes, and this spelling is not guessed. */
+  @Test
+  void aPaidIdWithACapitalInsideAWordIsNotSentInCapitals() throws IOException {
+    String row = read(List.of("PAYRUN-7"), logOf("payRun-7"), Duration.ZERO).getFirst();
+
+    assertThatThrownBy(() -> assertThat(row).contains("id_conflict"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

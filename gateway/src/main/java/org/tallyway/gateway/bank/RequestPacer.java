@@ -108,6 +108,17 @@ public final class RequestPacer {
     return half;
   }
 
+  /**
+   * Counts further requests that go with one whose turn has come, by putting off the next turns.
+   */
+  public void charge(int requests, long now) {
+    if (requests > 0) {
+      synchronized (this) {
+        nextAt = now + Math.max(0, nextAt - now) + requests * gapNanos();
+      }
+    }
+  }
+
   /** The time between turns. */
   public Duration gap() {
     return Duration.ofNanos(gapNanos());

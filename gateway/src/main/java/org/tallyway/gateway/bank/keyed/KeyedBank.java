@@ -332,6 +332,7 @@ public final class KeyedBank implements Bank, Resends {
           if (holdsBack(transfer.decision())) {
             loop.execute(() -> told.accept(NO_TURN));
           } else {
+            standing.requests.charge(provider.requestsToSend(keyed) - 1, loop.nanoTime());
             provider.send(keyed, mayLeave, told);
           }
         },

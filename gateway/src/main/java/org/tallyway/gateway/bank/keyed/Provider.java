@@ -79,6 +79,11 @@ public interface Provider {
 
   Terms terms();
 
+  /** How many requests {@link #send} makes for it. Each counts against the rate limit. */
+  default int requestsToSend(Transfer transfer) {
+    return 1;
+  }
+
   /** See {@link org.tallyway.gateway.bank.Bank#railAlias}. */
   default Optional<String> railAlias() {
     return Optional.empty();

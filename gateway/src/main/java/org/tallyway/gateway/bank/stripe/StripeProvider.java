@@ -183,6 +183,11 @@ public final class StripeProvider implements Provider {
         done);
   }
 
+  @Override
+  public int requestsToSend(Transfer transfer) {
+    return transfer.decision().kind() == Kind.CLAWBACK ? 2 : 1;
+  }
+
   /** A reversal cannot be looked up by its own reference, so a resend looks for it first. */
   private void reverse(
       String secret,

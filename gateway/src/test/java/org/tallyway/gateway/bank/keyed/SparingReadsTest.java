@@ -45,6 +45,8 @@ class SparingReadsTest {
   private int reads;
   private int fullReads;
   private int sent;
+  private int requestsInTransfer = 1;
+  private double perSecond = Double.POSITIVE_INFINITY;
 
   @Test
   void idleGatewaysStayWithinTheLeastAllowanceEvenJustAfterAPayday() {
@@ -126,6 +128,17 @@ class SparingReadsTest {
   }
 
   @Test
+  void aTransferOfTwoRequestsTakesTwoTurns() {
+    KeyedBank bank = start();
+    perSecond = 10;
+    requestsInTransfer = 2;
+
+    IntStream.range(0, 2000).forEach(i -> pay(bank, i));
+
+    assertThat(sent).as("in 20 s").isBetween(80, 110);
+  }
+
+  @Test
   void aLockDelaysNoOtherTransfer() {
     KeyedBank bank = start();
     answer = new Word.Locked();
@@ -158,7 +171,7 @@ class SparingReadsTest {
         new Standing(
             "bank",
             new Ledger(),
-            () -> Double.POSITIVE_INFINITY,
+            () -> perSecond,
             StripeLimits.onReads(atOnce, () -> GATEWAYS),
             () -> OptionalLong.of(loop.utcMillis() + elapsedBefore.toMillis()),
             loop.nanoTime());
@@ -213,6 +226,11 @@ class SparingReadsTest {
     public void send(Transfer transfer, BooleanSupplier mayLeave, Consumer<Word> done) {
       sent++;
       loop.execute(() -> done.accept(answer));
+    }
+
+    @Override
+    public int requestsToSend(Transfer transfer) {
+      return requestsInTransfer;
     }
 
     @Override

@@ -169,6 +169,20 @@ class ChangedOutcomesTest {
   }
 
   @Test
+  void aWageThatARollbackLostIsNotClawedBackWhileReturnsMayBeLostToo() {
+    log.rig.run(3);
+    log.rig.gateway.reports.put(log.keyOf("wage"), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    log.rig.gateway.mayLackReturns = true;
+
+    assertThat(log.outcome("wage")).isEqualTo("unknown");
+    assertThat(log.pay(BACK)).isEqualTo("not_sent");
+
+    log.rig.gateway.mayLackReturns = false;
+    log.rig.run(10);
+    assertThat(List.of("wage", "back")).map(log::outcome).containsOnly("paid");
+  }
+
+  @Test
   void aLateExecutionIsNotListedForAnOutage() {
     log.end(BACK, PaymentOutcome.AT_BANK);
     log.rig.run((double) RigNode.MAX_PAYOUT_AGE.toSeconds() + 1);

@@ -21,6 +21,7 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.gateway.ReportJson;
+import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
@@ -58,6 +59,7 @@ final class StandInGateway {
   Freezes freezes = Freezes.NONE;
   boolean bankDown;
   boolean ledgerDown;
+  boolean mayLackReturns;
   boolean takesNoPayments;
   boolean takesNoParking;
   boolean takesNoCancellations;
@@ -101,7 +103,7 @@ final class StandInGateway {
                               new HttpResult.Answered(
                                   refusesTheToken
                                       ? Response.json(401, new byte[0])
-                                      : Response.json(200, answer(request)))));
+                                      : Response.json(statusOf(request), answer(request)))));
           return new Sender(
               loop,
               new Endpoints(Optional.empty(), Endpoints.Service.UNUSED, service),
@@ -109,6 +111,10 @@ final class StandInGateway {
               http,
               new SplittableRandom(1));
         });
+  }
+
+  private int statusOf(Request request) {
+    return mayLackReturns && request.path().startsWith(ReturnState.PATH) ? 503 : 200;
   }
 
   private byte[] answer(Request request) {

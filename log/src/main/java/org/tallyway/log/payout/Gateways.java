@@ -2,6 +2,7 @@ package org.tallyway.log.payout;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,9 @@ import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.engine.Sender;
 import org.tallyway.client.engine.Shunning;
+import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.FactPage;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
@@ -28,6 +31,7 @@ import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Race;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.spend.OutcomeRule;
 
 /** The way to the gateways from each of a log node's loops. It follows changes to their list. */
 public final class Gateways {
@@ -141,7 +145,45 @@ public final class Gateways {
     ask(loop, slots, patience, progress -> from(loop).outcomes(slots, patience, progress), done);
   }
 
-  /** The same, except that {@code AT_BANK} means that a gateway or a bank is at work on it. */
+  /**
+   * What may be told of each slot, given what the book has. A rollback that lost a payment may have
+   * lost its return too, and the gateways then refuse to list the returns.
+   */
+  void toTell(Loop loop, List<SlotId> slots, List<PaymentReport> known, Duration patience, Consumer<List<PaymentReport>> done) {
+    reports(
+        loop,
+        slots,
+        patience,
+        present -> {
+          List<PaymentReport> told = new ArrayList<>();
+          List<Integer> onlyInBook = new ArrayList<>();
+          for (int i = 0; i < slots.size(); i++) {
+            told.add(OutcomeRule.toTell(known.get(i), present.get(i)));
+            if (told.get(i).outcome() == PaymentOutcome.PAID && present.get(i).outcome() == PaymentOutcome.IN_DOUBT) {
+              onlyInBook.add(i);
+            }
+          }
+          if (onlyInBook.isEmpty()) {
+            done.accept(told);
+            return;
+          }
+          SlotId first = slots.get(onlyInBook.getFirst());
+          from(loop)
+              .callGateway(
+                  ReturnState.PATH + "?lane=" + first.lane() + "&slot=" + first.slot(),
+                  Optional.empty(),
+                  patience,
+                  _ -> true,
+                  listed -> {
+                    if (listed.isEmpty()) {
+                      onlyInBook.forEach(i -> told.set(i, PaymentReport.UNKNOWN));
+                    }
+                    done.accept(told);
+                  });
+        });
+  }
+
+  /** As {@link #reports}, except that {@code AT_BANK} means that a gateway or a bank is at work on it. */
   void follow(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
     ask(
         loop,

@@ -435,9 +435,10 @@ final class LaneAnswers {
     List<PaymentReport> known = stored.stream().map(this::known).toList();
     world
         .gateways()
-        .reports(
+        .toTell(
             world.loop(),
             slots,
+            known,
             method.equals(FIND_SOON) ? BRIEF_PATIENCE : Gateways.QUERY_PATIENCE,
             outcomes ->
                 done.accept(
@@ -446,7 +447,7 @@ final class LaneAnswers {
                             i ->
                                 payout(
                                     stored.get(i),
-                                    OutcomeRule.toTell(known.get(i), outcomes.get(i)),
+                                    outcomes.get(i),
                                     method))
                         .toList()));
   }

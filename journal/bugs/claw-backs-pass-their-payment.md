@@ -24,7 +24,6 @@ So several holds on one payment can still exceed it together, though no more tha
 ## Cost
 
 A claw-back takes one more look-up and one more round of Raft for each step up. A hold with a `ref` takes one round, and one of its payment's 1,000 places.
-Release 0.3.0 kept no link from a payment to its holds, so their old claw-backs count only once the hold is followed again.
 
 ## Test
 

@@ -27,7 +27,6 @@ Each change of a listing starts another review, so a stale one cannot last.
 ## Cost
 
 Every follower that ends is reviewed, in lots of 256, and its `paid` event now comes before its listing. There is one new kind of stored command. Old commands give the same events, and only mark more decisions for review.
-Release 0.3.0 kept no amounts for its listings, so one that was resumed there counts as settled for good.
 
 ## Test
 

@@ -123,22 +123,77 @@ class ChangedOutcomesTest {
   }
 
   @Test
-  void aRefundThatAnOlderReleaseAskedForIsNotAskedForAgain() {
+  void aRefundThatAnOlderReleaseAskedForIsAskedForAgainOnlyIfMoreComesBack() {
     log.pay(BACK);
     log.rig.run(5);
     var listing =
-        new Note(
-            log.keyOf("back"),
-            PaymentOutcome.UNKNOWN,
-            Note.Next.NO_CHANGE,
-            Remarks.waiting(WaitReason.REF_RETURNED));
-    var both =
-        new Command.TakeNotes(0, List.of(listing, new Note(listing.slot(), Note.Next.RESUME)));
-    log.rig.clock.await(log.rig.node(0).core.lane().replica().submit(both.toBytes()));
+        new Note(log.keyOf("back"), PaymentOutcome.UNKNOWN, Note.Next.NO_CHANGE, Remarks.waiting(WaitReason.REF_RETURNED));
+    // No review can end meanwhile, so this release makes no listing of its own.
+    log.rig.gateway.reports.put(listing.slot(), PaymentReport.UNKNOWN);
+    log.giveBack("wage", 70);
+    log.rig.run(5);
+    long now = log.rig.node(0).loop.utcMillis();
+    var both = new Command.TakeNotes(now, List.of(listing, new Note(listing.slot(), Note.Next.RESUME)));
+ log.rig.clock.await(log.rig.node(0).core.lane().replica().submit(new Command.Dated(now, both).toBytes()));
+    log.rig.gateway.reports.remove(listing.slot());
 
+    log.report("wage", PaymentReport.of(PaymentOutcome.PAID, 70, "AC04"));
+    assertThat(log.listed()).isEmpty();
     log.giveBack("wage");
+    assertThat(log.listed()).containsExactly("back ref_returned");
+  }
+
+  @Test
+  void whatAnOlderReleaseClawedBackThroughAHoldCounts() {
+    var old = new RefRig(1, 1);
+    List.of(WAGE, decision("hold", Kind.HOLD, 100, "wage"), decision("a", Kind.CLAWBACK, 60, "hold"))
+        .forEach(new Caller(old.rig)::issueUnchecked);
+    old.pay(WAGE);
+    old.pay(Rig.decision("new"));
+    old.rig.run(3);
+
+    assertThat(old.pay("b", Kind.CLAWBACK, 41, "wage")).isEqualTo("over_ref");
+    assertThat(old.pay("c", Kind.CLAWBACK, 40, "wage")).isEqualTo("paid");
+  }
+
+  @Test
+  void aRefundThatWasMadeDoesNotMoveToAnotherClawBack() {
+    Decision first = decision("first", Kind.CLAWBACK, 50, "wage");
+    log.pay(first);
+    log.pay("second", Kind.CLAWBACK, 50, "wage");
+    log.giveBack("wage", 50);
+    assertThat(log.listed()).containsExactly("second ref_returned");
+    log.resume("second");
+
+    log.giveBack("first");
+    assertThat(log.pay(successor("again", first))).isEqualTo("over_ref");
+    log.undo("first");
 
     assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void aWagePaidTwiceIsListedAgainWhenAPartReturnIsUndone() {
+    log.giveBack("wage");
+    log.pay(successor("again", WAGE));
+    log.undo("wage");
+    log.giveBack("again", 90);
+    log.listed();
+    log.resume("wage", "again");
+
+    log.undo("again");
+
+    assertThat(log.listed()).containsExactly("again paid_and_replaced", "wage paid_and_replaced");
+  }
+
+  @Test
+  void aClawBackInAnotherCurrencyTakesOnlyTheHoldThatWasExchanged() {
+    log.pay("hold", Kind.HOLD, 10, "wage");
+    log.pay(new Decision("out", "w", Kind.PAY, 9, "GBP", Rig.BANK, "A1", null, null, "hold"));
+    log.pay(new Decision("a", "w", Kind.CLAWBACK, 1, "GBP", Rig.BANK, "A1", null, null, "out"));
+
+    assertThat(log.pay("b", Kind.CLAWBACK, 91, "wage")).isEqualTo("over_ref");
+    assertThat(log.pay("c", Kind.CLAWBACK, 90, "wage")).isEqualTo("paid");
   }
 
   @Test

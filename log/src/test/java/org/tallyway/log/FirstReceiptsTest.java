@@ -64,6 +64,24 @@ class FirstReceiptsTest {
     assertThat(log.engine().lookUp("again").hasWholeReceipt()).isTrue();
   }
 
+  @Test
+  void oneThatHasNoReceiptYetDoesNotCrowdOutAnEarlierClawBack() {
+    log.engine().setLimits(LimitsTest.limits("EUR", 100, -1));
+    log.pay("tip", Kind.PAY, 100, null);
+    log.engine().setLimits(LimitsTest.limits("EUR", 50, -1));
+    log.turnedAway.add("early");
+    log.pay("early", Kind.CLAWBACK, 40, "tip");
+    new Caller(log.rig).decide(log.rig.node(2), RefRig.decision("late", Kind.CLAWBACK, 60, "tip"));
+    resume();
+
+    log.giveBack("tip", 50);
+    log.rig.run(5);
+    log.turnedAway.clear();
+    log.rig.run(8);
+
+    assertThat(log.outcome("early")).isEqualTo("paid");
+  }
+
   private void overturn() {
     log.undo("wage");
     log.giveBack("bonus");

@@ -172,25 +172,11 @@ public final class StoredBook {
     return last;
   }
 
-  /**
-   * Those of these slots whose events show a listing that ended while they stood paid as before.
-   */
-  public Set<Long> resumedOnceExecuted(List<Long> slots) {
-    Map<Long, Change> last = new HashMap<>();
-    Set<Long> resumed = new HashSet<>();
-    eachChange(
-        slots,
-        each -> {
-          Change now = each.change();
-          Change before = last.put(now.slot(), now);
-          if (before != null
-              && before.outcome() == PaymentOutcome.PAID
-              && before.remarks().reason().isPresent()
-              && now.equals(before.with(Optional.empty()))) {
-            resumed.add(now.slot());
-          }
-        });
-    return resumed;
+  /** All such events of each, in order. */
+  public Map<Long, List<DatedChange>> changesOf(List<Long> slots) {
+    Map<Long, List<DatedChange>> all = new HashMap<>();
+    eachChange(slots, each -> all.computeIfAbsent(each.change().slot(), _ -> new ArrayList<>()).add(each));
+    return all;
   }
 
   private void eachChange(List<Long> slots, Consumer<DatedChange> visitor) {

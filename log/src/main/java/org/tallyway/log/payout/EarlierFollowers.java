@@ -2,22 +2,26 @@ package org.tallyway.log.payout;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
-import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.book.OlderSlots;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
+import org.tallyway.log.ref.Chain;
 import org.tallyway.log.ref.Link;
 import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.IdForms;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.window.Windows;
@@ -29,7 +33,7 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.rpc.RpcMethod;
 
 /**
- * Finds what older releases, which reserved nothing, let follow a decision. It reads the account's
+ * Finds what older releases, which reserved nothing or too little, let follow a decision. It reads the account's
  * old entries in every lane, once for each decision that is named again. A future fails as those of
  * {@link Questions} do.
  */
@@ -54,15 +58,26 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
   CompletableFuture<List<ReservedPart>> of(Decision named) {
     return Questions.all(
             IntStream.range(0, working.count()).mapToObj(lane -> inLane(lane, named, 1)).toList())
-        .thenApply(lanes -> lanes.stream().flatMap(List::stream).toList());
+        .thenApply(lanes -> partsOf(named, lanes.stream().flatMap(List::stream).toList()));
   }
 
-  private CompletableFuture<List<ReservedPart>> inLane(int lane, Decision named, long fromOrdinal) {
+  private static List<ReservedPart> partsOf(Decision named, List<Decision> followers) {
+    Map<String, Decision> byId = new HashMap<>(Map.of(IdForms.composed(named.id()), named));
+    followers.forEach(each -> byId.putIfAbsent(IdForms.composed(each.id()), each));
+    var chain = new Chain(id -> Optional.ofNullable(byId.get(IdForms.composed(id))));
+    return followers.stream()
+        .filter(each -> chain.leadsTo(each, Link.REF, named))
+        .map(each -> new ReservedPart(each.id(), chain.takenBy(each, Link.REF, named)))
+        .toList();
+  }
+
+  /** The account's old decisions that have a {@code ref}. */
+  private CompletableFuture<List<Decision>> inLane(int lane, Decision named, long fromOrdinal) {
     return questions
         .ask(lane, SEARCH, new Search(named, fromOrdinal))
         .thenCompose(
             page -> {
-              List<ReservedPart> found = Decoder.parse(page.bytes(FOUND), ReservedPart::decodeAll);
+              List<Decision> found = Decoder.parse(page.bytes(FOUND), in -> in.list(ENTRIES_IN_PAGE, from -> Decision.parse(from.bytes(from.remaining()).array())));
               return page.bool(MORE)
                   ? inLane(lane, named, fromOrdinal + ENTRIES_IN_PAGE)
                       .thenApply(rest -> Stream.concat(found.stream(), rest.stream()).toList())
@@ -81,11 +96,11 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
               Search search = Decoder.parse(request.body(), Search::decode);
               answers.whenCurrent(
                   request,
-                  StoredBook::reservingFrom,
-                  (store, reservingFrom) ->
+                  OlderSlots::end,
+                  (store, olderBelow) ->
                       passbookOf(search.named(), operator.banksNow())
                           .flatMap(
-                              passbook -> page(store.archive(), reservingFrom, passbook, search)),
+                              passbook -> page(store.archive(), olderBelow, passbook, search)),
                   (page, whole) ->
                       page.filter(_ -> whole)
                           .ifPresentOrElse(
@@ -105,9 +120,9 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
   }
 
   private static Optional<Json.Fields> page(
-      Archive archive, long reservingFrom, Passbook passbook, Search search) {
+      Archive archive, long olderBelow, Passbook passbook, Search search) {
     // Only sealed entries can be found by their account.
-    if (Windows.firstSlot(archive.sealedWindows()) < Math.min(reservingFrom, archive.nextSlot())) {
+    if (Windows.firstSlot(archive.sealedWindows()) < Math.min(olderBelow, archive.nextSlot())) {
       return Optional.empty();
     }
     List<Entry> entries =
@@ -116,19 +131,18 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
                 i ->
                     archive
                         .entry(passbook.tag(), search.fromOrdinal() + i)
-                        .filter(entry -> entry.leaf().slot() < reservingFrom))
+                        .filter(entry -> entry.leaf().slot() < olderBelow))
             .takeWhile(Optional::isPresent)
             .flatMap(Optional::stream)
             .toList();
-    List<ReservedPart> found =
+    List<Decision> found =
         entries.stream()
             .flatMap(entry -> entry.open(passbook.bodyKey(entry.body().salt())).stream())
-            .filter(each -> Link.REF.binds(each, search.named()))
-            .map(each -> new ReservedPart(each.id(), Link.REF.takenBy(each, search.named())))
+            .filter(each -> each.ref() != null)
             .toList();
     return Optional.of(
         out -> {
-          out.writeBinaryField(FOUND, ((Wire) to -> to.list(found)).toBytes());
+          out.writeBinaryField(FOUND, ((Wire) to -> to.list(found, (list, each) -> list.bytes(each.toBytes()))).toBytes());
           out.writeBooleanField(MORE, entries.size() == ENTRIES_IN_PAGE);
         });
   }

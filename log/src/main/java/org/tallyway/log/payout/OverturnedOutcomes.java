@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.book.Change;
+import org.tallyway.log.book.OlderSlots;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.state.Command;
@@ -48,6 +49,7 @@ final class OverturnedOutcomes implements Errand {
   private OptionalLong nextListed = OptionalLong.of(0);
 
   private boolean listedHadTurn;
+  private boolean olderAreMarked;
 
   OverturnedOutcomes(PayoutWorld world, Lane lane, Notes notes, RefLookUp refs) {
     this.world = world;
@@ -58,8 +60,28 @@ final class OverturnedOutcomes implements Errand {
 
   @Override
   public CompletableFuture<Step> step() {
+    if (!olderAreMarked) {
+      return markOlder();
+    }
     listedHadTurn = nextListed.isPresent() && !listedHadTurn;
     return listedHadTurn ? reviewListed(nextListed.getAsLong()) : reviewMarked(nextSlot);
+  }
+
+  private CompletableFuture<Step> markOlder() {
+    return lane.consult(
+            book -> OlderSlots.isMarked(book.written()),
+            (store, marked) ->
+                marked
+                    ? CompletableFuture.completedFuture(true)
+                    : notes.submit(new Command.MarkOlder(store.archive().nextSlot())),
+            world.loop())
+        .thenCompose(marking -> marking.orElse(CompletableFuture.completedFuture(false)))
+        .thenApplyAsync(
+            marked -> {
+              olderAreMarked = marked;
+              return new Step(marked, true);
+            },
+            world.loop());
   }
 
   private CompletableFuture<Step> reviewListed(long from) {
@@ -166,10 +188,14 @@ final class OverturnedOutcomes implements Errand {
     if (!unreserved.isEmpty()) {
       return Reserving.restore(questions, unreserved).thenApply(_ -> Set.of());
     }
-    return Questions.all(
-            relatives.findings(known).entrySet().stream()
-                .map(own -> ListingDesk.tell(questions, own.getKey(), own.getValue()))
-                .toList())
+    return relatives
+        .findings(known)
+        .thenCompose(
+            byLane ->
+                Questions.all(
+                    byLane.entrySet().stream()
+                        .map(own -> ListingDesk.tell(questions, own.getKey(), own.getValue()))
+                        .toList()))
         .thenApply(inStep -> inStep.contains(false) ? Set.of() : known);
   }
 }

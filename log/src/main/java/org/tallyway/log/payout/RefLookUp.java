@@ -21,6 +21,7 @@ import org.tallyway.log.ref.Link;
 import org.tallyway.log.ref.Named;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
+import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Operator;
@@ -106,6 +107,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Loop loop) {
       FoundIds found,
       List<RefVerdict> verdicts,
       boolean evenIfWaiting) {
+    Chain chain = found.chain();
     Map<Integer, Reserving.Need> needs = new LinkedHashMap<>();
     for (int i = 0; i < followers.size(); i++) {
       RefVerdict verdict = verdicts.get(i);
@@ -115,7 +117,9 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Loop loop) {
           verdict instanceof RefVerdict.Go
               || (evenIfWaiting && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
       if (wanted && named != null && named.hasWholeReceipt()) {
-        needs.put(i, new Reserving.Need(followers.get(i), link, named));
+        Decision follower = followers.get(i);
+        long taken = chain.takenBy(follower, link, named.decision().orElseThrow());
+        needs.put(i, new Reserving.Need(new ReservedPart(follower.id(), taken), link, named));
       }
     }
     return Reserving.reserve(questions, List.copyOf(needs.values()))
@@ -214,7 +218,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Loop loop) {
         verdict =
             switch (named.apply(id)) {
               case Named.Logged source when chain.sourcesOf(follower).contains(id) ->
-                  RefRule.against(follower, source);
+                  RefRule.against(chain.takenBy(follower, Link.REF, source.decision()), source);
               case Named.Unheard _ -> Reserving.UNHEARD;
               default -> verdict;
             };

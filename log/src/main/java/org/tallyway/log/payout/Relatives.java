@@ -12,16 +12,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.log.ref.Chain;
+import org.tallyway.log.ref.Excess;
 import org.tallyway.log.ref.Family;
 import org.tallyway.log.ref.Link;
 import org.tallyway.log.ref.Named;
+import org.tallyway.log.ref.Past;
 import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.payment.SlotId;
 
 /**
  * One search for all decisions that are linked to some others, in any lane: up by the ids that they
@@ -37,6 +41,7 @@ final class Relatives {
   private final Set<String> asked = new HashSet<>();
   private final Map<String, List<ReservedPart>> reserved = new HashMap<>();
   private final Map<String, Set<String>> neighbours = new HashMap<>();
+  private final Chain chain = new Chain(id -> named(id).map(Named.Logged::decision));
 
   private Relatives(Questions questions) {
     this.questions = questions;
@@ -62,32 +67,49 @@ final class Relatives {
         .filter(all -> all.stream().map(payouts::get).allMatch(Relatives::isKnown));
   }
 
-  /** By lane, what is wrong with each of these that was executed. */
-  Map<Integer, List<ListingDesk.Finding>> findings(Set<String> ids) {
+  /** By lane, what is wrong with each of these that was executed. It fails as {@link Questions} does. */
+  CompletableFuture<Map<Integer, List<ListingDesk.Finding>>> findings(Set<String> ids) {
     List<Named.Logged> members = ids.stream().flatMap(id -> named(id).stream()).toList();
-    var family = new Family(members, this::named, this::partsOf);
+    Map<Integer, List<ListingDesk.Finding>> first = findings(members, Map.of());
+    if (first.values().stream().flatMap(List::stream).noneMatch(each -> each.excess().isAny())) {
+      return CompletableFuture.completedFuture(first);
+    }
+    return ListingDesk.pasts(questions, members.stream().map(this::payoutOf).toList())
+        .thenApply(pasts -> findings(members, pasts));
+  }
+
+  private Map<Integer, List<ListingDesk.Finding>> findings(List<Named.Logged> members, Map<SlotId, Past> pasts) {
+    Function<String, Past> past =
+        id -> pasts.getOrDefault(new SlotId(payoutOf(id).lane(), payoutOf(id).slot()), Past.NONE);
+    var family = new Family(members, this::named, this::partsOf, id -> past.apply(id).settledMinor());
     Map<Integer, List<ListingDesk.Finding>> byLane = new TreeMap<>();
-    for (Named.Logged member : executed(ids)) {
-      Payout payout = payoutOf(member.decision().id());
-      byLane
-          .computeIfAbsent(payout.lane(), _ -> new ArrayList<>())
-          .add(new ListingDesk.Finding(payout.slot(), family.excessOf(member)));
+    for (Named.Logged member : members) {
+      if (member.outcome().isCarriedOut()) {
+        Excess excess = family.excessOf(member);
+        long changedAtMs =
+            Stream.concat(chain.sourcesOf(member.decision()).stream(), excess.paidToo().stream())
+                .map(past)
+                .mapToLong(Past::changedAtMs)
+                .reduce(0, Math::max);
+        byLane
+            .computeIfAbsent(payoutOf(member).lane(), _ -> new ArrayList<>())
+            .add(new ListingDesk.Finding(payoutOf(member).slot(), excess, changedAtMs));
+      }
     }
     return byLane;
   }
 
   /** The parts that those of these which were executed lack, as after they had once failed. */
   List<Reserving.Need> unreserved(Set<String> ids) {
-    var chain = new Chain(id -> named(id).map(Named.Logged::decision));
     List<Reserving.Need> needs = new ArrayList<>();
     for (Named.Logged member : executed(ids)) {
       Decision taker = member.decision();
       for (String id : chain.sourcesOf(taker)) {
         Decision source = named(id).orElseThrow().decision();
-        long taken = Link.REF.takenBy(taker, source);
+        long taken = chain.takenBy(taker, Link.REF, source);
         if (partsOf(source.id()).stream()
             .noneMatch(part -> part.id().equals(taker.id()) && part.minor() >= taken)) {
-          needs.add(new Reserving.Need(taker, Link.REF, payoutOf(id)));
+          needs.add(new Reserving.Need(new ReservedPart(taker.id(), taken), Link.REF, payoutOf(id)));
         }
       }
     }
@@ -177,6 +199,10 @@ final class Relatives {
 
   private Optional<Named.Logged> named(String id) {
     return Optional.ofNullable(opened.get(id));
+  }
+
+  private Payout payoutOf(Named.Logged member) {
+    return payoutOf(member.decision().id());
   }
 
   private Payout payoutOf(String id) {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.tallyway.log.book.OlderSlots;
 import org.tallyway.log.book.StoredReservations;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.BoundedReads;
@@ -45,7 +46,7 @@ final class ReservationDesk {
   private record Asked(RpcRequest request, List<ReservationOrder> orders) {}
 
   /** What the book has, by key. */
-  private record Read(long reservingFrom, Map<Long, StoredReservations> stored) {}
+  private record Read(long olderBelow, Map<Long, StoredReservations> stored) {}
 
   private final PayoutWorld world;
   private final Barring barring;
@@ -118,17 +119,18 @@ final class ReservationDesk {
     Map<Long, StoredReservations> changed = new TreeMap<>();
     for (ReservationOrder order : orders) {
       StoredReservations stored = requireNonNull(read.stored().get(order.key()));
-      boolean isFirst = !stored.exists() && !after.containsKey(order.key());
+      ReservationOrder.Kept kept = order.decrypt(stored);
+      boolean isFirst = !kept.isWhole() && !after.containsKey(order.key());
       if (isFirst
           && order.link() == Link.REF
-          && order.slot() < read.reservingFrom()
+          && (stored.exists() || order.slot() < read.olderBelow())
           && order.earlier().isEmpty()) {
         continue;
       }
       List<ReservedPart> before =
           after.computeIfAbsent(
               order.key(),
-              _ -> isFirst ? order.earlier().orElse(List.of()) : order.decrypt(stored.content()));
+              _ -> kept.parts());
       List<ReservedPart> now = order.applyTo(before, world.rules().clock().millis());
       after.put(order.key(), now);
       if (!now.equals(before) || (isFirst && order.earlier().isPresent())) {
@@ -157,7 +159,7 @@ final class ReservationDesk {
         .readBook(
             book ->
                 new Read(
-                    book.reservingFrom(),
+                    OlderSlots.end(book),
                     keys.stream()
                         .distinct()
                         .collect(Collectors.toMap(key -> key, book::reservations))),

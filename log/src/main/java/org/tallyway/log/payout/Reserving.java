@@ -2,6 +2,7 @@ package org.tallyway.log.payout;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +50,8 @@ final class Reserving {
       new RefVerdict.Wait(
           "Another decision that names the same one is being logged.", RefVerdict.Cause.CONTESTED);
 
-  /** A decision, and one of its sources, which the log can open. */
-  record Need(Decision follower, Link link, Payout named) {}
+  /** A decision's part of one of its sources, which the log can open. */
+  record Need(ReservedPart part, Link link, Payout named) {}
 
   private record Key(int lane, long slot, Link link) {
     static Key of(Payout named, Link link) {
@@ -115,6 +116,7 @@ final class Reserving {
   private Optional<FoundIds> rivals = Optional.empty();
 
   private Set<String> sought = Set.of();
+  private final Set<String> withEngine = new HashSet<>();
   private Chain chain = FoundIds.NONE.chain();
 
   private Reserving(Questions questions) {
@@ -160,14 +162,14 @@ final class Reserving {
     var attempt = new Reserving(questions);
     for (Need need : needs) {
       Source source = attempt.sourceOf(need);
-      source.corrected.add(partOf(need, source));
+      source.corrected.add(need.part());
     }
     return attempt.order(List.copyOf(attempt.sources.values()));
   }
 
   private Supplier<RefVerdict> add(Need need) {
     Source source = sourceOf(need);
-    ReservedPart want = partOf(need, source);
+    ReservedPart want = need.part();
     source.wanted.add(want);
     return () -> verdict(source, want);
   }
@@ -175,11 +177,6 @@ final class Reserving {
   private Source sourceOf(Need need) {
     return sources.computeIfAbsent(
         Key.of(need.named(), need.link()), _ -> new Source(need.named(), need.link()));
-  }
-
-  private static ReservedPart partOf(Need need, Source source) {
-    return new ReservedPart(
-        need.follower().id(), need.link().takenBy(need.follower(), source.named));
   }
 
   private CompletableFuture<?> order(List<Source> some) {
@@ -240,6 +237,7 @@ final class Reserving {
         .exactly(ids)
         .thenCompose(found -> barStale(asked, found))
         .thenCompose(found -> withChains(ids, found))
+        .thenCompose(this::withReceipts)
         .handle((found, _) -> rivals = Optional.ofNullable(found))
         .thenCompose(
             found -> {
@@ -265,6 +263,18 @@ final class Reserving {
               }
               chain = all.chain();
             })
+        .thenApply(_ -> found);
+  }
+
+  /** Learns which of the unsent rivals the engine could present at any time. */
+  private CompletableFuture<FoundIds> withReceipts(FoundIds found) {
+    List<Payout> unsent =
+        found.payouts().values().stream()
+            .filter(each -> !each.asked() && each.outcome() == PaymentOutcome.NOT_SENT)
+            .toList();
+    unsent.forEach(each -> withEngine.add(each.id()));
+    return FirstReceipts.ungiven(questions, unsent)
+        .thenAccept(ids -> ids.forEach(withEngine::remove))
         .thenApply(_ -> found);
   }
 
@@ -318,7 +328,7 @@ final class Reserving {
     return chain
         .known()
         .apply(rival.id())
-        .map(logged -> source.key.link().takenBy(logged, source.named))
+        .map(logged -> chain.takenBy(logged, source.key.link(), source.named))
         .orElse(rival.minor());
   }
 
@@ -374,7 +384,7 @@ final class Reserving {
           new Standings.Part(
               id,
               part.minor(),
-              payout.asked() || payout.needsPerson() ? Progress.UNSENT : Progress.OUT_OF_REACH,
+              withEngine.contains(id) ? Progress.OUT_OF_REACH : Progress.UNSENT,
               Optional.empty());
       case AT_BANK, IN_DOUBT ->
           new Standings.Part(id, part.minor(), Progress.OUT_OF_REACH, Optional.empty());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 
@@ -45,6 +46,23 @@ public record Chain(Function<String, Optional<Decision>> known) {
       }
     }
     return sources;
+  }
+
+  /**
+   * How much it takes of a decision that it leads to. The log knows no rates of exchange, so in
+   * another currency that is the whole of the nearest decision above it in the source's.
+   */
+  public long takenBy(Decision follower, Link link, Decision source) {
+    if (link == Link.REPLACES) {
+      return 1;
+    } else if (follower.kind() == Kind.HOLD) {
+      return 0;
+    }
+    return Stream.concat(Stream.of(follower), above(follower).stream().map(known).flatMap(Optional::stream))
+        .filter(each -> each.currency().equals(source.currency()))
+        .findFirst()
+        .orElse(source)
+        .amountMinor();
   }
 
   /** Whether it has a place among that decision's reservations of this kind. */

@@ -15,11 +15,12 @@ import org.tallyway.protocol.wire.Wire;
  * @param minor how much it has moved beyond its sources
  * @param backMinor how much of those has come back, or was never paid
  * @param paidToo the others in its line of replacements that were executed
+ * @param lineMinor what the worker has kept of it and of those together, if there are any
  * @param successorUnderWay whether a later one in that line may still be
  */
-public record Excess(long minor, long backMinor, List<String> paidToo, boolean successorUnderWay)
+public record Excess(long minor, long backMinor, List<String> paidToo, long lineMinor, boolean successorUnderWay)
     implements Wire {
-  public static final Excess NONE = new Excess(0, 0, List.of(), false);
+  public static final Excess NONE = new Excess(0, 0, List.of(), 0, false);
 
   /**
    * Why a person must see to it.
@@ -27,7 +28,7 @@ public record Excess(long minor, long backMinor, List<String> paidToo, boolean s
    * @param settled how it stood when a person last did
    */
   public Optional<WaitReason> reason(Kind kind, Excess settled) {
-    if (!settled.paidToo.containsAll(paidToo)
+    if (!settled.paidToo.containsAll(paidToo) || lineMinor > settled.lineMinor
         || (successorUnderWay && !settled.successorUnderWay)) {
       return Optional.of(WaitReason.PAID_AND_REPLACED);
     } else if (minor > settled.minor) {
@@ -39,16 +40,21 @@ public record Excess(long minor, long backMinor, List<String> paidToo, boolean s
         .filter(_ -> minor < settled.minor && backMinor < settled.backMinor);
   }
 
+  public boolean isAny() {
+    return minor > 0 || !paidToo.isEmpty() || successorUnderWay;
+  }
+
   public static Excess decode(Decoder in) {
     return new Excess(
         in.number(),
         in.number(),
         in.list(in.remaining(), from -> from.text(Decision.MAX_ID_BYTES)),
+        in.number(),
         in.bool());
   }
 
   @Override
   public void encode(Encoder out) {
-    out.number(minor).number(backMinor).list(paidToo, Encoder::text).bool(successorUnderWay);
+    out.number(minor).number(backMinor).list(paidToo, Encoder::text).number(lineMinor).bool(successorUnderWay);
   }
 }

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.wire.Decoder;
@@ -24,6 +26,7 @@ public final class Family {
   private final Map<String, Named.Logged> members = new TreeMap<>();
   private final Function<String, Optional<Named.Logged>> named;
   private final Function<String, List<ReservedPart>> reserved;
+  private final ToLongFunction<String> settled;
   private final Chain chain;
 
   /** By source, its executed takers. */
@@ -39,11 +42,14 @@ public final class Family {
   /**
    * @param named the member that an id leads to, in whichever Unicode form
    * @param reserved the parts of a member, in the order of their reservation
+   * @param settled the excess of a member that a person has seen to
    */
   public Family(
       Collection<Named.Logged> all,
       Function<String, Optional<Named.Logged>> named,
-      Function<String, List<ReservedPart>> reserved) {
+      Function<String, List<ReservedPart>> reserved,
+      ToLongFunction<String> settled) {
+    this.settled = settled;
     this.named = named;
     this.reserved = reserved;
     chain = new Chain(id -> named.apply(id).map(Named.Logged::decision));
@@ -60,15 +66,15 @@ public final class Family {
   public Excess excessOf(Named.Logged member) {
     String id = idOf(member);
     List<Named.Logged> successors = later.getOrDefault(id, List.of());
-    return new Excess(
-        beyond.getOrDefault(id, 0L),
-        sourcesOf(member).stream()
-            .mapToLong(source -> source.decision().amountMinor() - kept(source))
-            .reduce(0, (sum, more) -> Math.min(sum + more, Decoder.MAX_NUMBER)),
+    List<Named.Logged> paidToo =
         Stream.concat(earlier.getOrDefault(id, List.of()).stream(), successors.stream())
             .filter(other -> other.outcome().isCarriedOut())
-            .map(Family::idOf)
-            .toList(),
+            .toList();
+    return new Excess(
+        beyond.getOrDefault(id, 0L),
+        sum(sourcesOf(member).stream().mapToLong(source -> source.decision().amountMinor() - kept(source))),
+        paidToo.stream().map(Family::idOf).toList(),
+        paidToo.isEmpty() ? 0 : sum(Stream.concat(Stream.of(member), paidToo.stream()).mapToLong(Family::kept)),
         successors.stream().anyMatch(other -> !OutcomeRule.hasEnded(other.outcome())));
   }
 
@@ -97,12 +103,23 @@ public final class Family {
                 Comparator.comparing(Family::isHold)
                     .thenComparing(taker -> places.getOrDefault(idOf(taker), Integer.MAX_VALUE)))
             .toList();
-    long left = kept(source);
-    for (Named.Logged taker : inOrder) {
-      long taken = takenBy(taker, source) - beyond.getOrDefault(idOf(taker), 0L);
-      beyond.merge(idOf(taker), Math.max(0, taken - left), Long::sum);
-      left = Math.max(0, left - taken);
+    long over =
+        inOrder.stream()
+            .mapToLong(taker -> stillTakenBy(taker, source))
+            .reduce(-kept(source), (sum, more) -> Math.min(sum + more, Long.MAX_VALUE / 2));
+    // What a person has settled stays where it was, or it would be asked for again.
+    for (boolean onlySettled : List.of(true, false)) {
+      for (Named.Logged taker : inOrder.reversed()) {
+        long most = onlySettled ? settled.applyAsLong(idOf(taker)) - beyond.getOrDefault(idOf(taker), 0L) : over;
+        long own = Math.clamp(Math.min(most, over), 0, stillTakenBy(taker, source));
+        beyond.merge(idOf(taker), own, Long::sum);
+        over -= own;
+      }
     }
+  }
+
+  private long stillTakenBy(Named.Logged taker, Named.Logged source) {
+    return Math.max(0, takenBy(taker, source) - beyond.getOrDefault(idOf(taker), 0L));
   }
 
   /** What was released or clawed back of a hold is no longer the hold's to give back. */
@@ -115,7 +132,7 @@ public final class Family {
     }
     return taker.decision().currency().equals(source.decision().currency())
         ? kept(taker)
-        : Link.REF.takenBy(taker.decision(), source.decision());
+        : chain.takenBy(taker.decision(), Link.REF, source.decision());
   }
 
   private List<Named.Logged> takersOf(Named.Logged source) {
@@ -144,6 +161,11 @@ public final class Family {
     return OutcomeRule.hasEnded(member.outcome()) && !member.outcome().isCarriedOut()
         ? 0
         : Link.REF.limitOf(member.decision(), member.returnedMinor());
+  }
+
+  /** It stops at the largest number that can be stored. */
+  private static long sum(LongStream amounts) {
+    return amounts.reduce(0, (sum, more) -> Math.min(sum + more, Decoder.MAX_NUMBER));
   }
 
   private static boolean isHold(Named.Logged member) {

@@ -30,17 +30,4 @@ public enum Link {
         && !follower.id().equals(named.id())
         && (this == REPLACES || !follower.kind().paysWorker() || named.kind() == Kind.HOLD);
   }
-
-  /** How much {@code follower} takes of a decision that it {@linkplain Chain#leadsTo leads to}. */
-  public long takenBy(Decision follower, Decision source) {
-    if (this == REPLACES) {
-      return 1;
-    } else if (follower.kind() == Kind.HOLD) {
-      return 0;
-    }
-    // The log knows no rates of exchange.
-    return follower.currency().equals(source.currency())
-        ? follower.amountMinor()
-        : source.amountMinor();
-  }
 }

@@ -112,18 +112,15 @@ public final class RefRule {
               "ref names a decision for another account, since letter case counts at this bank",
               true);
         }
-        yield against(follower, new Named.Logged(first, outcome, returnedMinor));
+        Decision measure = first.currency().equals(follower.currency()) ? follower : first;
+        yield against(measure.amountMinor(), new Named.Logged(first, outcome, returnedMinor));
       }
     };
   }
 
-  /** Judges a decision by the money of one of its {@linkplain Chain#sourcesOf sources}. */
-  public static RefVerdict against(Decision follower, Named.Logged source) {
+  /** Judges a decision that needs so much of one of its {@linkplain Chain#sourcesOf sources}. */
+  public static RefVerdict against(long needed, Named.Logged source) {
     long left = Link.REF.limitOf(source.decision(), source.returnedMinor());
-    long needed =
-        follower.kind() == Kind.HOLD
-            ? follower.amountMinor()
-            : Link.REF.takenBy(follower, source.decision());
     return needed > left
         ? overRef(left, needed <= source.decision().amountMinor())
         : after(source.outcome());

@@ -71,6 +71,7 @@ public record ReservationOrder(
   public List<ReservedPart> applyTo(List<ReservedPart> before, long utcMs) {
     Map<String, ReservedPart> byId = new LinkedHashMap<>();
     before.forEach(each -> byId.put(each.id(), each));
+    earlier.orElse(List.of()).forEach(each -> byId.putIfAbsent(each.id(), each));
     dropped.forEach(byId::remove);
     for (ReservedPart now : corrected) {
       // One that is paid after it had failed comes after those that took its part.
@@ -93,11 +94,16 @@ public record ReservationOrder(
     return List.copyOf(byId.values());
   }
 
+  /** @param isWhole false if release 0.3.0 stored them, which left some followers out */
+  public record Kept(List<ReservedPart> parts, boolean isWhole) {}
+
   public Bytes encrypt(List<ReservedPart> all) {
-    return new RefCipher(secret).encrypt(out -> out.list(all));
+    return new RefCipher(secret).encrypt(out -> out.list(all).bool(true));
   }
 
-  public List<ReservedPart> decrypt(Bytes stored) {
-    return new RefCipher(secret).decrypt(stored, ReservedPart::decodeAll);
+  public Kept decrypt(StoredReservations stored) {
+    return stored.exists()
+        ? new RefCipher(secret).decrypt(stored.content(), in -> new Kept(ReservedPart.decodeAll(in), in.remaining() > 0 && in.bool()))
+        : new Kept(List.of(), false);
   }
 }

@@ -10,6 +10,7 @@ import org.tallyway.log.book.Figures.Form;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Listing;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.book.OlderSlots;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.book.StoredReservations;
 import org.tallyway.log.clearing.Amount;
@@ -67,6 +68,7 @@ public sealed interface Command extends Wire {
       case EndReviews.KIND -> new EndReviews(Change.decodeAll(in));
       case Relist.KIND -> new Relist(in.list(in.remaining(), Listing::decode));
       case Give.KIND -> new Give(in.list(in.remaining(), Decoder::number));
+      case MarkOlder.KIND -> new MarkOlder(in.number());
       case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
       case RecordAct.KIND -> new RecordAct(Act.decode(in));
       case Agree.KIND -> new Agree(Terms.decode(in));
@@ -493,6 +495,21 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).list(listings);
+    }
+  }
+
+  /** See {@link OlderSlots}. A lane that loses it only marks a later slot. */
+  record MarkOlder(long nextSlot) implements ForBook {
+    private static final int KIND = 52;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.reserve(index, List.of(OlderSlots.mark(nextSlot)));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).number(nextSlot);
     }
   }
 

@@ -28,3 +28,4 @@ A claw-back takes one more look-up and one more round of Raft for each step up. 
 ## Test
 
 `ChangedOutcomesTest`, `RefRuleTest` and `RefModelTest`.
+The tests on a simulated log failed before the fix, and the runs on real processes showed no bug after it.

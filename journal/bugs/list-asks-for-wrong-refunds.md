@@ -31,3 +31,4 @@ Every follower that ends is reviewed, in lots of 256, and its `paid` event now c
 ## Test
 
 `ChangedOutcomesTest` and `RefModelTest`.
+The tests on a simulated log failed before the fix, and the runs on real processes showed no bug after it.

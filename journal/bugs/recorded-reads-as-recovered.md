@@ -26,3 +26,4 @@ A bank's payments wait while its gateways are restarted with new `kinds`.
 ## Test
 
 `RecordedTest` and `LostReturnsTest`.
+The runs on real processes showed no bug after the fix.

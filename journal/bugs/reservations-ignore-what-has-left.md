@@ -25,3 +25,4 @@ A decision whose source has a hold or a failed taker takes one more look-up. No 
 ## Test
 
 `ChangedOutcomesTest`. `RefModelTest` runs seeded sequences of refs, reissues, returns, undos and resumptions against a model that only adds up what the bank did.
+The tests on a simulated log failed before the fix, and the runs on real processes showed no bug after it.

@@ -24,3 +24,4 @@ One more question to the lane for a repeat of an unsent follower, and one new ki
 ## Test
 
 `FirstReceiptsTest`.
+The tests on a simulated log failed before the fix, and the runs on real processes showed no bug after it.

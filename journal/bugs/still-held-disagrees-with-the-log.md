@@ -26,3 +26,4 @@ A hold that is paid to another account still shows as held, since no passbook op
 ## Test
 
 The holds in `docs/vectors.json`, and `web/test/holds.test.ts` in a browser.
+The runs on real processes showed no bug after the fix.

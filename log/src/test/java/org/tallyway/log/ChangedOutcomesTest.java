@@ -127,14 +127,20 @@ class ChangedOutcomesTest {
     log.pay(BACK);
     log.rig.run(5);
     var listing =
-        new Note(log.keyOf("back"), PaymentOutcome.UNKNOWN, Note.Next.NO_CHANGE, Remarks.waiting(WaitReason.REF_RETURNED));
+        new Note(
+            log.keyOf("back"),
+            PaymentOutcome.UNKNOWN,
+            Note.Next.NO_CHANGE,
+            Remarks.waiting(WaitReason.REF_RETURNED));
     // No review can end meanwhile, so this release makes no listing of its own.
     log.rig.gateway.reports.put(listing.slot(), PaymentReport.UNKNOWN);
     log.giveBack("wage", 70);
     log.rig.run(5);
     long now = log.rig.node(0).loop.utcMillis();
-    var both = new Command.TakeNotes(now, List.of(listing, new Note(listing.slot(), Note.Next.RESUME)));
- log.rig.clock.await(log.rig.node(0).core.lane().replica().submit(new Command.Dated(now, both).toBytes()));
+    var both =
+        new Command.TakeNotes(now, List.of(listing, new Note(listing.slot(), Note.Next.RESUME)));
+    log.rig.clock.await(
+        log.rig.node(0).core.lane().replica().submit(new Command.Dated(now, both).toBytes()));
     log.rig.gateway.reports.remove(listing.slot());
 
     log.report("wage", PaymentReport.of(PaymentOutcome.PAID, 70, "AC04"));
@@ -146,7 +152,10 @@ class ChangedOutcomesTest {
   @Test
   void whatAnOlderReleaseClawedBackThroughAHoldCounts() {
     var old = new RefRig(1, 1);
-    List.of(WAGE, decision("hold", Kind.HOLD, 100, "wage"), decision("a", Kind.CLAWBACK, 60, "hold"))
+    List.of(
+            WAGE,
+            decision("hold", Kind.HOLD, 100, "wage"),
+            decision("a", Kind.CLAWBACK, 60, "hold"))
         .forEach(new Caller(old.rig)::issueUnchecked);
     old.pay(WAGE);
     old.pay(Rig.decision("new"));

@@ -24,6 +24,8 @@ public final class OlderSlots {
 
   public static long end(StoredBook book) {
     StoredReservations mark = book.reservations(KEY);
-    return Math.max(book.reservingFrom(), mark.exists() ? Decoder.parse(mark.content().array(), Decoder::number) : 0L);
+    return Math.max(
+        book.reservingFrom(),
+        mark.exists() ? Decoder.parse(mark.content().array(), Decoder::number) : 0L);
   }
 }

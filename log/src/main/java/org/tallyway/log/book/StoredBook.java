@@ -18,7 +18,6 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.store.KeyValue;
@@ -175,7 +174,8 @@ public final class StoredBook {
   /** All such events of each, in order. */
   public Map<Long, List<DatedChange>> changesOf(List<Long> slots) {
     Map<Long, List<DatedChange>> all = new HashMap<>();
-    eachChange(slots, each -> all.computeIfAbsent(each.change().slot(), _ -> new ArrayList<>()).add(each));
+    eachChange(
+        slots, each -> all.computeIfAbsent(each.change().slot(), _ -> new ArrayList<>()).add(each));
     return all;
   }
 

@@ -33,9 +33,9 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.rpc.RpcMethod;
 
 /**
- * Finds what older releases, which reserved nothing or too little, let follow a decision. It reads the account's
- * old entries in every lane, once for each decision that is named again. A future fails as those of
- * {@link Questions} do.
+ * Finds what older releases, which reserved nothing or too little, let follow a decision. It reads
+ * the account's old entries in every lane, once for each decision that is named again. A future
+ * fails as those of {@link Questions} do.
  */
 record EarlierFollowers(Questions questions, WorkingLanes working) {
   private static final RpcMethod SEARCH = RpcMethod.of("log.reservations.earlier", Role.LOG);
@@ -77,7 +77,13 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
         .ask(lane, SEARCH, new Search(named, fromOrdinal))
         .thenCompose(
             page -> {
-              List<Decision> found = Decoder.parse(page.bytes(FOUND), in -> in.list(ENTRIES_IN_PAGE, from -> Decision.parse(from.bytes(from.remaining()).array())));
+              List<Decision> found =
+                  Decoder.parse(
+                      page.bytes(FOUND),
+                      in ->
+                          in.list(
+                              ENTRIES_IN_PAGE,
+                              from -> Decision.parse(from.bytes(from.remaining()).array())));
               return page.bool(MORE)
                   ? inLane(lane, named, fromOrdinal + ENTRIES_IN_PAGE)
                       .thenApply(rest -> Stream.concat(found.stream(), rest.stream()).toList())
@@ -99,8 +105,7 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
                   OlderSlots::end,
                   (store, olderBelow) ->
                       passbookOf(search.named(), operator.banksNow())
-                          .flatMap(
-                              passbook -> page(store.archive(), olderBelow, passbook, search)),
+                          .flatMap(passbook -> page(store.archive(), olderBelow, passbook, search)),
                   (page, whole) ->
                       page.filter(_ -> whole)
                           .ifPresentOrElse(
@@ -142,7 +147,9 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
             .toList();
     return Optional.of(
         out -> {
-          out.writeBinaryField(FOUND, ((Wire) to -> to.list(found, (list, each) -> list.bytes(each.toBytes()))).toBytes());
+          out.writeBinaryField(
+              FOUND,
+              ((Wire) to -> to.list(found, (list, each) -> list.bytes(each.toBytes()))).toBytes());
           out.writeBooleanField(MORE, entries.size() == ENTRIES_IN_PAGE);
         });
   }

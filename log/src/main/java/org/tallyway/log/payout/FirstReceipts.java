@@ -56,19 +56,29 @@ record FirstReceipts(PayoutWorld world, Questions questions, Notes notes, Courie
                     .collect(Collectors.toSet()));
   }
 
-  /** The ids of those that have yet to get their whole receipts. It fails as {@link Questions} does. */
+  /**
+   * The ids of those that have yet to get their whole receipts. It fails as {@link Questions} does.
+   */
   static CompletableFuture<List<String>> ungiven(Questions questions, List<Payout> payouts) {
     Map<Integer, List<Payout>> byLane =
-        payouts.stream().collect(Collectors.groupingBy(Payout::lane, TreeMap::new, Collectors.toList()));
-    return Questions.all(byLane.values().stream().map(own -> ungivenInLane(questions, own)).toList())
+        payouts.stream()
+            .collect(Collectors.groupingBy(Payout::lane, TreeMap::new, Collectors.toList()));
+    return Questions.all(
+            byLane.values().stream().map(own -> ungivenInLane(questions, own)).toList())
         .thenApply(lanes -> lanes.stream().flatMap(List::stream).toList());
   }
 
-  private static CompletableFuture<List<String>> ungivenInLane(Questions questions, List<Payout> own) {
+  private static CompletableFuture<List<String>> ungivenInLane(
+      Questions questions, List<Payout> own) {
     return questions
-        .ask(own.getFirst().lane(), GIVE, out -> out.list(own, (to, each) -> to.number(each.slot()).bool(false)))
+        .ask(
+            own.getFirst().lane(),
+            GIVE,
+            out -> out.list(own, (to, each) -> to.number(each.slot()).bool(false)))
         .thenApply(reply -> Set.copyOf(reply.list(WITHHELD, JsonValue::number)))
-        .thenApply(slots -> own.stream().filter(each -> slots.contains(each.slot())).map(Payout::id).toList());
+        .thenApply(
+            slots ->
+                own.stream().filter(each -> slots.contains(each.slot())).map(Payout::id).toList());
   }
 
   private CompletableFuture<List<Repeat>> ask(int lane, List<Repeat> repeats) {

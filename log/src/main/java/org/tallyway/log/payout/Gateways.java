@@ -149,7 +149,12 @@ public final class Gateways {
    * What may be told of each slot, given what the book has. A rollback that lost a payment may have
    * lost its return too, and the gateways then refuse to list the returns.
    */
-  void toTell(Loop loop, List<SlotId> slots, List<PaymentReport> known, Duration patience, Consumer<List<PaymentReport>> done) {
+  void toTell(
+      Loop loop,
+      List<SlotId> slots,
+      List<PaymentReport> known,
+      Duration patience,
+      Consumer<List<PaymentReport>> done) {
     reports(
         loop,
         slots,
@@ -159,7 +164,8 @@ public final class Gateways {
           List<Integer> onlyInBook = new ArrayList<>();
           for (int i = 0; i < slots.size(); i++) {
             told.add(OutcomeRule.toTell(known.get(i), present.get(i)));
-            if (told.get(i).outcome() == PaymentOutcome.PAID && present.get(i).outcome() == PaymentOutcome.IN_DOUBT) {
+            if (told.get(i).outcome() == PaymentOutcome.PAID
+                && present.get(i).outcome() == PaymentOutcome.IN_DOUBT) {
               onlyInBook.add(i);
             }
           }
@@ -183,7 +189,10 @@ public final class Gateways {
         });
   }
 
-  /** As {@link #reports}, except that {@code AT_BANK} means that a gateway or a bank is at work on it. */
+  /**
+   * As {@link #reports}, except that {@code AT_BANK} means that a gateway or a bank is at work on
+   * it.
+   */
   void follow(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
     ask(
         loop,

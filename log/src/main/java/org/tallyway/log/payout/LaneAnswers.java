@@ -443,12 +443,7 @@ final class LaneAnswers {
             outcomes ->
                 done.accept(
                     IntStream.range(0, stored.size())
-                        .mapToObj(
-                            i ->
-                                payout(
-                                    stored.get(i),
-                                    outcomes.get(i),
-                                    method))
+                        .mapToObj(i -> payout(stored.get(i), outcomes.get(i), method))
                         .toList()));
   }
 

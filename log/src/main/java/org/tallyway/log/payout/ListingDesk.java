@@ -43,7 +43,9 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
   private static final String IN_STEP = "in_step";
   private static final String PASTS = "pasts";
 
-  /** @param changedAtMs the last change to the outcomes on which the excess rests */
+  /**
+   * @param changedAtMs the last change to the outcomes on which the excess rests
+   */
   record Finding(long slot, Excess excess, long changedAtMs) implements Wire {
     static Finding decode(Decoder in) {
       return new Finding(in.number(), Excess.decode(in), in.number());
@@ -55,23 +57,40 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
     }
   }
 
-  private record Booked(Finding finding, Change standing, Optional<Listing.Grounds> grounds, List<DatedChange> events) {}
+  private record Booked(
+      Finding finding,
+      Change standing,
+      Optional<Listing.Grounds> grounds,
+      List<DatedChange> events) {}
 
-  /** @param change what would bring its listing into step, if it is not */
+  /**
+   * @param change what would bring its listing into step, if it is not
+   */
   private record Judged(long slot, Past past, Optional<Listing> change) {}
 
   /** It fails as {@link Questions} does. */
   static CompletableFuture<Map<SlotId, Past>> pasts(Questions questions, List<Payout> payouts) {
     Map<Integer, List<Finding>> byLane = new TreeMap<>();
     for (Payout each : payouts) {
-      byLane.computeIfAbsent(each.lane(), _ -> new ArrayList<>()).add(new Finding(each.slot(), Excess.NONE, 0));
+      byLane
+          .computeIfAbsent(each.lane(), _ -> new ArrayList<>())
+          .add(new Finding(each.slot(), Excess.NONE, 0));
     }
-    return Questions.all(byLane.entrySet().stream().map(own -> pasts(questions, own.getKey(), own.getValue())).toList())
-        .thenApply(lanes -> lanes.stream().flatMap(List::stream).collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    return Questions.all(
+            byLane.entrySet().stream()
+                .map(own -> pasts(questions, own.getKey(), own.getValue()))
+                .toList())
+        .thenApply(
+            lanes ->
+                lanes.stream()
+                    .flatMap(List::stream)
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 
-  private static CompletableFuture<List<Map.Entry<SlotId, Past>>> pasts(Questions questions, int lane, List<Finding> slots) {
-    Function<Decoder, Map.Entry<SlotId, Past>> one = in -> Map.entry(new SlotId(lane, in.number()), Past.decode(in));
+  private static CompletableFuture<List<Map.Entry<SlotId, Past>>> pasts(
+      Questions questions, int lane, List<Finding> slots) {
+    Function<Decoder, Map.Entry<SlotId, Past>> one =
+        in -> Map.entry(new SlotId(lane, in.number()), Past.decode(in));
     return questions
         .ask(lane, RELIST, out -> out.list(slots).bool(true))
         .thenApply(reply -> Decoder.parse(reply.bytes(PASTS), in -> in.list(slots.size(), one)));
@@ -91,7 +110,8 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
 
   private void serve(RpcRequest request) {
     Map.Entry<List<Finding>, Boolean> asked =
-        Decoder.parse(request.body(), in -> Map.entry(in.list(in.remaining(), Finding::decode), in.bool()));
+        Decoder.parse(
+            request.body(), in -> Map.entry(in.list(in.remaining(), Finding::decode), in.bool()));
     boolean onlyPasts = asked.getValue();
     answers.whenCurrent(
         request,
@@ -101,7 +121,9 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
           if (!whole || judged.isEmpty()) {
             request.decline("this lane may lack some of its history, or its leader a bank's key");
           } else if (onlyPasts) {
-            Wire pasts = out -> out.list(judged.get(), (to, each) -> to.number(each.slot()).put(each.past()));
+            Wire pasts =
+                out ->
+                    out.list(judged.get(), (to, each) -> to.number(each.slot()).put(each.past()));
             answers.reply(request, out -> out.writeBinaryField(PASTS, pasts.toBytes()));
           } else {
             relist(request, judged.get().stream().flatMap(each -> each.change().stream()).toList());
@@ -114,20 +136,34 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
     (changes.isEmpty()
             ? CompletableFuture.completedFuture(true)
             : notes.submit(new Command.Relist(Lots.of(changes).getFirst())))
-        .thenRunAsync(() -> answers.reply(request, out -> out.writeBooleanField(IN_STEP, changes.isEmpty())), world.loop());
+        .thenRunAsync(
+            () -> answers.reply(request, out -> out.writeBooleanField(IN_STEP, changes.isEmpty())),
+            world.loop());
   }
 
   private static List<Booked> read(StoredBook book, List<Finding> findings, boolean allEvents) {
-    Iterator<Optional<Tracked>> tracked = book.get(findings.stream().map(Finding::slot).toList()).iterator();
+    Iterator<Optional<Tracked>> tracked =
+        book.get(findings.stream().map(Finding::slot).toList()).iterator();
     Map<Long, List<DatedChange>> events =
-        book.changesOf(findings.stream().filter(each -> allEvents || each.excess().isAny()).map(Finding::slot).toList());
+        book.changesOf(
+            findings.stream()
+                .filter(each -> allEvents || each.excess().isAny())
+                .map(Finding::slot)
+                .toList());
     List<Booked> all = new ArrayList<>();
     for (Finding finding : findings) {
       long slot = finding.slot();
       tracked
           .next()
           .map(had -> new Change(slot, had.outcome(), had.remarks()))
-          .ifPresent(standing -> all.add(new Booked(finding, standing, book.grounds(slot), events.getOrDefault(slot, List.of()))));
+          .ifPresent(
+              standing ->
+                  all.add(
+                      new Booked(
+                          finding,
+                          standing,
+                          book.grounds(slot),
+                          events.getOrDefault(slot, List.of()))));
     }
     return all;
   }
@@ -136,7 +172,9 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
   private Optional<List<Judged>> judge(LaneStore store, List<Booked> all) {
     var receipts = new StoredReceipts(store, world.operator());
     List<Judged> judged =
-        NotFetched.each(all, each -> receipts.body(each.standing().slot()).map(body -> judgeOne(each, body)))
+        NotFetched.each(
+                all,
+                each -> receipts.body(each.standing().slot()).map(body -> judgeOne(each, body)))
             .stream()
             .flatMap(Optional::stream)
             .toList();
@@ -147,7 +185,8 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
     var cipher = new RefCipher(body.key());
     Excess excess = booked.finding().excess();
     Optional<WaitReason> had = booked.standing().remarks().reason();
-    Optional<Excess> kept = booked.grounds().map(grounds -> cipher.decrypt(grounds.settled(), Excess::decode));
+    Optional<Excess> kept =
+        booked.grounds().map(grounds -> cipher.decrypt(grounds.settled(), Excess::decode));
     Past past = Past.of(kept.orElse(Excess.NONE).minor(), booked.events());
     // Release 0.3.0 kept no grounds, so what was resumed there stands until an outcome changes.
     boolean standsResumed = had.isEmpty() && past.resumedAtMs() > booked.finding().changedAtMs();
@@ -160,6 +199,8 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
             ? had.isEmpty() || !booked.standing().outcome().isCarriedOut()
             : reason.equals(had) && booked.grounds().equals(Optional.of(grounds));
     return new Judged(
-        booked.standing().slot(), past, Optional.of(new Listing(booked.standing(), reason, grounds)).filter(_ -> !inStep));
+        booked.standing().slot(),
+        past,
+        Optional.of(new Listing(booked.standing(), reason, grounds)).filter(_ -> !inStep));
   }
 }

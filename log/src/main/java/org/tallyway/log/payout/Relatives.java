@@ -67,7 +67,10 @@ final class Relatives {
         .filter(all -> all.stream().map(payouts::get).allMatch(Relatives::isKnown));
   }
 
-  /** By lane, what is wrong with each of these that was executed. It fails as {@link Questions} does. */
+  /**
+   * By lane, what is wrong with each of these that was executed. It fails as {@link Questions}
+   * does.
+   */
   CompletableFuture<Map<Integer, List<ListingDesk.Finding>>> findings(Set<String> ids) {
     List<Named.Logged> members = ids.stream().flatMap(id -> named(id).stream()).toList();
     Map<Integer, List<ListingDesk.Finding>> first = findings(members, Map.of());
@@ -78,10 +81,12 @@ final class Relatives {
         .thenApply(pasts -> findings(members, pasts));
   }
 
-  private Map<Integer, List<ListingDesk.Finding>> findings(List<Named.Logged> members, Map<SlotId, Past> pasts) {
+  private Map<Integer, List<ListingDesk.Finding>> findings(
+      List<Named.Logged> members, Map<SlotId, Past> pasts) {
     Function<String, Past> past =
         id -> pasts.getOrDefault(new SlotId(payoutOf(id).lane(), payoutOf(id).slot()), Past.NONE);
-    var family = new Family(members, this::named, this::partsOf, id -> past.apply(id).settledMinor());
+    var family =
+        new Family(members, this::named, this::partsOf, id -> past.apply(id).settledMinor());
     Map<Integer, List<ListingDesk.Finding>> byLane = new TreeMap<>();
     for (Named.Logged member : members) {
       if (member.outcome().isCarriedOut()) {
@@ -109,7 +114,8 @@ final class Relatives {
         long taken = chain.takenBy(taker, Link.REF, source);
         if (partsOf(source.id()).stream()
             .noneMatch(part -> part.id().equals(taker.id()) && part.minor() >= taken)) {
-          needs.add(new Reserving.Need(new ReservedPart(taker.id(), taken), Link.REF, payoutOf(id)));
+          needs.add(
+              new Reserving.Need(new ReservedPart(taker.id(), taken), Link.REF, payoutOf(id)));
         }
       }
     }

@@ -127,10 +127,7 @@ final class ReservationDesk {
           && order.earlier().isEmpty()) {
         continue;
       }
-      List<ReservedPart> before =
-          after.computeIfAbsent(
-              order.key(),
-              _ -> kept.parts());
+      List<ReservedPart> before = after.computeIfAbsent(order.key(), _ -> kept.parts());
       List<ReservedPart> now = order.applyTo(before, world.rules().clock().millis());
       after.put(order.key(), now);
       if (!now.equals(before) || (isFirst && order.earlier().isPresent())) {

@@ -58,7 +58,8 @@ public record Chain(Function<String, Optional<Decision>> known) {
     } else if (follower.kind() == Kind.HOLD) {
       return 0;
     }
-    return Stream.concat(Stream.of(follower), above(follower).stream().map(known).flatMap(Optional::stream))
+    return Stream.concat(
+            Stream.of(follower), above(follower).stream().map(known).flatMap(Optional::stream))
         .filter(each -> each.currency().equals(source.currency()))
         .findFirst()
         .orElse(source)

@@ -18,7 +18,8 @@ import org.tallyway.protocol.wire.Wire;
  * @param lineMinor what the worker has kept of it and of those together, if there are any
  * @param successorUnderWay whether a later one in that line may still be
  */
-public record Excess(long minor, long backMinor, List<String> paidToo, long lineMinor, boolean successorUnderWay)
+public record Excess(
+    long minor, long backMinor, List<String> paidToo, long lineMinor, boolean successorUnderWay)
     implements Wire {
   public static final Excess NONE = new Excess(0, 0, List.of(), 0, false);
 
@@ -28,7 +29,8 @@ public record Excess(long minor, long backMinor, List<String> paidToo, long line
    * @param settled how it stood when a person last did
    */
   public Optional<WaitReason> reason(Kind kind, Excess settled) {
-    if (!settled.paidToo.containsAll(paidToo) || lineMinor > settled.lineMinor
+    if (!settled.paidToo.containsAll(paidToo)
+        || lineMinor > settled.lineMinor
         || (successorUnderWay && !settled.successorUnderWay)) {
       return Optional.of(WaitReason.PAID_AND_REPLACED);
     } else if (minor > settled.minor) {
@@ -55,6 +57,10 @@ public record Excess(long minor, long backMinor, List<String> paidToo, long line
 
   @Override
   public void encode(Encoder out) {
-    out.number(minor).number(backMinor).list(paidToo, Encoder::text).number(lineMinor).bool(successorUnderWay);
+    out.number(minor)
+        .number(backMinor)
+        .list(paidToo, Encoder::text)
+        .number(lineMinor)
+        .bool(successorUnderWay);
   }
 }

@@ -72,9 +72,13 @@ public final class Family {
             .toList();
     return new Excess(
         beyond.getOrDefault(id, 0L),
-        sum(sourcesOf(member).stream().mapToLong(source -> source.decision().amountMinor() - kept(source))),
+        sum(
+            sourcesOf(member).stream()
+                .mapToLong(source -> source.decision().amountMinor() - kept(source))),
         paidToo.stream().map(Family::idOf).toList(),
-        paidToo.isEmpty() ? 0 : sum(Stream.concat(Stream.of(member), paidToo.stream()).mapToLong(Family::kept)),
+        paidToo.isEmpty()
+            ? 0
+            : sum(Stream.concat(Stream.of(member), paidToo.stream()).mapToLong(Family::kept)),
         successors.stream().anyMatch(other -> !OutcomeRule.hasEnded(other.outcome())));
   }
 
@@ -110,7 +114,10 @@ public final class Family {
     // What a person has settled stays where it was, or it would be asked for again.
     for (boolean onlySettled : List.of(true, false)) {
       for (Named.Logged taker : inOrder.reversed()) {
-        long most = onlySettled ? settled.applyAsLong(idOf(taker)) - beyond.getOrDefault(idOf(taker), 0L) : over;
+        long most =
+            onlySettled
+                ? settled.applyAsLong(idOf(taker)) - beyond.getOrDefault(idOf(taker), 0L)
+                : over;
         long own = Math.clamp(Math.min(most, over), 0, stillTakenBy(taker, source));
         beyond.merge(idOf(taker), own, Long::sum);
         over -= own;

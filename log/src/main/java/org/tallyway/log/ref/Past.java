@@ -29,7 +29,8 @@ public record Past(long settledMinor, long changedAtMs, long resumedAtMs) implem
           || before.outcome() != now.outcome()
           || before.remarks().returnedMinor() != now.remarks().returnedMinor()) {
         changedAtMs = event.utcMs();
-      } else if (now.outcome() == PaymentOutcome.PAID && now.remarks().equals(before.remarks().with(Optional.empty()))) {
+      } else if (now.outcome() == PaymentOutcome.PAID
+          && now.remarks().equals(before.remarks().with(Optional.empty()))) {
         resumedAtMs = event.utcMs();
       }
       before = now;

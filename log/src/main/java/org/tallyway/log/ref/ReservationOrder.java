@@ -94,7 +94,9 @@ public record ReservationOrder(
     return List.copyOf(byId.values());
   }
 
-  /** @param isWhole false if release 0.3.0 stored them, which left some followers out */
+  /**
+   * @param isWhole false if release 0.3.0 stored them, which left some followers out
+   */
   public record Kept(List<ReservedPart> parts, boolean isWhole) {}
 
   public Bytes encrypt(List<ReservedPart> all) {
@@ -103,7 +105,10 @@ public record ReservationOrder(
 
   public Kept decrypt(StoredReservations stored) {
     return stored.exists()
-        ? new RefCipher(secret).decrypt(stored.content(), in -> new Kept(ReservedPart.decodeAll(in), in.remaining() > 0 && in.bool()))
+        ? new RefCipher(secret)
+            .decrypt(
+                stored.content(),
+                in -> new Kept(ReservedPart.decodeAll(in), in.remaining() > 0 && in.bool()))
         : new Kept(List.of(), false);
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.reconcile.TableLayout.Meaning;
@@ -67,6 +68,7 @@ final class BalanceChain {
   private @Nullable Step last;
 
   private BigDecimal moved = BigDecimal.ZERO;
+  private final TreeMap<LocalDate, BigDecimal> movedByDay = new TreeMap<>();
   private long transfers;
   private long withBalance;
 
@@ -95,6 +97,10 @@ final class BalanceChain {
     return sole(balances(opening)).or(() -> looseEnd(-1));
   }
 
+  boolean lastDayIsEven() {
+    return movedByDay.isEmpty() || movedByDay.lastEntry().getValue().signum() == 0;
+  }
+
   Optional<BigDecimal> end() {
     return start().map(moved::add).or(() -> sole(balances(closing)));
   }
@@ -116,6 +122,7 @@ final class BalanceChain {
    */
   void add(BigDecimal amount, Optional<BigDecimal> beside, Optional<LocalDate> day) {
     moved = moved.add(amount);
+    day.ifPresent(its -> movedByDay.merge(its, amount, BigDecimal::add));
     transfers++;
     if (beside.isPresent()) {
       withBalance++;

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,7 +35,7 @@ final class BalanceRows {
   }
 
   private final TableRow usual;
-  private final BalanceChain chain = new BalanceChain();
+  private final Map<String, BalanceChain> chains = new TreeMap<>();
   private final Map<String, Sum> byCurrency = new HashMap<>();
   private final List<TableRow> unprovenTotals = new ArrayList<>();
   private final List<TableRow> unprovenBalances = new ArrayList<>();
@@ -51,11 +53,29 @@ final class BalanceRows {
   private boolean someRowIsUnreadable;
   private long lastLine;
 
+  /** The own account that was named last. A row that names none is of that one. */
+  private String account;
+
   /**
    * @param usual the first payment's row
    */
   BalanceRows(TableRow usual) {
     this.usual = usual;
+    account = usual.ownAccount();
+  }
+
+  /** The own account of a transfer or a balance. Ask in the rows' order. */
+  String accountOf(TableRow row) {
+    String named = row.ownAccount();
+    account =
+        named.isEmpty() || row.labelled(TableRow.label(row.first(Role.OWN_ACCOUNT))).isPresent()
+            ? account
+            : named;
+    return account;
+  }
+
+  private BalanceChain chainOf(TableRow row) {
+    return chains.computeIfAbsent(accountOf(row), _ -> new BalanceChain());
   }
 
   /** Says whether a row is a balance, a total or a remark, and if so takes it. */
@@ -90,10 +110,14 @@ final class BalanceRows {
     byCurrency.put(
         booking.currency(), byCurrency.getOrDefault(booking.currency(), Sum.NONE).plus(amount));
     booking.day().ifPresent(bookingDays::add);
-    chain.add(amount, figure(row, row.first(Role.BALANCE)), booking.day());
+    chainOf(row).add(amount, figure(row, row.first(Role.BALANCE)), booking.day());
   }
 
-  void passOver(TableRow row) {
+  /** A payment that failed shows one of the table's days. A pending one may be dated ahead. */
+  void passOver(TableRow row, boolean failed) {
+    row.dayIn(row.first(Role.DATE))
+        .filter(_ -> failed && row.hasReference())
+        .ifPresent(bookingDays::add);
     figures(row).forEach(amount -> passedOver = passedOver.add(amount.abs()));
   }
 
@@ -113,18 +137,43 @@ final class BalanceRows {
         .map(row -> unclear(row, "it is called a total, and is not the sum of the other rows"))
         .forEach(faults::add);
     unprovenBalances.stream()
-        .filter(_ -> !chain.statedBalancesAgree())
+        .filter(
+            _ ->
+                chains.isEmpty()
+                    || !chains.values().stream().allMatch(BalanceChain::statedBalancesAgree))
         .map(row -> unclear(row, "it is called a balance, and no other balance leads to it"))
         .forEach(faults::add);
-    if (balancesFollowRows() && chain.isBroken()) {
+    if (balancesFollowRows() && chains.values().stream().anyMatch(BalanceChain::isBroken)) {
       faults.add(
-          Booking.gap(lastLine, "the rows do not lead from one of its balances to the next"));
+          Booking.gap(
+              lastLine,
+              "the rows do not lead from one of its balances to the next (a table of several accounts needs an own_account column)"));
     }
     return faults;
   }
 
-  /** Empty if it has no dates. A balance may be dated the evening before the first day. */
-  Optional<Span> span() {
+  boolean lastDayIsEven(String own) {
+    return chains.getOrDefault(own, new BalanceChain()).lastDayIsEven();
+  }
+
+  /** The days and balances of each own account. */
+  Map<String, Span> spans() {
+    Span days = days();
+    var spans = new TreeMap<String, Span>();
+    for (String own : chains.isEmpty() ? Set.of(account) : chains.keySet()) {
+      BalanceChain chain = chains.getOrDefault(own, new BalanceChain());
+      String name = own.isEmpty() ? "" : own + " ";
+      spans.put(
+          own,
+          balancesFollowRows() && byCurrency.size() == 1
+              ? days.of(name + byCurrency.keySet().iterator().next(), chain.start(), chain.end(), 0)
+              : days.of(name, Optional.empty(), Optional.empty(), 0));
+    }
+    return spans;
+  }
+
+  /** A balance may be dated the evening before the first day. */
+  private Span days() {
     var days = new TreeSet<>(bookingDays);
     if (!balanceDays.isEmpty()) {
       if (days.isEmpty() || balanceDays.last().isAfter(days.last())) {
@@ -134,14 +183,7 @@ final class BalanceRows {
           .filter(day -> day.isBefore(days.last()))
           .ifPresent(days::add);
     }
-    if (days.isEmpty()) {
-      return Optional.empty();
-    }
-    Span span = Span.whole(days.first(), days.last());
-    return Optional.of(
-        balancesFollowRows() && byCurrency.size() == 1
-            ? span.of(byCurrency.keySet().iterator().next(), chain.start(), chain.end(), 0)
-            : span);
+    return days.isEmpty() ? Span.NO_DAYS : Span.whole(days.first(), days.last());
   }
 
   private boolean balancesFollowRows() {
@@ -166,7 +208,7 @@ final class BalanceRows {
             && row.places(Role::isAmount).anyMatch(at -> figure(row, row.at(at)).isPresent());
     beside
         .or(() -> isZero ? Optional.of(BigDecimal.ZERO) : own)
-        .ifPresent(balance -> chain.state(meaning, balance));
+        .ifPresent(balance -> chainOf(row).state(meaning, balance));
     if (mayBeDebit && meaning == Meaning.BALANCE && beside.isEmpty()) {
       unprovenBalances.add(row);
     }

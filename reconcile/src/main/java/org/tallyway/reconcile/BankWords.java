@@ -55,10 +55,10 @@ final class BankWords {
       Pattern.compile(
           "(?iU)\\b(fees?|charges?(?!\\s?back)|commissions?|\\w*geb(ü|ue)hr(en)?\\w*|\\w*entgelte?|\\w*kosten|frais|comisi[oó]n|commissione)\\b");
 
-  /** With ISO 20022's codes for a duplicate, and for money that its payer recalled. */
+  /** The words and codes for a duplicate, a reversal, and money that its payer recalled. */
   private static final Pattern REPEAT =
       Pattern.compile(
-          "(?iU)\\b(duplicat(ed?|ion|[oa])|duplicad[oa]|doublon|doppel(t\\w*|\\w*ung)|dubbele?|twice|AM05|DUPL|FOCR)\\b");
+          "(?iU)\\b(dupli[ck]a+[td]\\w*|doubl(e|on)|doppel(t\\w*|\\w*ung)|dubbele?|twice|recall\\w*|revers(als?|ed?)|r(ü|ue)ckruf\\w*|zur(ü|ue)ckgerufen|storn(o|iert|ierung|obuchung)|rappel|AM05|DUPL|FOCR|R06|R24)\\b");
 
   private static final Pattern LIKE_BALANCE =
       Pattern.compile("(?iU)\\b(bal(ance)?|\\w*saldo|solde|kontostand)\\b");

@@ -1,7 +1,6 @@
 package org.tallyway.reconcile;
 
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,21 +20,17 @@ import org.tallyway.runtime.text.Terminal;
  * just what was decided.
  */
 public final class BookedSlots {
-  private record Transfer(String account, long amountMinor) {
-    Transfer(Booking line) {
-      this(line.account(), line.amountMinor());
-    }
-  }
-
+  private final Genesis genesis;
   private final Mentions mentions;
   private final List<Opener> openers;
   private final SortedMap<SlotId, Booking> debits = new TreeMap<>();
   private final SortedMap<SlotId, String> unclear = new TreeMap<>();
 
-  /** The lines of money that came in with no reference. */
-  private final Map<Transfer, Long> credits = new HashMap<>();
+  private final Strays strays;
 
   private BookedSlots(Genesis genesis, Books books, List<BankKey> keys) {
+    this.genesis = genesis;
+    strays = new Strays(books);
     mentions = new Mentions(genesis);
     openers = keys.stream().map(key -> new Opener(key, books)).toList();
   }
@@ -56,7 +51,7 @@ public final class BookedSlots {
     }
     var slots = new BookedSlots(genesis, books, keys);
     var _ = statement.read(Set.of(), slots::add);
-    slots.debits.forEach(slots::lookForReturn);
+
     slots.debits.forEach(slots::compare);
     slots.debits.keySet().removeAll(slots.unclear.keySet());
     return slots;
@@ -74,8 +69,8 @@ public final class BookedSlots {
   private void add(Booking booking) {
     List<SlotId> named = mentions.in(booking.text());
     if (named.isEmpty()) {
-      if (booking.cameBack() && !booking.account().isEmpty()) {
-        credits.putIfAbsent(new Transfer(booking), booking.line());
+      if (booking.cameBack()) {
+        strays.add(booking);
       }
     } else if (booking.movement() != Booking.Movement.FEE) {
       Optional<String> doubt = doubtAbout(booking, named);
@@ -105,13 +100,6 @@ public final class BookedSlots {
     return Optional.empty();
   }
 
-  private void lookForReturn(SlotId slot, Booking debit) {
-    Long credit = credits.get(new Transfer(debit));
-    if (credit != null) {
-      unclear.putIfAbsent(slot, "line " + credit + ": the money may have come back");
-    }
-  }
-
   private void compare(SlotId slot, Booking debit) {
     Decision decided = decision(slot, debit).orElse(null);
     String line = "line " + debit.line() + ": ";
@@ -122,9 +110,7 @@ public final class BookedSlots {
               + (debit.account().isEmpty()
                   ? "it has no account, and no key opens the decision"
                   : "the decision is for another account, or no key opens it"));
-    } else if (!debit.movement().fits(decided.kind())
-        || !debit.currency().equals(decided.currency())
-        || !debit.isFor(decided.amountMinor())) {
+    } else if (!debit.isTransferOf(decided)) {
       unclear.putIfAbsent(
           slot,
           line
@@ -133,6 +119,20 @@ public final class BookedSlots {
                       debit.describe(),
                       decided.kind().code(),
                       Money.words(decided.amountMinor(), decided.currency())));
+    } else {
+      var payment =
+          new Strays.Payment(
+              slot.reference(genesis),
+              decided.account(),
+              decided.amountMinor(),
+              debit.day().orElse(Span.UNDATED),
+              List.of(debit));
+      strays
+          .thatMayBeOf(payment)
+          .ifPresent(
+              credit ->
+                  unclear.putIfAbsent(
+                      slot, "line " + credit.line() + ": the money may have come back"));
     }
   }
 

@@ -3,6 +3,7 @@ package org.tallyway.reconcile;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.Optional;
+import java.util.function.Function;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.wire.Decoder;
@@ -33,13 +34,17 @@ public record Booking(
     String account,
     Optional<LocalDate> day,
     String file,
-    String fault)
+    String fault,
+    Origin origin)
     implements Wire {
   /** Stands in a booking's text where no reference can run on. */
   static final String NEXT_FIELD = "; ";
 
   private static final int MAX_TEXT_CHARS = 200;
-  private static final int MAX_TEXT_BYTES = 4 * MAX_TEXT_CHARS;
+  static final int MAX_TEXT_BYTES = 4 * MAX_TEXT_CHARS;
+
+  /** The file of a batch that has no id. */
+  static final String UNNAMED_FILE = "with no name";
 
   /** What the statement says was done. The order is part of the stored format. */
   enum Movement {
@@ -75,12 +80,20 @@ public record Booking(
     RETURNED,
     /** The same, with a reason that no transfer to that account could get past. */
     UNDELIVERABLE,
-    UNSURE
+    UNSURE,
+    /** In, but as a reversal, for an unknown reason, or perhaps for another transfer. */
+    DOUBTED
   }
 
   /** Whether it moves this amount, with or without its fee. */
   boolean isFor(long decidedMinor) {
     return amountMinor == decidedMinor || amountMinor - feeMinor == decidedMinor;
+  }
+
+  boolean isTransferOf(Decision decided) {
+    return movement.fits(decided.kind())
+        && currency.equals(decided.currency())
+        && isFor(decided.amountMinor());
   }
 
   boolean cameBack() {
@@ -92,8 +105,26 @@ public record Booking(
     return flow == Flow.OUT && movement.fits(Kind.PAY);
   }
 
+  /** Whether it is the debit of a whole file or batch. */
+  boolean isSum() {
+    return isClearDebit() && account.isEmpty() && !file.isEmpty();
+  }
+
+  boolean namesFile() {
+    return !file.isEmpty() && !file.equals(UNNAMED_FILE);
+  }
+
+  /** Entries of one day with no times may stand in any order. */
+  boolean isBefore(Booking other) {
+    if (origin.time().isPresent() && other.origin.time().isPresent() && day.equals(other.day)) {
+      return origin.time().get().isBefore(other.origin.time().get());
+    }
+    return day.isPresent() && other.day.filter(day.get()::isBefore).isPresent();
+  }
+
   boolean movesSameMoneyAs(Booking other) {
     return cameBack() == other.cameBack()
+        && (!cameBack() || (flow == Flow.OUT) == (other.flow == Flow.OUT))
         && currency.equals(other.currency)
         && (isFor(other.amountMinor) || other.isFor(amountMinor));
   }
@@ -104,21 +135,26 @@ public record Booking(
 
   Booking as(Movement done, Flow way) {
     return new Booking(
-        line, text, done, way, amountMinor, feeMinor, currency, account, day, file, fault);
+        line, text, done, way, amountMinor, feeMinor, currency, account, day, file, fault, origin);
   }
 
   /** One of the transfers that it is the sum of. */
   Booking part(long minor, String payee) {
-    return new Booking(line, text, movement, flow, minor, 0, currency, payee, day, file, fault);
+    return new Booking(
+        line, text, movement, flow, minor, 0, currency, payee, day, file, fault, origin);
   }
 
   /** A credit as one that records nothing by itself. */
-  Booking withoutBanksCode() {
-    return flow == Flow.RETURNED || flow == Flow.UNDELIVERABLE ? as(movement, Flow.IN) : this;
+  Booking doubted() {
+    return cameBack() && flow != Flow.OUT && flow != Flow.UNSURE
+        ? as(movement, Flow.DOUBTED)
+        : this;
   }
 
-  Booking withoutAccount() {
-    return new Booking(0, "", movement, flow, amountMinor, feeMinor, currency, "", day, file, "");
+  /** Without its text, and with this in place of its account. */
+  Booking withAccount(String kept) {
+    return new Booking(
+        line, "", movement, flow, amountMinor, feeMinor, currency, kept, day, file, fault, origin);
   }
 
   static Booking unreadable(long line, String text, InvalidException fault) {
@@ -133,7 +169,8 @@ public record Booking(
         "",
         Optional.empty(),
         "",
-        String.valueOf(fault.getMessage()));
+        String.valueOf(fault.getMessage()),
+        Origin.UNKNOWN);
   }
 
   /** Stands for bookings that a statement's own figures show it to lack. */
@@ -178,10 +215,15 @@ public record Booking(
         .text(account)
         .optional(day.<Wire>map(its -> to -> to.i64(its.toEpochDay())))
         .text(shortened(file))
-        .text(shortened(fault));
+        .text(shortened(fault))
+        .put(origin);
   }
 
   static Booking decode(Decoder in) {
+    return decode(in, Origin::decode);
+  }
+
+  static Booking decode(Decoder in, Function<Decoder, Origin> origin) {
     return new Booking(
         in.number(),
         "",
@@ -193,6 +235,7 @@ public record Booking(
         in.text(MAX_TEXT_BYTES),
         in.optional(Span::day),
         in.text(MAX_TEXT_BYTES),
-        in.text(MAX_TEXT_BYTES));
+        in.text(MAX_TEXT_BYTES),
+        origin.apply(in));
   }
 }

@@ -9,8 +9,10 @@ import java.io.InputStream;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +39,10 @@ final class Camt {
           "/Document/BkToCstmr(?=(Stmt|AcctRpt|Dbt))(?:Stmt\\w*/Stmt|AcctRpt\\w*/Rpt|DbtCdtNtfctn\\w*/Ntfctn)(?=/|$)");
   private static final String ENTRY = "/Ntry";
   private static final String DETAIL = ENTRY + "/NtryDtls/TxDtls";
+
+  /** What differs when one statement is fetched twice. */
+  private static final Set<String> OF_THE_COPY = Set.of("/CreDtTm", "/CpyDplctInd");
+
   private static final String BOOKED = "BOOK";
   private static final Set<String> NOT_BOOKED = Set.of("PDNG", "INFO", "FUTR");
 
@@ -45,8 +51,14 @@ final class Camt {
   private CamtBalances balances = new CamtBalances();
   private CamtSummary summary = new CamtSummary();
   private boolean hasStatement;
-  private CamtListing.Document document = CamtListing.Document.STATEMENT;
-  private final List<Span> spans = new ArrayList<>();
+  private Statement.Form document = Statement.Form.STATEMENT;
+  private final List<Statement> statements = new ArrayList<>();
+  private final Set<Long> ended = new HashSet<>();
+  private Fingerprint fingerprint = new Fingerprint();
+
+  /** What the first reading found. It is empty during that one. */
+  private final List<Statement> foreseen;
+
   private long number;
   private String ownAccount = "";
   private CamtFacts entry = new CamtFacts();
@@ -69,16 +81,18 @@ final class Camt {
   private int entries;
   private long lastLine;
 
-  private Camt(Consumer<Booking> bookings, BitSet doubtful) {
+  private Camt(Consumer<Booking> bookings, BitSet doubtful, List<Statement> foreseen) {
+    this.foreseen = foreseen;
     this.bookings = bookings;
     this.doubtful = doubtful;
   }
 
-  /** It is read twice, since only an entry's end shows whether its transfers can be believed. */
+  /** It is read twice, since only the end of an entry or a statement shows what its lines are. */
   static Coverage read(Path file, Consumer<Booking> bookings) throws IOException {
     var doubtful = new BitSet();
-    walk(file, new Camt(_ -> {}, doubtful));
-    return walk(file, new Camt(bookings, doubtful));
+    var first = new Camt(_ -> {}, doubtful, List.of());
+    walk(file, first);
+    return walk(file, new Camt(bookings, doubtful, first.statements));
   }
 
   private static Coverage walk(Path file, Camt statement) throws IOException {
@@ -96,8 +110,10 @@ final class Camt {
           new InvalidException(
               "its page numbers or intermediate balances show that it has other pages, which were not checked; ask the bank for it in one piece, or put all the entries in one statement with neither");
       statement.accept(Booking.unreadable(statement.lastLine, "", fault));
+      statement.noteStatement();
     }
-    return statement.dates.coverage(statement.document, statement.spans);
+    return statement.dates.coverage(
+        statement.document, statement.statements.stream().distinct().toList());
   }
 
   private void take(XmlWalk.Element element) {
@@ -109,13 +125,16 @@ final class Camt {
     hasStatement = true;
     document =
         switch (statement.group(1)) {
-          case "Stmt" -> CamtListing.Document.STATEMENT;
-          case "AcctRpt" -> CamtListing.Document.REPORT;
-          default -> CamtListing.Document.NOTIFICATION;
+          case "Stmt" -> Statement.Form.STATEMENT;
+          case "AcctRpt" -> Statement.Form.REPORT;
+          default -> Statement.Form.NOTIFICATION;
         };
     String path = element.path().substring(statement.end());
     if (!NOT_BOOKED.contains(status)) {
       dates.take(path, element.text());
+    }
+    if (!element.text().isBlank() && !OF_THE_COPY.contains(path)) {
+      fingerprint.add(element.path() + " " + element.text());
     }
     balances.take(path, element);
     summary.take(path, element.text());
@@ -141,7 +160,7 @@ final class Camt {
     if (lacksPages()) {
       return; // The next page goes on with the same sums.
     }
-    if (document != CamtListing.Document.NOTIFICATION
+    if (document != Statement.Form.NOTIFICATION
         && balances.contradictEntries(dates.beginsAtDaysStart())) {
       accept(
           Booking.gap(
@@ -149,12 +168,27 @@ final class Camt {
     } else if (summary.countsMore()) {
       accept(Booking.gap(line, "its summary counts more than its entries"));
     }
-    Span days = dates.takeSpan(document);
-    if (document == CamtListing.Document.STATEMENT) {
-      spans.add(balances.addTo(days, ownAccount, number));
-    } else if (document == CamtListing.Document.REPORT) {
-      spans.add(days);
-    }
+    noteStatement();
+  }
+
+  private Optional<Statement> inHand() {
+    return statements.size() < foreseen.size()
+        ? Optional.of(foreseen.get(statements.size()))
+        : Optional.empty();
+  }
+
+  private void noteStatement() {
+    Span days = dates.takeSpan(document).found(document != Statement.Form.NOTIFICATION, false);
+    Span span =
+        document == Statement.Form.STATEMENT
+            ? balances.addTo(days, ownAccount, number)
+            : balances.addAccountTo(days, ownAccount);
+    fingerprint.add(span.account());
+    statements.add(
+        new Statement(
+            fingerprint.id(), document, span, dates.takeHours(), fingerprint.samples(), false, 0));
+    ended.add(fingerprint.id());
+    fingerprint = new Fingerprint();
     number = 0;
     balances = new CamtBalances();
     summary = new CamtSummary();
@@ -270,6 +304,9 @@ final class Camt {
       Amount amount = facts.comparable();
       long fee = amount.equals(facts.booked) ? facts.feeWithin().longValue() : 0;
       String account = facts.otherAccount(ownAccount);
+      var origin = new Origin(inHand().map(Statement::id).orElse(0L), facts.name, facts.time);
+      Optional<LocalDate> day = facts.day.or(() -> likelyDay(facts));
+      facts.day.ifPresent(its -> fingerprint.sample(its, text + " " + facts.file));
       accept(
           new Booking(
               facts.line,
@@ -280,9 +317,10 @@ final class Camt {
               facts.codedAsFee ? Math.abs(amount.minor()) - fee : 0,
               amount.currency(),
               account.isEmpty() ? "" : Decision.canonicalAccount(account),
-              facts.day,
+              day,
               facts.file.isEmpty() ? Mentions.fileIn(text) : facts.file,
-              ""));
+              "",
+              origin));
       if (fee > 0) {
         accept(
             new Booking(
@@ -294,17 +332,28 @@ final class Camt {
                 0,
                 amount.currency(),
                 "",
-                facts.day,
+                day,
                 "",
-                ""));
+                "",
+                origin));
       }
     } catch (InvalidException fault) {
       accept(Booking.unreadable(facts.line, text, fault));
     }
   }
 
+  /** For a booked entry with no booking date: its value date, if its statement has that day. */
+  private Optional<LocalDate> likelyDay(CamtFacts facts) {
+    return inHand()
+        .map(Statement::span)
+        .filter(Span::isDated)
+        .map(span -> facts.valueDay.filter(span::contains).orElse(span.last()))
+        .or(() -> facts.valueDay);
+  }
+
   private void accept(Booking booking) {
-    if (!NOT_BOOKED.contains(status)) {
+    boolean isCopy = inHand().filter(its -> ended.contains(its.id())).isPresent();
+    if (!NOT_BOOKED.contains(status) && !isCopy) {
       bookings.accept(booking);
     }
   }

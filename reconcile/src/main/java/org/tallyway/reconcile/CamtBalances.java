@@ -59,6 +59,11 @@ final class CamtBalances {
     return days.of(account + " " + currency, sole(opening), sole(closing), number);
   }
 
+  /** For a report or a notification, whose balances and numbers join no others. */
+  Span addAccountTo(Span days, String account) {
+    return days.of(account + " " + currency, Optional.empty(), Optional.empty(), 0);
+  }
+
   private static Optional<BigDecimal> sole(Set<Optional<BigInteger>> balances) {
     return balances.size() == 1
         ? balances.iterator().next().map(BigDecimal::new)

@@ -26,6 +26,7 @@ final class CamtDates {
   /** The bank's days of the statement in hand, over all its pages. */
   private final TreeSet<LocalDate> days = new TreeSet<>();
 
+  private Optional<Period> hours = Optional.empty();
   private boolean namesWholeDays;
   private boolean namesPartOfADay;
 
@@ -56,7 +57,7 @@ final class CamtDates {
       case "/Bal/Tp/CdOrPrtry/Cd" -> balanceType = text;
       case "/Bal/Dt/Dt", "/Bal/Dt/DtTm" -> balance(text);
       case "/Bal" -> balanceType = "";
-      case "/Ntry/BookgDt/Dt", "/Ntry/BookgDt/DtTm" -> cover(Period.date(text));
+      case "/Ntry/BookgDt/Dt", "/Ntry/BookgDt/DtTm" -> coverEntry(Period.date(text));
       case "" -> endStatement();
       default -> {}
     }
@@ -75,21 +76,26 @@ final class CamtDates {
     return listing.lacksPages();
   }
 
-  Coverage coverage(CamtListing.Document document, List<Span> spans) {
-    return new Coverage(stated, dated, listing.listed(document, made), made, spans, false);
+  Coverage coverage(Statement.Form document, List<Statement> statements) {
+    return new Coverage(stated, dated, listing.listed(document, made), made, statements, false);
   }
 
   /** The days of the statement whose last page has just ended. A report may stop at any hour. */
-  Span takeSpan(CamtListing.Document document) {
-    boolean whole = document == CamtListing.Document.STATEMENT ? !namesPartOfADay : namesWholeDays;
+  Span takeSpan(Statement.Form document) {
+    boolean whole = document == Statement.Form.STATEMENT ? !namesPartOfADay : namesWholeDays;
     Span span =
-        days.isEmpty()
-            ? Span.whole(Span.UNDATED, Span.UNDATED).found(false, false)
-            : Span.whole(days.first(), days.last()).found(whole, false);
+        days.isEmpty() ? Span.NO_DAYS : Span.whole(days.first(), days.last()).found(whole, false);
     days.clear();
     namesWholeDays = false;
     namesPartOfADay = false;
     return span;
+  }
+
+  /** The period that it names, less its last second, with which the next may begin. */
+  Optional<Period> takeHours() {
+    Optional<Period> taken = hours.map(its -> new Period(its.from(), its.to().minusSeconds(1)));
+    hours = Optional.empty();
+    return taken;
   }
 
   /** Banks write the last second that is covered, or the midnight after it, or one time twice. */
@@ -122,6 +128,17 @@ final class CamtDates {
     }
   }
 
+  /** An entry may be dated back, to a day whose other bookings are on an earlier statement. */
+  private void coverEntry(LocalDate date) {
+    boolean datedBack =
+        named == null
+            ? opened != null && date.isBefore(opened)
+            : !day(date).to().isAfter(named.from());
+    if (!datedBack) {
+      cover(date);
+    }
+  }
+
   private void cover(LocalDate date) {
     Period day = day(date);
     if (named == null) {
@@ -135,6 +152,7 @@ final class CamtDates {
   private void endStatement() {
     if (named != null) {
       stated = with(stated, named);
+      hours = with(hours, named);
     }
     beginsLater =
         named != null && !isMidnight(Period.moment(start).truncatedTo(ChronoUnit.MINUTES));

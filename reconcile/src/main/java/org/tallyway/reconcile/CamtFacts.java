@@ -3,7 +3,10 @@ package org.tallyway.reconcile;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.math.BigInteger;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -36,9 +39,14 @@ final class CamtFacts {
   /** Of those, the codes for a credit transfer that the other bank sent back. */
   private static final Set<String> SENT_BACK_CODES = Set.of("RRTN", "ARET", "XRTN");
 
-  /** ISO 20022's groups of reasons that lie with the payee's account, name or bank. */
+  /** ISO 20022's and Nacha's reasons that lie with the payee's account, name or bank. */
   private static final Pattern UNDELIVERABLE =
-      Pattern.compile("(AC|AG|BE|RC|RR)[0-9]{2}|MD07|CNOR");
+      Pattern.compile("(AC|AG|BE|RC|RR)[0-9]{2}|MD07|CNOR|R(0[234]|1[23456]|20)");
+
+  /** The payee refused it, or its bank gives no reason. Any other code may be that of a recall. */
+  private static final Set<String> PLAIN_RETURNS = Set.of("MS02", "MS03", "R23");
+
+  private static final Set<String> NO_NAME = Set.of("", "notprovided", "nonref", "na");
 
   private static final Set<String> FEE_CODES = Set.of("CHRG", "FEES", "COMM");
 
@@ -69,6 +77,11 @@ final class CamtFacts {
   String direction = "";
   boolean codedAsFee;
   Optional<LocalDate> day = Optional.empty();
+  Optional<LocalDate> valueDay = Optional.empty();
+  Optional<Instant> time = Optional.empty();
+
+  /** The bank's own reference; may be empty. */
+  String name = "";
 
   /** The id of the payer's file or of the bank's batch; empty if it is of neither. */
   String file = "";
@@ -85,6 +98,7 @@ final class CamtFacts {
   private boolean codedAsReturn;
   private boolean sentBack;
   private boolean undeliverable;
+  private boolean hasUnknownReason;
 
   /** A reversal corrects the bank's own books, and does not say that a payee lacks the money. */
   private boolean reversal;
@@ -97,6 +111,8 @@ final class CamtFacts {
   private String endToEndId = "";
   private String creditor = "";
   private String debtor = "";
+  private String creditorsBank = "";
+  private String debtorsBank = "";
   private String lastWordsPath = "";
 
   void take(String path, XmlWalk.Element element) {
@@ -106,12 +122,23 @@ final class CamtFacts {
     switch (path) {
       case "NtryDtls/Btch/NbOfTxs" -> {
         partOfEntry |= !text.equals("1");
-        file = file.isEmpty() && partOfEntry ? "with no name" : file;
+        file = file.isEmpty() && partOfEntry ? Booking.UNNAMED_FILE : file;
       }
       case "NtryDtls/Btch/MsgId", "NtryDtls/Btch/PmtInfId" ->
           file = Mentions.fileIn(file).isEmpty() ? text : file;
       case "Refs/MsgId", "Refs/PmtInfId" -> file = file.isEmpty() ? Mentions.fileIn(text) : file;
-      case "BookgDt/Dt", "BookgDt/DtTm" -> day = Optional.of(Period.date(text));
+      case "BookgDt/Dt", "BookgDt/DtTm" -> {
+        day = Optional.of(Period.date(text));
+        time =
+            Optional.of(Period.moment(text))
+                .filter(its -> !its.toLocalTime().equals(LocalTime.MIDNIGHT))
+                .map(OffsetDateTime::toInstant);
+      }
+      case "ValDt/Dt", "ValDt/DtTm" -> valueDay = DateOrder.YMD.read(text);
+      case "AcctSvcrRef", "Refs/AcctSvcrRef" ->
+          name = NO_NAME.contains(Columns.key(text)) ? "" : Booking.shortened(text);
+      case "RltdAgts/CdtrAgt/FinInstnId/ClrSysMmbId/MmbId" -> creditorsBank = text;
+      case "RltdAgts/DbtrAgt/FinInstnId/ClrSysMmbId/MmbId" -> debtorsBank = text;
       case "Amt" -> booked = amount;
       case "AmtDtls/TxAmt/Amt" -> {
         booked = booked == null ? amount : booked;
@@ -130,11 +157,12 @@ final class CamtFacts {
         codedAsReturn = true;
         sentBack = true;
       }
-      case "RtrInf/Rsn/Cd" -> {
+      case "RtrInf/Rsn/Cd", "RtrInf/Rsn/Prtry" -> {
         undoesRepeat |= BankWords.tellOfRepeat(text);
         undeliverable = UNDELIVERABLE.matcher(text).matches();
+        hasUnknownReason |= !undeliverable && !PLAIN_RETURNS.contains(text);
       }
-      case "RtrInf/Rsn/Prtry", "RtrInf/AddtlInf" -> undoesRepeat |= BankWords.tellOfRepeat(text);
+      case "RtrInf/AddtlInf" -> undoesRepeat |= BankWords.tellOfRepeat(text);
       case "RvslInd" -> {
         codedAsReturn |= TRUE.contains(text);
         reversal |= TRUE.contains(text);
@@ -200,6 +228,9 @@ final class CamtFacts {
 
   private void takeCodesOf(CamtFacts entry) {
     day = entry.day;
+    valueDay = entry.valueDay;
+    time = entry.time;
+    name = entry.name.isEmpty() ? name : entry.name;
     file = file.isEmpty() ? entry.file : file;
     codedAsReturn |= entry.codedAsReturn;
     sentBack |= entry.sentBack;
@@ -233,7 +264,10 @@ final class CamtFacts {
         || (!codedAsReturn && BankWords.tellOfFee(words))) {
       return Booking.Flow.UNSURE;
     }
-    if (!sentBack || reversal || mayBeOtherTransfer()) {
+    if (reversal || hasUnknownReason || (sentBack && mayBeOtherTransfer())) {
+      return Booking.Flow.DOUBTED;
+    }
+    if (!sentBack) {
       return Booking.Flow.IN;
     }
     return undeliverable ? Booking.Flow.UNDELIVERABLE : Booking.Flow.RETURNED;
@@ -275,13 +309,25 @@ final class CamtFacts {
 
   /** A return may keep the parties of the payment, or swap them. */
   String otherAccount(String own) {
-    if (!direction.equals(CREDIT)) {
-      return creditor;
+    boolean isCreditor =
+        !direction.equals(CREDIT)
+            || ((debtor.isEmpty() || debtor.equals(own))
+                && !creditor.isEmpty()
+                && !creditor.equals(own));
+    return isCreditor ? inFull(creditor, creditorsBank, own) : inFull(debtor, debtorsBank, own);
+  }
+
+  /** The statement's own account says nothing of who the other party is. */
+  private static String inFull(String account, String bank, String own) {
+    if (account.isEmpty() || account.equals(own)) {
+      return "";
     }
-    return Stream.of(debtor, creditor)
-        .filter(account -> !account.isEmpty() && !account.equals(own))
-        .findFirst()
-        .orElse(debtor);
+    String routing = bank.replaceFirst("^USABA", "");
+    boolean bare =
+        Character.isDigit(account.charAt(0))
+            && !account.contains("/")
+            && !account.startsWith(routing);
+    return bare && routing.matches("[0-9]{9}") ? routing + "/" + account : account;
   }
 
   /** The stated charges in a currency, in minor units. */

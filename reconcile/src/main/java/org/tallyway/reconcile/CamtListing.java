@@ -6,13 +6,6 @@ import java.util.Optional;
 
 /** Works out the time for which a {@link Camt} surely lists every booking. */
 final class CamtListing {
-  enum Document {
-    STATEMENT,
-    /** It may cover part of a day. */
-    REPORT,
-    /** It lists only what it is about. */
-    NOTIFICATION
-  }
 
   /** How long after UTC's a bank's day may begin. */
   private static final Duration FURTHEST_WEST = Duration.ofHours(12);
@@ -59,8 +52,8 @@ final class CamtListing {
   /**
    * @param made the day on which it was written, for one that has no other date
    */
-  Optional<Period> listed(Document document, Optional<Period> made) {
-    if (isOnePageOfSeveral() || hasIntermediateBalance || document == Document.NOTIFICATION) {
+  Optional<Period> listed(Statement.Form document, Optional<Period> made) {
+    if (isOnePageOfSeveral() || hasIntermediateBalance || document == Statement.Form.NOTIFICATION) {
       return Optional.empty();
     }
     if (named.isPresent()) {
@@ -69,7 +62,7 @@ final class CamtListing {
     return days.or(() -> made)
         .map(this::inBanksZone)
         .or(() -> Optional.of(Period.ALWAYS))
-        .filter(_ -> document == Document.STATEMENT);
+        .filter(_ -> document == Statement.Form.STATEMENT);
   }
 
   private void note(ZoneOffset zone) {

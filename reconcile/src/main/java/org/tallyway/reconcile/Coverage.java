@@ -14,26 +14,39 @@ import java.util.Optional;
  * @param dated the days of its entries and balances
  * @param listed the time for which it surely lists every booking
  * @param made the day on which it was written
- * @param spans one for each statement in the file
+ * @param statements those in the file. A table has one for each of its own accounts.
  */
 public record Coverage(
     Optional<Period> stated,
     Optional<Period> dated,
     Optional<Period> listed,
     Optional<Period> made,
-    List<Span> spans,
+    List<Statement> statements,
     boolean isTable) {
   /** A weekend and two holidays. */
   static final int MOST_QUIET_DAYS = 4;
 
-  static Coverage ofTable(Optional<Span> span, ZoneId zone) {
+  static Coverage ofTable(List<Statement> statements, ZoneId zone) {
     return new Coverage(
         Optional.empty(),
-        span.map(days -> days.in(zone)),
+        statements.stream()
+            .map(Statement::span)
+            .filter(Span::isDated)
+            .findFirst()
+            .map(days -> days.in(zone)),
         Optional.empty(),
         Optional.empty(),
-        span.stream().toList(),
+        statements,
         true);
+  }
+
+  /** The days and balances that its statements answer for. */
+  List<Span> spans() {
+    return statements.stream()
+        .filter(its -> its.form() != Statement.Form.NOTIFICATION)
+        .map(Statement::span)
+        .filter(span -> span.isDated() || !isTable)
+        .toList();
   }
 
   /** The time whose payments it should hold, given the days on which its own were sealed. */
@@ -48,17 +61,20 @@ public record Coverage(
   List<Span> spansGiven(Period named) {
     LocalDate first = LocalDate.ofInstant(named.from().minusNanos(1), ZoneOffset.UTC).plusDays(1);
     LocalDate last = LocalDate.ofInstant(named.to(), ZoneOffset.UTC).minusDays(1);
+    List<Span> spans = spans();
     if (!isTable || last.isBefore(first)) {
       return spans;
     }
     if (spans.isEmpty()) {
       return List.of(Span.whole(first, last));
     }
-    Span own = spans.getFirst();
-    return List.of(
-        own.over(
-            own.first().minusDays(quietDays(first, own.first())),
-            own.last().plusDays(quietDays(own.last(), last))));
+    return spans.stream()
+        .map(
+            own ->
+                own.over(
+                    own.first().minusDays(quietDays(first, own.first())),
+                    own.last().plusDays(quietDays(own.last(), last))))
+        .toList();
   }
 
   private static long quietDays(LocalDate from, LocalDate to) {

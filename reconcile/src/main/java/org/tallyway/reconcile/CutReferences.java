@@ -1,15 +1,12 @@
 package org.tallyway.reconcile;
 
-import static java.util.Objects.requireNonNullElse;
-
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tallyway.ledgerapi.HandOvers;
@@ -24,15 +21,26 @@ import org.tallyway.protocol.receipt.Entry;
  * reference reads as that of an earlier slot, so only the account and the amount can tell.
  */
 final class CutReferences {
+  private static final int MAX_NAMED = 10;
+
+  /** Whether a payment has a debit, and if so whether a line shows that one. The best is first. */
+  private enum Fit {
+    SHOWN_THAT_DAY,
+    SHOWN,
+    FREE,
+    TAKEN
+  }
+
   private record Payment(SlotId slot, Decision decision) {}
 
   private final Genesis genesis;
   private final Books books;
   private final Opener opener;
+  private final History history;
   private final Consumer<Finding> findings;
-  private final BiConsumer<SlotId, Booking> resolved;
+  private final SortedBookings resolved;
 
-  /** The lines that name one slot, and do not agree with it. */
+  /** The lines that name one slot, and are credits or do not agree with it. */
   private final List<Booking> lines = new ArrayList<>();
 
   private SlotId named = SlotId.FIRST;
@@ -40,8 +48,10 @@ final class CutReferences {
   CutReferences(
       Genesis genesis,
       Opener opener,
+      History history,
       Consumer<Finding> findings,
-      BiConsumer<SlotId, Booking> resolved) {
+      SortedBookings resolved) {
+    this.history = history;
     this.genesis = genesis;
     books = opener.books();
     this.opener = opener;
@@ -60,8 +70,8 @@ final class CutReferences {
       finish();
       named = slot;
     }
-    if (opener.agrees(slot, line)) {
-      resolved.accept(slot, line);
+    if (!line.cameBack() && opener.agrees(slot, line)) {
+      resolved.add(slot, line);
     } else {
       lines.add(line);
     }
@@ -73,51 +83,135 @@ final class CutReferences {
       return;
     }
     Map<String, List<Payment>> longer = longerOnes();
-    var taken = new HashSet<SlotId>();
+    var given = new HashMap<SlotId, List<Booking>>();
     for (Booking line : lines) {
-      Optional<Payment> payment = choose(line, longer, taken);
-      if (payment.isPresent()) {
-        SlotId slot = payment.get().slot();
-        String detail = "its reference is cut to " + named.reference(genesis);
-        findings.accept(
-            new Finding(
-                Finding.Type.CUT_REFERENCE,
-                slot.reference(genesis),
-                line.line(),
-                payment.get().decision().id(),
-                detail));
-        resolved.accept(slot, line.withoutBanksCode());
+      List<Payment> possible = longer.getOrDefault(line.account(), List.of());
+      List<Payment> equal =
+          possible.stream().filter(its -> line.isFor(its.decision().amountMinor())).toList();
+      if (equal.isEmpty()
+          && !possible.isEmpty()
+          && !line.account().isEmpty()
+          && !opener.opens(named, line)) {
+        trace(line, possible.getFirst(), possible);
+      } else if (equal.isEmpty() || opener.agrees(named, line)) {
+        keepAsNamed(line, possible);
       } else {
-        resolved.accept(named, line);
+        Payment payment = line.cameBack() ? equal.getFirst() : choose(line, equal, given);
+        given.computeIfAbsent(payment.slot(), _ -> new ArrayList<>()).add(line);
+        trace(line, payment, equal);
       }
     }
     lines.clear();
   }
 
-  /** Equal transfers take equal payments in turn, so only one too many is a repeat. */
-  private Optional<Payment> choose(
-      Booking line, Map<String, List<Payment>> longer, Set<SlotId> taken) {
-    List<Payment> possible =
-        longer.getOrDefault(clue(line.account(), line.amountMinor()), List.of());
-    List<Payment> equal =
-        possible.stream().filter(its -> line.isFor(its.decision().amountMinor())).toList();
-    if (equal.isEmpty()) {
-      return possible.stream().findFirst().filter(_ -> !opener.opens(named, line));
+  private void trace(Booking line, Payment payment, List<Payment> fitting) {
+    report(Finding.Type.CUT_REFERENCE, payment, line, "its reference is cut to ");
+    resolved.add(payment.slot(), line.doubted());
+    if (fitting.size() > 1) {
+
+      history.strays().add(line.doubted());
     }
-    return equal.stream()
-        .filter(its -> line.cameBack() || taken.add(its.slot()))
-        .findFirst()
-        .or(() -> Optional.of(equal.getLast()));
   }
 
-  /** The payments at this bank whose references start with the named one, by their clues. */
+  /** A credit proves nothing if it may as well be that of a payment with a longer reference. */
+  private void keepAsNamed(Booking line, List<Payment> possible) {
+    List<Payment> others =
+        possible.stream()
+            .filter(
+                its ->
+                    line.cameBack()
+                        && its.decision().kind().paysWorker()
+                        && line.amountMinor() <= its.decision().amountMinor()
+                        && wasSealedBy(line, its.slot()))
+            .toList();
+    if (others.isEmpty()) {
+      resolved.add(named, line);
+      return;
+    }
+    resolved.add(named, line.doubted());
+    history.strays().add(line.doubted());
+    if (books.handOver(named).filter(HandOvers.Item::returned).isEmpty()) {
+      others.stream()
+          .filter(its -> line.isFor(its.decision().amountMinor()))
+          .limit(MAX_NAMED)
+          .forEach(
+              its ->
+                  report(
+                      Finding.Type.UNCHECKED,
+                      its,
+                      line,
+                      "this credit may be its return, with the reference cut to "));
+    }
+  }
+
+  private boolean wasSealedBy(Booking line, SlotId slot) {
+    return !(books.logged(slot) instanceof Books.Logged.Sealed(var _, Instant at))
+        || line.day()
+            .filter(day -> day.plusDays(1).isBefore(history.profile().dayOf(at)))
+            .isEmpty();
+  }
+
+  /**
+   * Equal transfers take equal payments in turn, so only one too many is a repeat. A booking that
+   * is shown again goes where it went before.
+   */
+  private Payment choose(Booking line, List<Payment> equal, Map<SlotId, List<Booking>> given) {
+    var firstByFit = new TreeMap<Fit, Payment>(Map.of(Fit.TAKEN, equal.getLast()));
+    equal.forEach(
+        its ->
+            firstByFit.putIfAbsent(
+                fit(line, its.slot(), given.getOrDefault(its.slot(), List.of())), its));
+    return firstByFit.firstEntry().getValue();
+  }
+
+  private Fit fit(Booking line, SlotId slot, List<Booking> given) {
+    List<Booking> before = debits(slot, given);
+    if (before.isEmpty()) {
+      return resolved.has(slot) ? Fit.TAKEN : Fit.FREE;
+    }
+    if (debits(slot, Stream.concat(given.stream(), Stream.of(line)).toList()).size()
+        > before.size()) {
+      return Fit.TAKEN;
+    }
+    return before.stream().anyMatch(its -> its.day().equals(line.day()))
+        ? Fit.SHOWN_THAT_DAY
+        : Fit.SHOWN;
+  }
+
+  private List<Booking> debits(SlotId slot, List<Booking> inHand) {
+    return history
+        .tally(inHand, slot)
+        .counted()
+        .map(Tally.Booked::booking)
+        .filter(its -> !its.cameBack())
+        .toList();
+  }
+
+  private void report(Finding.Type type, Payment payment, Booking line, String words) {
+    findings.accept(
+        new Finding(
+            type,
+            payment.slot().reference(genesis),
+            line.line(),
+            payment.decision().id(),
+            words + named.reference(genesis)));
+  }
+
+  /**
+   * The payments at this bank whose references start with the named one, by each spelling of their
+   * accounts. The empty account has them all.
+   */
   private Map<String, List<Payment>> longerOnes() {
     var accounts = new HashMap<Hash, String>();
     lines.stream()
         .map(Booking::account)
         .filter(account -> !account.isEmpty())
         .forEach(account -> accounts.put(opener.tagOf(account), account));
-    boolean someHaveNone = lines.stream().anyMatch(line -> line.account().isEmpty());
+    // Only a number may be written otherwise than its decision has it.
+    boolean needsKeys =
+        lines.stream()
+            .map(Booking::account)
+            .anyMatch(its -> its.isEmpty() || Character.isDigit(its.charAt(0)));
     var payments = new HashMap<String, List<Payment>>();
     Consumer<HandOvers.Item> visitor =
         item -> {
@@ -127,13 +221,11 @@ final class CutReferences {
           Optional<Decision> decision =
               entry != null && account != null
                   ? opener.byAccount(account, entry)
-                  : someHaveNone ? opener.byLoggedKey(slot) : Optional.empty();
+                  : needsKeys ? opener.byLoggedKey(slot) : Optional.empty();
           decision.ifPresent(
               opened ->
-                  Stream.of(requireNonNullElse(account, ""), "")
-                      .distinct()
-                      .map(its -> clue(its, opened.amountMinor()))
-                      .map(clue -> payments.computeIfAbsent(clue, _ -> new ArrayList<>()))
+                  Stream.concat(Opener.spellingsOf(opened).stream(), Stream.of(""))
+                      .map(its -> payments.computeIfAbsent(its, _ -> new ArrayList<>()))
                       .forEach(same -> same.add(new Payment(slot, opened))));
         };
     long end = books.endSlot(named.lane());
@@ -141,9 +233,5 @@ final class CutReferences {
       books.forEachHandOver(new SlotId(named.lane(), first), Math.min(first + count, end), visitor);
     }
     return payments;
-  }
-
-  private static String clue(String account, long amountMinor) {
-    return account.isEmpty() ? " " + amountMinor : account;
   }
 }

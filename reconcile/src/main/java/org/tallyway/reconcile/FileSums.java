@@ -21,17 +21,17 @@ final class FileSums {
   private final Mentions mentions;
   private final Opener opener;
   private final StatementMemory memory;
-  private final StrayDebits strays;
+  private final Strays strays;
   private final Consumer<Finding> findings;
   private final Map<String, Long> lines = new HashMap<>();
-  private boolean hideTransfers;
+
   private boolean allExplained = true;
 
   FileSums(
       Mentions mentions,
       Opener opener,
       StatementMemory memory,
-      StrayDebits strays,
+      Strays strays,
       Consumer<Finding> findings) {
     this.mentions = mentions;
     this.opener = opener;
@@ -43,9 +43,13 @@ final class FileSums {
   /** Gives the transfers that a sum stands for, or none if they cannot be told. */
   Map<SlotId, Booking> add(Booking sum) {
     String file = Mentions.fileIn(sum.file());
-    Long earlier = lines.putIfAbsent(sum.file() + " " + sum.describe(), sum.line());
+    Long earlier =
+        lines.putIfAbsent(
+            sum.origin().statement() + " " + sum.file() + " " + sum.describe(), sum.line());
+    // No details explain a sum's second debit.
+    Booking stray = earlier == null ? sum : sum.as(sum.movement(), Booking.Flow.UNSURE);
     if (earlier != null && !file.isEmpty()) {
-      strays.add(sum);
+      strays.add(stray);
       report(Finding.Type.REPEATED, sum, "as line " + earlier + " was already");
       return Map.of();
     }
@@ -59,9 +63,18 @@ final class FileSums {
           Finding.Type.WHOLE_FILE, sum, "and is that of its %s transfers".formatted(taken.size()));
       return taken;
     }
-    hideTransfers = true;
-    if (earlier != null || !memory.explains(sum)) {
-      strays.add(sum);
+    var detailed = new TreeMap<SlotId, Booking>();
+    if (earlier == null) {
+      memory
+          .transfersIn(sum)
+          .forEach(
+              (slot, minor) ->
+                  detailed.put(
+                      slot,
+                      sum.part(minor, opener.byLoggedKey(slot).map(Decision::account).orElse(""))));
+    }
+    if (detailed.isEmpty()) {
+      strays.add(stray);
       allExplained = false;
       // A bank may book a file in parts, or with the transfers that it then gives back.
       boolean tooMuch = !transfers.isEmpty() && sent.compareTo(leastOf(sum)) < 0;
@@ -73,12 +86,7 @@ final class FileSums {
               : "but what the bank took from it comes to %s %s"
                   .formatted(Money.major(due, sum.currency()), sum.currency()));
     }
-    return Map.of();
-  }
-
-  /** Whether some transfers of the statement's days may be booked, and on none of its lines. */
-  boolean hideTransfers() {
-    return hideTransfers;
+    return detailed;
   }
 
   boolean areAllExplained() {

@@ -44,6 +44,9 @@ public record Finding(
     IN_DOUBT(Severity.UNDECIDED, "Do not issue it anew. See `tallyway doubts`."),
     UNCHECKED(
         Severity.UNDECIDED, "Get a statement with each payee's account, or run this again later."),
+    POSSIBLE_REPEAT(
+        Severity.UNDECIDED,
+        "Reconcile a statement that covers both lines' days, and then this again. It shows whether they are one booking."),
     OTHER_PERIOD(
         Severity.UNDECIDED,
         "Reconcile the statements since its seal, and then this one again. They show whether it is late or repeated."),

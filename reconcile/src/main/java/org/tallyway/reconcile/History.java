@@ -5,62 +5,98 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.tallyway.protocol.payment.SlotId;
 
 /**
- * What is known beside one payment's lines on the statement in hand.
+ * What is known beside one payment's lines in the file in hand.
  *
- * @param daysBefore what was covered before that statement was read
- * @param period in which a payment must have been sealed to belong on that statement
+ * @param daysBefore what was covered before that file was read
+ * @param period in which a payment must have been sealed to belong in that file
  * @param listed the time for which it surely lists every booking
  * @param isKept whether its lines have days, without which they cannot be remembered
  */
 record History(
     Profile profile,
     StatementMemory memory,
+    Statements statements,
     CoveredDays days,
     CoveredDays daysBefore,
-    StrayDebits strays,
+    Strays strays,
     Period period,
     Optional<Period> listed,
     boolean isKept) {
-  /**
-   * The payment's remembered bookings that are none of these lines. Statements give a booking no
-   * name that is the same in all of them, so two are one if they move the same money on a day that
-   * both statements may mean. That can count too few, and never too many.
-   */
-  List<Booking> otherThan(List<Booking> lines, SlotId slot) {
-    var others = new ArrayList<>(memory.bookingsOf(slot));
-    var unpaired = new ArrayList<Booking>();
-    for (Booking line : lines) {
-      if (!removeOne(others, line, line.day()::equals)) {
-        unpaired.add(line);
-      }
+
+  /** All of a payment's lines, with these in place of any earlier reading of them. */
+  List<Booking> linesWith(List<Booking> inHand, SlotId slot) {
+    var lines = new ArrayList<>(memory.bookingsOf(slot));
+    lines.removeIf(line -> statements.isInHand(statements.of(line)));
+    for (Booking line : inHand) {
+      lines.stream().filter(old -> isReadAgainAs(old, line)).findFirst().ifPresent(lines::remove);
     }
-    for (Booking line : unpaired) {
-      removeOne(
-          others,
-          line,
-          day -> line.day().isEmpty() || day.filter(days::isInCurrentFile).isPresent());
-    }
-    return others;
+    lines.addAll(inHand);
+    return lines;
   }
 
-  /** Whether unbroken statements list all that was booked from a seal's day to a line's. */
+  Tally tally(List<Booking> inHand, SlotId slot) {
+    return new Tally(linesWith(inHand, slot), statements);
+  }
+
+  /** Whether each debit from a seal's day to a line's is on a statement, with its reference. */
   boolean isUnbroken(Instant sealedAt, Booking line) {
     LocalDate sealed = profile.dayOf(sealedAt);
     return line.day()
-        .filter(day -> !day.isBefore(sealed) && days.showEveryDebit(sealed, day))
+        .filter(
+            day -> !day.isBefore(sealed) && days.of(accountOf(line)).showEveryDebit(sealed, day))
         .isPresent();
   }
 
-  private static boolean removeOne(
-      List<Booking> others, Booking line, Predicate<Optional<LocalDate>> onItsDay) {
-    return others.stream()
-        .filter(other -> other.movesSameMoneyAs(line) && onItsDay.test(other.day()))
-        .findFirst()
-        .map(others::remove)
-        .orElse(false);
+  /** Whether all that was booked from a seal to these bookings is in sight. */
+  boolean seesAllSince(Instant sealedAt, List<Tally.Booked> bookings) {
+    LocalDate sealed = profile.dayOf(sealedAt);
+    boolean listsSeal = listed.filter(time -> time.contains(sealedAt)).isPresent();
+    LocalDate last =
+        bookings.stream()
+            .flatMap(its -> its.booking().day().stream())
+            .max(LocalDate::compareTo)
+            .orElse(null);
+    if (last == null) {
+      return listsSeal && days.gaps().isEmpty();
+    }
+    // The bank's day may have begun after the seal.
+    LocalDate first = days.isInCurrentFile(sealed) && !listsSeal ? sealed.minusDays(1) : sealed;
+    if (last.isBefore(first)) {
+      return listsSeal && days.gaps().isEmpty();
+    }
+    return !days.haveGapWithin(first, last)
+        && bookings.stream().allMatch(its -> isInSight(accountOf(its.booking()), first, last));
+  }
+
+  /** A numbered statement that names no period may be its day's second, unless the eve joins it. */
+  private boolean isInSight(String account, LocalDate first, LocalDate last) {
+    List<Statement> ofThatDay =
+        statements.covering(first).stream()
+            .filter(its -> its.span().account().equals(account))
+            .toList();
+    boolean mayOpenLate =
+        !ofThatDay.isEmpty()
+            && ofThatDay.stream()
+                .allMatch(
+                    its ->
+                        its.hours().isEmpty()
+                            && its.span().number() > 1
+                            && its.span().first().equals(first));
+    return days.of(account).areProven(mayOpenLate ? first.minusDays(1) : first, last);
+  }
+
+  private String accountOf(Booking line) {
+    return statements.of(line).span().account();
+  }
+
+  /** For a line with no origin. A statement that follows another of its day has new bookings. */
+  private boolean isReadAgainAs(Booking old, Booking line) {
+    return old.origin().equals(Origin.UNKNOWN)
+        && old.movesSameMoneyAs(line)
+        && old.day().equals(line.day())
+        && !daysBefore.areContinuedBy(statements.of(line).span());
   }
 }

@@ -6,8 +6,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 
 /**
- * The one rule by which a statement may change the ledger. A recorded return invites a second
- * payment, so it rests on the bank's code for one. Signs, columns and words never make one.
+ * Adds up what came back of one payment. A recorded return invites a second payment, so it rests on
+ * the bank's code for one. Signs, columns and words never make one.
  */
 final class MoneyBack {
   private final long paidMinor;
@@ -45,7 +45,7 @@ final class MoneyBack {
   /** Takes a line that is, or calls itself, money coming back. */
   private void addCredit(Booking line) {
     switch (line.flow()) {
-      case IN, RETURNED, UNDELIVERABLE -> {}
+      case IN, DOUBTED, RETURNED, UNDELIVERABLE -> {}
       case NO_MINUS -> onlyBySign |= line.movement() != Booking.Movement.RETURN;
       case OUT, UNSURE -> unsure = true;
     }

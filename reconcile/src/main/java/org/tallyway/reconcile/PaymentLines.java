@@ -1,13 +1,13 @@
 package org.tallyway.reconcile;
 
 import java.time.Instant;
-import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.Return;
@@ -41,17 +41,24 @@ final class PaymentLines {
   private final List<Booking> toOtherAccounts = new ArrayList<>();
   private final List<Booking> credits = new ArrayList<>();
 
-  /** Its bookings that only other statements show. */
-  private List<Booking> remembered = List.of();
+  /** The lines that cannot be compared with the decision, each with why. */
+  private final List<Map.Entry<Booking, String>> unopened = new ArrayList<>();
+
+  /** Null until {@link #finish}, and if no line opens the decision. */
+  private @Nullable Verdict verdict;
 
   private HandOvers.@Nullable Item claim;
   private @Nullable Decision decision;
-  private @Nullable Hash payee;
+
   private @Nullable Instant sealedAt;
-  private @Nullable Long firstTransferLine;
+
+  /** For each statement in hand, its first line that debits the payment. */
+  private final Map<Long, Long> firstTransferLines = new HashMap<>();
+
   private long matched;
   private long lineCount;
   private long fees;
+  private boolean withdrawn;
 
   /** Whether some line could not be weighed, and so may contradict the others. */
   private boolean incomplete;
@@ -78,9 +85,11 @@ final class PaymentLines {
     return Optional.ofNullable(sealedAt);
   }
 
-  /** The tag of the account that it paid. */
-  Optional<Hash> payee() {
-    return Optional.ofNullable(payee).filter(_ -> decision != null && decision.kind().paysWorker());
+  /** The tags of the account that it paid, in each spelling. */
+  List<Hash> payee() {
+    return decision == null || !decision.kind().paysWorker()
+        ? List.of()
+        : Opener.spellingsOf(decision).stream().map(opener::tagOf).toList();
   }
 
   boolean wentToThisBank() {
@@ -89,29 +98,29 @@ final class PaymentLines {
 
   /** Whether the transfer itself is among the lines, and not only money that came back or a fee. */
   boolean hasTransfer() {
-    return firstTransferLine != null || credits.size() + fees < lineCount;
+    return !firstTransferLines.isEmpty() || credits.size() + fees < lineCount;
   }
 
   /**
-   * Whether the ledger still waits for the bank, and all that any statement shows is one clear
-   * debit of just what was decided, to its account. Call it after {@link #finish}.
+   * The payment, if the ledger still waits for the bank, and all that any statement shows is one
+   * clear debit of just what was decided, to its account. Call it after {@link #finish}.
    */
-  boolean isCleanlyBookedAndUnsettled() {
+  Optional<Strays.Payment> cleanlyBookedAndUnsettled() {
+    Decision decided = decision;
     if (incomplete
-        || lineCount - fees != 1
-        || debits.size() != 1
+        || verdict == null
+        || decided == null
         || claim().flatMap(HandOvers.Item::fate).isPresent()) {
-      return false;
+      return Optional.empty();
     }
-    Booking debit = debits.getFirst();
-    return debit.isClearDebit()
-        && !debit.account().isEmpty()
-        && remembered.stream()
-            .allMatch(other -> other.movesSameMoneyAs(debit) && other.day().equals(debit.day()));
+    return verdict
+        .debitedOnce()
+        .filter(_ -> debits.stream().anyMatch(its -> Opener.isWhole(its.account(), decided)));
   }
 
-  boolean hasOnlyFees() {
-    return fees == lineCount;
+  /** Whether its lines are only fees, or bookings that a later statement has taken back. */
+  boolean showsNothing() {
+    return fees == lineCount || withdrawn;
   }
 
   void add(Booking line) {
@@ -120,10 +129,16 @@ final class PaymentLines {
       report(Finding.Type.REPEATED, line, "after " + MAX_LINES + " lines with that reference");
       return;
     }
+    int elsewhere = toOtherAccounts.size();
     Decision opened = open(line).orElse(null);
+    boolean isAnothers = toOtherAccounts.size() > elsewhere;
     if (claim != null && line.fault().isEmpty()) {
-      boolean unweighed = opened == null && line.cameBack();
+      boolean unweighed =
+          line.cameBack() ? opened == null && line.flow() != Booking.Flow.OUT : isAnothers;
       lines.add(unweighed ? line.as(line.movement(), Booking.Flow.UNSURE) : line);
+    }
+    if (claim == null || isAnothers || !line.fault().isEmpty()) {
+      history.strays().add(line); // Its reference may be another payment's, mangled.
     }
     if (opened == null) {
       incomplete = true;
@@ -131,7 +146,11 @@ final class PaymentLines {
     }
     decision = opened;
     if (line.movement().fits(opened.kind())) {
-      (isTransfer(line, opened) ? debits : otherDebits).add(line);
+      if (line.isTransferOf(opened)) {
+        debits.add(line);
+      } else if (!passesAsFee(line, opened)) {
+        otherDebits.add(line);
+      }
     } else if (opened.kind().paysWorker()
         && line.cameBack()
         && line.currency().equals(opened.currency())) {
@@ -146,77 +165,86 @@ final class PaymentLines {
     }
   }
 
-  /** Call it after the last line. Gives what came back, if that is sure and new to the ledger. */
-  Optional<Return.Extent> finish() {
-    remembered = history.otherThan(lines, slot);
+  /** Compares the debits, and remembers all lines. Call it after the last. */
+  void finish() {
+    List<Booking> all = history.linesWith(lines, slot);
+    var tally = new Tally(all, history.statements());
+    if (decision != null && sealedAt != null) {
+      verdict = new Verdict(reference, decision, sealedAt, tally, history);
+    }
+    withdrawn = !tally.all().isEmpty() && tally.all().stream().allMatch(Tally.Booked::isWithdrawn);
+    for (Map.Entry<Booking, String> line : unopened) {
+      // A repeat shows without the decision.
+      if (line.getKey().cameBack() || !reportedAsRepeat(line.getKey(), tally)) {
+        report(Finding.Type.UNCHECKED, line.getKey(), line.getValue());
+      }
+    }
     toOtherAccounts.forEach(
         line -> reportOddDebit(line, "but the decision is for another account"));
-    Optional<Return.Extent> extent = Optional.empty();
     if (decision != null) {
       Decision decided = decision;
-      debits.forEach(line -> checkTransfer(line, decided));
-      otherDebits.removeIf(line -> passesAsFee(line, decided));
+      debits.stream()
+          .filter(line -> !reportedAsRepeat(line, tally) && !withdrawn)
+          .forEach(line -> checkTransfer(line, decided));
       otherDebits.forEach(
           line -> reportOddDebit(line, "but the decision is for " + amountOf(decided)));
-      extent = decided.kind().paysWorker() ? weighCredits(decided) : extent;
     }
     if (history.isKept() && !lines.isEmpty()) {
-      history.memory().keep(slot, Stream.concat(remembered.stream(), lines.stream()).toList());
+      history.memory().keep(slot, all);
     }
-    return extent;
   }
 
-  private Optional<Return.Extent> weighCredits(Decision payment) {
+  /** Whether a statement or the ledger says that money came back. */
+  boolean hasCreditsToWeigh() {
+    return verdict != null
+        && (!credits.isEmpty()
+            || verdict.returnedMinor(false).orElse(0) > 0
+            || claim().filter(its -> its.returned() || its.returnedMinor() > 0).isPresent());
+  }
+
+  /**
+   * Gives what came back, if that is sure and new to the ledger. Call it once all strays are known.
+   */
+  Optional<Return.Extent> weighCredits() {
+    Decision payment = decision;
+    Verdict shown = verdict;
+    if (payment == null || shown == null || !payment.kind().paysWorker()) {
+      return Optional.empty();
+    }
     long paid = payment.amountMinor();
-    var back = new MoneyBack(paid);
-    Stream.of(remembered, debits, otherDebits, credits)
-        .flatMap(List::stream)
-        .filter(line -> line.movement() != Booking.Movement.FEE)
-        .forEach(line -> back.add(line, payment.currency()));
     long recorded = claim().map(item -> item.returned() ? paid : item.returnedMinor()).orElse(0L);
     boolean debitedElsewhere = !debits.isEmpty() && mayRepeatAnUnseenDebit(debits.getFirst());
-    OptionalLong sure = incomplete ? OptionalLong.empty() : back.amountMinor(debitedElsewhere);
+    OptionalLong sure = incomplete ? OptionalLong.empty() : shown.returnedMinor(debitedElsewhere);
     if (credits.isEmpty()) {
-      if (recorded > sure.orElse(0) && firstTransferLine != null) {
-        unconfirmed(firstTransferLine, payment, recorded, "less or none of that");
+      if (recorded > sure.orElse(0) && !debits.isEmpty()) {
+        unconfirmed(debits.getFirst().line(), payment, recorded, "less or none of that");
+      } else if (sure.orElse(0) > recorded && shown.provesReturn()) {
+        debits.forEach(
+            line ->
+                report(
+                    Finding.Type.ALTERED, line, "and another statement shows money coming back"));
+        return judge(payment, sure.orElse(0), recorded, shown);
       }
-    } else if (sure.isEmpty() && !(recorded == paid && isOneWholeCredit(paid))) {
+    } else if (sure.isPresent()) {
+      return judge(payment, sure.getAsLong(), recorded, shown);
+    } else if (recorded == paid && isOneWholeCredit(paid)) {
+      matched++;
+    } else {
       reportCredits(
           Finding.Type.ALTERED,
           "as money coming back, but its amount or direction does not show a return, so nothing is recorded");
-    } else if (sure.isPresent()) {
-      boolean inDoubt =
-          credits.stream().anyMatch(credit -> history.strays().castDoubtOn(credit, payment));
-      if (inDoubt) {
-        lines.replaceAll(Booking::withoutBanksCode);
-      }
-      return judge(
-          payment, sure.getAsLong(), recorded, !inDoubt && back.isBanksWord(seesFirstDebit()));
-    } else {
-      matched++;
     }
     return Optional.empty();
   }
 
-  /** Whether all that was booked since the seal is in sight, so that a sole debit is no repeat. */
-  private boolean seesFirstDebit() {
-    Instant sealed = sealedAt;
-    if (sealed == null) {
-      return false;
-    }
-    // Within the statement's own days, the hour of the seal decides.
-    boolean withinOwnDays = history.days().isInCurrentFile(history.profile().dayOf(sealed));
-    return (withinOwnDays || remembered.isEmpty())
-        ? history.listed().filter(time -> time.contains(sealed)).isPresent()
-        : credits.stream().allMatch(credit -> history.isUnbroken(sealed, credit));
-  }
-
   private boolean isOneWholeCredit(long paid) {
-    return credits.size() == 1 && credits.getFirst().isFor(paid);
+    return credits.size() == 1
+        && credits.getFirst().isFor(paid)
+        && credits.getFirst().flow() != Booking.Flow.OUT;
   }
 
   private Optional<Return.Extent> judge(
-      Decision payment, long shown, long recorded, boolean banksWord) {
+      Decision payment, long shown, long recorded, Verdict proof) {
     long paid = payment.amountMinor();
     String part =
         "so %s of %s came back"
@@ -230,14 +258,22 @@ final class PaymentLines {
           shown == paid
               ? Return.WHOLE
               : new Return.Part(Return.Source.STATEMENT, "total", shown, paid);
-      if (banksWord) {
+      if (proof.provesReturn()) {
         reportCredits(Finding.Type.ALTERED, shown == paid ? "so the payment came back" : part);
         return Optional.of(extent);
       }
       reportCredits(
           Finding.Type.ALTERED,
-          "as money coming back, but no code of the bank's shows that it is this payment, so nothing is recorded. If the bank confirms that it is, and is no repeat or correction, run `%s`"
-              .formatted(Finding.commandToRecord(reference, extent)));
+          "as money coming back, but %s, so nothing is recorded. If the bank confirms that the worker lacks the money, run `%s`"
+              .formatted(
+                  proof
+                      .dayToReadAgain()
+                      .map(
+                          "too little is known until the statements from %s on are reconciled again"
+                              ::formatted)
+                      .orElse(
+                          "the statements do not prove that it is this payment, and no repeat or correction"),
+                  Finding.commandToRecord(reference, extent)));
     } else if (shown == paid) {
       matched += credits.size();
     } else if (recorded == paid) {
@@ -276,7 +312,7 @@ final class PaymentLines {
       report(Finding.Type.UNBACKED, line, "but the operator sealed no decision in that slot");
     } else {
       sealedAt = at;
-      payee = entry.get().leaf().tag();
+
       return open(line, entry.get());
     }
     return Optional.empty();
@@ -319,10 +355,6 @@ final class PaymentLines {
     return opened;
   }
 
-  private static boolean isTransfer(Booking line, Decision decided) {
-    return line.currency().equals(decided.currency()) && line.isFor(decided.amountMinor());
-  }
-
   /** It must be less than the payment, and a fee by the bank's own mark or by its profile. */
   private boolean passesAsFee(Booking line, Decision decided) {
     boolean fee =
@@ -345,7 +377,8 @@ final class PaymentLines {
         decided != null
             && line.isClearDebit()
             && line.amountMinor() < decided.amountMinor() / 2
-            && (!debits.isEmpty() || rememberedTransfers(decided).findAny().isPresent());
+            && verdict != null
+            && !verdict.transfers().isEmpty();
     if (beside) {
       report(Finding.Type.POSSIBLE_FEE, line, "beside the payment itself, so it may be a fee");
     } else {
@@ -353,25 +386,7 @@ final class PaymentLines {
     }
   }
 
-  private Stream<Booking> rememberedTransfers(Decision decided) {
-    return remembered.stream()
-        .filter(its -> its.movement().fits(decided.kind()) && isTransfer(its, decided));
-  }
-
   private void checkTransfer(Booking line, Decision decided) {
-    if (reportedAsRepeat(line)) {
-      return;
-    }
-    // Of its own day, the statement in hand is the bank's latest word.
-    Optional<LocalDate> otherDay =
-        rememberedTransfers(decided)
-            .flatMap(its -> its.day().stream())
-            .filter(day -> line.day().filter(its -> !its.equals(day)).isPresent())
-            .findFirst();
-    if (otherDay.isPresent()) {
-      report(Finding.Type.REPEATED, line, "and another statement has it on " + otherDay.get());
-      return;
-    }
     if (line.amountMinor() != decided.amountMinor()) {
       report(
           Finding.Type.FEE,
@@ -395,27 +410,48 @@ final class PaymentLines {
     }
   }
 
-  /** A repeat shows without the decision. */
   private void reportUnopened(Booking line, String why) {
-    if (line.cameBack() || !reportedAsRepeat(line)) {
-      report(Finding.Type.UNCHECKED, line, why);
-    }
+    unopened.add(Map.entry(line, why));
   }
 
-  private boolean reportedAsRepeat(Booking line) {
-    if (firstTransferLine == null) {
-      firstTransferLine = line.line();
+  private boolean reportedAsRepeat(Booking line, Tally tally) {
+    long statement = line.origin().statement();
+    Long first = firstTransferLines.putIfAbsent(statement, line.line());
+    if (first != null) {
+      report(Finding.Type.REPEATED, line, "as line " + first + " was already");
+      return true;
+    }
+    List<Tally.Booked> equal =
+        tally.counted().filter(its -> its.booking().movesSameMoneyAs(line)).toList();
+    Booking other =
+        equal.stream()
+            .filter(its -> !its.isOn(statement))
+            .map(Tally.Booked::booking)
+            .findFirst()
+            .orElse(null);
+    if (other == null || equal.size() == 1) {
       return false;
     }
-    report(Finding.Type.REPEATED, line, "as line " + firstTransferLine + " was already");
+    String where = "and another statement has it" + other.day().map(" on %s"::formatted).orElse("");
+    if (equal.stream().filter(Tally.Booked::isSure).count() > 1) {
+      report(Finding.Type.REPEATED, line, where);
+    } else {
+      report(
+          Finding.Type.POSSIBLE_REPEAT,
+          line,
+          where + ", which may be the same booking or a second");
+    }
     return true;
   }
 
   private boolean mayRepeatAnUnseenDebit(Booking debit) {
-    return sealedAt != null
-        && !history.period().contains(sealedAt)
-        && !history.isUnbroken(sealedAt, debit)
-        && remembered.stream().noneMatch(debit::movesSameMoneyAs);
+    Instant sealed = sealedAt;
+    return sealed != null
+        && !history.period().contains(sealed)
+        && !history.isUnbroken(sealed, debit)
+        && (verdict == null
+            || verdict.transfers().stream().mapToInt(its -> its.lines().size()).sum()
+                <= debits.size());
   }
 
   private void unconfirmed(long line, Decision payment, long recorded, String shown) {

@@ -71,7 +71,13 @@ final class ProposedColumns {
     List<Role> roles =
         places()
             .mapToObj(
-                at -> given(at).orElseGet(() -> accounts.contains(at) ? Role.ACCOUNT : role(at)))
+                at ->
+                    given(at)
+                        .orElseGet(
+                            () ->
+                                accounts.contains(at)
+                                    ? Role.ACCOUNT
+                                    : isOwnAccount(at, accounts) ? Role.OWN_ACCOUNT : role(at)))
             .toList();
     for (int place = 0; place < header.size(); place++) {
       Role role = roles.get(place);
@@ -156,6 +162,18 @@ final class ProposedColumns {
     likely = likely.filter(_ -> column.holds() == Role.STATUS);
     likely.ifPresent(meaning -> column.values().put(TableLayout.valueKey(cell), meaning));
     return likely.isPresent();
+  }
+
+  /** A second column of accounts is the statement's own, unless it may spell the payee's anew. */
+  private boolean isOwnAccount(int place, List<Integer> payees) {
+    if (payees.isEmpty() || !listed(place).equals(Optional.of(StatementColumns.ACCOUNT))) {
+      return false;
+    }
+    int payee = payees.getFirst();
+    boolean standsFirst =
+        place < payee && listed(payee).equals(Optional.of(StatementColumns.COUNTERPARTY));
+    return standsFirst
+        || (Set.copyOf(cells(place)).size() == 1 && Set.copyOf(cells(payee)).size() > 1);
   }
 
   private Role role(int place) {

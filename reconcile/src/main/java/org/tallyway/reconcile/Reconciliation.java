@@ -8,14 +8,18 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.BankCodes;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
@@ -37,11 +41,16 @@ public final class Reconciliation {
   private final SortedBookings perhapsCut;
   private final Consumer<Finding> findings;
   private final FileSums sums;
-  private final StrayDebits strays = new StrayDebits();
+  private final Strays strays;
   private final List<Return> returns = new ArrayList<>();
-  private final NavigableSet<SlotId> unsettled = new TreeSet<>();
-  private final Set<String> currencies = new HashSet<>();
-  private final Set<SlotId> listedOnlyByFees = new HashSet<>();
+  private final NavigableMap<SlotId, Strays.Payment> unsettled = new TreeMap<>();
+  private final List<PaymentLines> withCredits = new ArrayList<>();
+  private final Set<SlotId> namedAndNotShown = new HashSet<>();
+
+  /** The files and batches that the statement debits, and the credits that name any. */
+  private final Set<String> debitedFiles = new HashSet<>();
+
+  private final List<Booking> creditsOfFiles = new ArrayList<>();
 
   /** Credits with no reference, by their accounts' tags, until they are seen to be no payee's. */
   private final Map<Hash, List<Booking>> credits = new LinkedHashMap<>();
@@ -77,13 +86,16 @@ public final class Reconciliation {
     mentions = new Mentions(genesis);
     bookings = new SortedBookings(scratch, 0);
     perhapsCut = new SortedBookings(scratch, 1);
+    strays = new Strays(books);
     sums = new FileSums(mentions, opener, memory, strays, findings);
   }
 
   public void add(Booking booking) {
     List<SlotId> slots = mentions.in(booking.text()).stream().filter(this::isInALane).toList();
     someLineIsUnreadable |= !booking.fault().isEmpty();
-    currencies.add(booking.currency());
+    if (booking.isClearDebit() && booking.namesFile()) {
+      debitedFiles.add(booking.file());
+    }
     if (booking.movement() == Booking.Movement.FEE) {
       String reference = slots.isEmpty() ? null : slots.getFirst().reference(genesis);
       String detail = booking.describe() + " is the bank's fee";
@@ -95,7 +107,7 @@ public final class Reconciliation {
               && opener.agrees(slots.getLast(), booking);
       SlotId slot = runsOn ? slots.getLast() : slots.getFirst();
       addTo(CutReferences.mayBeCut(slot, books) ? perhapsCut : bookings, slot, booking);
-    } else if (booking.isClearDebit() && booking.account().isEmpty() && !booking.file().isEmpty()) {
+    } else if (booking.isSum()) {
       sums.add(booking).forEach((slot, transfer) -> addTo(bookings, slot, transfer));
     } else {
       addUnreferenced(booking);
@@ -109,26 +121,27 @@ public final class Reconciliation {
    * @return the time whose payments were expected
    */
   public Period finish(Coverage coverage, Optional<Instant> from, Optional<Instant> to) {
+    boolean listsAll = !someLineIsUnreadable && sums.areAllExplained();
     List<Span> spans =
         (from.isPresent() && to.isPresent()
                 ? coverage.spansGiven(new Period(from.get(), to.get()))
                 : coverage.spans())
-            .stream()
-                .map(
-                    its -> its.found(!someLineIsUnreadable && sums.areAllExplained(), strays.any()))
-                .toList();
+            .stream().map(its -> its.found(listsAll, strays.haveADebit())).toList();
     List<Span> earlier = memory.spans();
-    var covered = new CoveredDays(earlier, spans);
+    var statements = new Statements(memory.statements(), coverage.statements(), listsAll);
+    var covered = new CoveredDays(earlier, spans, statements);
     var history =
         new History(
             profile,
             memory,
+            statements,
             covered,
-            new CoveredDays(earlier, List.of()),
+            new CoveredDays(earlier, List.of(), statements),
             strays,
             coverage.stated().orElse(Period.ALWAYS).between(from, to),
             coverage.listed(),
             !someLineIsUndated);
+    keepStatements(statements, false);
     checkBookings(history);
     covered
         .gaps()
@@ -144,10 +157,10 @@ public final class Reconciliation {
             genesis,
             opener,
             history,
-            slot -> bookings.has(slot) && !listedOnlyByFees.contains(slot),
-            sums.hideTransfers() ? Set.of() : currencies,
+            slot -> bookings.has(slot) && !namedAndNotShown.contains(slot),
             findings)
         .check(period);
+    keepStatements(statements, namesPayments == namesThisBanksPayments);
     memory.commit(spans.stream().filter(span -> isWorthKeeping(span, coverage)).toList());
     return period;
   }
@@ -162,7 +175,21 @@ public final class Reconciliation {
    * There are none if a line is unreadable, since it may be a return.
    */
   public NavigableSet<SlotId> unsettled() {
-    return someLineIsUnreadable ? new TreeSet<>() : unsettled;
+    return someLineIsUnreadable ? new TreeSet<>() : unsettled.navigableKeySet();
+  }
+
+  /** False if its payments have no dates, so that a later repeat of one would not show. */
+  public boolean canBeRemembered() {
+    return !someLineIsUndated;
+  }
+
+  /** A statement is noted before its lines, and counts as listing its days only after them. */
+  private void keepStatements(Statements statements, boolean withAllLines) {
+    statements
+        .all()
+        .filter(its -> statements.isInHand(its) && !someLineIsUndated)
+        .forEach(
+            its -> memory.keepStatement(its.found(withAllLines, its.reading()), strays.of(its)));
   }
 
   public long matched() {
@@ -193,16 +220,45 @@ public final class Reconciliation {
       unreferenced(Finding.Type.RETURNED, booking, "is a return, with");
     } else if (booking.movement() != Booking.Movement.CREDIT) {
       unreferenced(Finding.Type.UNBACKED, booking, "has");
-    } else if (booking.account().isEmpty() && BankWords.tellOfReturn(booking.text())) {
+    } else if (booking.namesFile() && creditsOfFiles.size() < MAX_CREDITS_KEPT) {
+      creditsOfFiles.add(booking);
+    } else {
+      addCredit(booking);
+    }
+  }
+
+  private void addCreditOfFile(Booking credit) {
+    if (!Mentions.fileIn(credit.file()).isEmpty()
+        || debitedFiles.contains(credit.file())
+        || memory.hasTransfersIn(credit.file())) {
+      unreferenced(
+          Finding.Type.RETURNED, credit, "came back from the file " + credit.file() + ", with");
+    } else {
+      addCredit(credit);
+    }
+  }
+
+  private void addCredit(Booking booking) {
+    if (booking.account().isEmpty() && BankWords.tellOfReturn(booking.text())) {
       // Words never pass a line. Here nothing else could show that it is a payee's money.
       unreferenced(Finding.Type.UNCHECKED, booking, "may be a return, with no account and");
     } else if (booking.account().isEmpty()) {
       unreferenced(Finding.Type.CREDIT, booking, "has");
     } else if (creditsKept++ < MAX_CREDITS_KEPT) {
-      credits.computeIfAbsent(opener.tagOf(booking.account()), _ -> new ArrayList<>()).add(booking);
+      credits
+          .computeIfAbsent(
+              opener.tagOf(BankCodes.withoutRoutingNumber(booking.account())),
+              _ -> new ArrayList<>())
+          .add(booking);
     } else {
-      judgeCredit(booking, memory.isPayee(opener.tagOf(booking.account())));
+      judgeCredit(booking, isFromKnownPayee(booking));
     }
+  }
+
+  private boolean isFromKnownPayee(Booking credit) {
+    return Stream.of(credit.account(), BankCodes.withoutRoutingNumber(credit.account()))
+        .map(opener::tagOf)
+        .anyMatch(memory::isPayee);
   }
 
   private void judgeCredit(Booking credit, boolean isFromPayee) {
@@ -221,7 +277,8 @@ public final class Reconciliation {
   }
 
   private void checkBookings(History history) {
-    var cut = new CutReferences(genesis, opener, findings, bookings::add);
+    creditsOfFiles.forEach(this::addCreditOfFile);
+    var cut = new CutReferences(genesis, opener, history, findings, bookings);
     perhapsCut.forEach(cut::add);
     cut.finish();
     bookings.forEach(
@@ -233,7 +290,15 @@ public final class Reconciliation {
           current.add(booking);
         });
     finishPayment();
-    credits.forEach((tag, lines) -> lines.forEach(line -> judgeCredit(line, memory.isPayee(tag))));
+    strays.recall(memory, history.statements());
+    for (PaymentLines payment : withCredits) {
+      payment.weighCredits().ifPresent(back -> returns.add(new Return(payment.slot(), back, "")));
+      matched += payment.matched();
+    }
+    unsettled.values().removeIf(payment -> strays.thatMayBeOf(payment).isPresent());
+    credits
+        .values()
+        .forEach(lines -> lines.forEach(line -> judgeCredit(line, isFromKnownPayee(line))));
   }
 
   private void finishPayment() {
@@ -241,17 +306,19 @@ public final class Reconciliation {
     if (payment == null) {
       return;
     }
-    payment.finish().ifPresent(back -> returns.add(new Return(payment.slot(), back, "")));
-    if (payment.isCleanlyBookedAndUnsettled()) {
-      unsettled.add(payment.slot());
+    payment.finish();
+    payment.cleanlyBookedAndUnsettled().ifPresent(its -> unsettled.put(payment.slot(), its));
+    if (payment.hasCreditsToWeigh()) {
+      withCredits.add(payment);
+    } else {
+      matched += payment.matched();
     }
-    matched += payment.matched();
     namesPayments = true;
     namesThisBanksPayments |= payment.wentToThisBank();
-    if (payment.hasOnlyFees()) {
-      listedOnlyByFees.add(payment.slot());
+    if (payment.showsNothing()) {
+      namedAndNotShown.add(payment.slot());
     }
-    payment.payee().ifPresent(this::notePayee);
+    payment.payee().forEach(this::notePayee);
     Optional<Period> day = payment.sealedAt().map(Period::dayOf);
     if (payment.hasTransfer()) {
       days = Period.spanning(days, day);

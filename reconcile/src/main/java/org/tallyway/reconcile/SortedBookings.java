@@ -54,6 +54,9 @@ final class SortedBookings {
   }
 
   boolean has(SlotId slot) {
+    if (!unwritten.changes().isEmpty()) {
+      write();
+    }
     var found = new AtomicBoolean();
     store.scan(start(slot), start(slot.next()), (_, _) -> found.getAndSet(true));
     return found.get();

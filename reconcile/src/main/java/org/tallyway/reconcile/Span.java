@@ -33,6 +33,8 @@ public record Span(
   /** The day of a statement that has no dates. No real one has it. */
   static final LocalDate UNDATED = LocalDate.MIN;
 
+  static final Span NO_DAYS = whole(UNDATED, UNDATED).found(false, false);
+
   private static final int MAX_TEXT_BYTES = 1024;
 
   static Span whole(LocalDate first, LocalDate last) {
@@ -57,6 +59,42 @@ public record Span(
 
   boolean contains(LocalDate day) {
     return !day.isBefore(first) && !day.isAfter(last);
+  }
+
+  OwnAccount own() {
+    return OwnAccount.of(account);
+  }
+
+  boolean hasDaysOf(Span other) {
+    return first.equals(other.first) && last.equals(other.last);
+  }
+
+  boolean sharesADayWith(Span other) {
+    return contains(other.first) || other.contains(first);
+  }
+
+  boolean hasBalancesOf(Span other) {
+    return same(opening, other.opening) && same(closing, other.closing);
+  }
+
+  boolean opensWhereCloses(Span other) {
+    return same(opening, other.closing);
+  }
+
+  boolean opensOtherwiseThan(Span other) {
+    return opening.isPresent() && other.opening.isPresent() && !same(opening, other.opening);
+  }
+
+  boolean isNumberedOtherwiseThan(Span other) {
+    return number > 0 && other.number > 0 && number != other.number;
+  }
+
+  boolean leadsTo(Span next) {
+    return !last.isAfter(next.first) && next.opensWhereCloses(this);
+  }
+
+  private static boolean same(Optional<BigDecimal> one, Optional<BigDecimal> other) {
+    return one.isPresent() && other.isPresent() && one.get().compareTo(other.get()) == 0;
   }
 
   Period in(ZoneId zone) {

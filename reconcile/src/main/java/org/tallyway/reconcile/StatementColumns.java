@@ -222,6 +222,9 @@ final class StatementColumns implements Columns {
                 ACCOUNT,
                 "account,iban,account number,account no,konto,kontonummer,kontonummer/iban,iban/kontonummer,rekening"),
             Map.entry(COUNTERPARTY, "tegenrekening,gegenkonto,to account,destination account"),
+            Map.entry(
+                Codes.of(Role.OWN_ACCOUNT),
+                "own account,own iban,auftragskonto,iban auftragskonto"),
             Map.entry(NAME, "id,worker,ref"),
             Map.entry(Codes.of(Role.BALANCE), "balance,running balance,saldo,solde"),
             Map.entry(

@@ -8,9 +8,13 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
@@ -25,11 +29,18 @@ import org.tallyway.runtime.store.KeyValue;
  * statement's days are written last, so no day counts as covered without its bookings.
  */
 public final class StatementMemory {
-  private static final byte BOOKINGS = 'b';
+  /**
+   * Lines as release 0.3.0 kept them, with no origin. Each moves on when its payment is next seen.
+   */
+  private static final byte BARE_LINES = 'b';
+
+  private static final byte LINES = 'l';
   private static final byte FILES = 'f';
   private static final byte OPEN = 'o';
   private static final byte PAYEES = 'p';
   private static final byte SPANS = 's';
+  private static final byte STATEMENTS = 't';
+  private static final byte STRAYS = 'u';
   private static final int CHANGES_IN_WRITE = 4096;
 
   private final KeyValue store;
@@ -45,16 +56,38 @@ public final class StatementMemory {
   }
 
   List<Booking> bookingsOf(SlotId slot) {
-    byte[] stored = store.get(key(BOOKINGS, SortedBookings.key(slot)));
-    return stored == null
-        ? List.of()
-        : Decoder.parse(stored, in -> in.list(Integer.MAX_VALUE, Booking::decode));
+    byte[] name = SortedBookings.key(slot);
+    return lines(key(LINES, name), Booking::decode)
+        .or(() -> lines(key(BARE_LINES, name), in -> Booking.decode(in, _ -> Origin.UNKNOWN)))
+        .orElse(List.of());
+  }
+
+  List<Booking> straysOf(Statement statement) {
+    return lines(key(STRAYS, statement), Booking::decode).orElse(List.of());
+  }
+
+  private Optional<List<Booking>> lines(byte[] key, Function<Decoder, Booking> line) {
+    return Optional.ofNullable(store.get(key))
+        .map(stored -> Decoder.parse(stored, in -> in.list(Integer.MAX_VALUE, line)));
+  }
+
+  List<Statement> statements() {
+    var statements = new ArrayList<Statement>();
+    scan(
+        new byte[] {STATEMENTS},
+        (_, value) -> statements.add(Decoder.parse(value, Statement::decode)));
+    return statements;
+  }
+
+  void keepStatement(Statement statement, List<Booking> strays) {
+    put(key(STRAYS, statement), bytes(out -> out.list(strays)));
+    put(key(STATEMENTS, statement), statement.toBytes());
   }
 
   /** Replaces what is known of a payment's bookings. Each must have its day. */
   void keep(SlotId slot, List<Booking> bookings) {
-    List<Booking> plain = bookings.stream().map(Booking::withoutAccount).toList();
-    put(key(BOOKINGS, SortedBookings.key(slot)), bytes(out -> out.list(plain)));
+    List<Booking> plain = bookings.stream().map(line -> line.withAccount("")).toList();
+    put(key(LINES, SortedBookings.key(slot)), bytes(out -> out.list(plain)));
     for (Booking booking : plain) {
       if (!booking.file().isEmpty() && booking.isClearDebit()) {
         byte[] file = fileKey(booking);
@@ -68,14 +101,25 @@ public final class StatementMemory {
     }
   }
 
-  /** Whether the transfers that were booked one by one from a file, that day, make up its sum. */
-  boolean explains(Booking sum) {
-    var amounts = new ArrayList<BigDecimal>();
+  /** The amounts that were booked one by one from a file, that day, if they make up its sum. */
+  Map<SlotId, Long> transfersIn(Booking sum) {
+    var amounts = new TreeMap<SlotId, Long>();
+    byte[] file = fileKey(sum);
     scan(
-        fileKey(sum),
-        (_, value) -> amounts.add(BigDecimal.valueOf(Decoder.parse(value, Decoder::number))));
-    BigDecimal listed = amounts.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
-    return listed.compareTo(BigDecimal.valueOf(sum.amountMinor())) == 0;
+        file,
+        (key, value) ->
+            amounts.put(
+                SortedBookings.slot(Arrays.copyOfRange(key, file.length, key.length)),
+                Decoder.parse(value, Decoder::number)));
+    BigDecimal listed =
+        amounts.values().stream().map(BigDecimal::valueOf).reduce(BigDecimal.ZERO, BigDecimal::add);
+    return listed.compareTo(BigDecimal.valueOf(sum.amountMinor())) == 0 ? amounts : Map.of();
+  }
+
+  boolean hasTransfersIn(String file) {
+    var found = new AtomicBoolean();
+    scan(key(FILES, (file + " ").getBytes(UTF_8)), (_, _) -> found.set(true));
+    return found.get();
   }
 
   /** Notes an account that was paid, by its tag. */
@@ -161,6 +205,10 @@ public final class StatementMemory {
                 booking.currency(),
                 booking.day().map(LocalDate::toString).orElse(""));
     return key(FILES, name.getBytes(UTF_8));
+  }
+
+  private static byte[] key(byte kind, Statement statement) {
+    return key(kind, Long.toHexString(statement.id()).getBytes(UTF_8));
   }
 
   private static byte[] key(byte kind, byte[] rest) {

@@ -4,8 +4,11 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -33,6 +36,9 @@ final class StatementTable {
   private final TableLayout layout;
   private final Set<String> otherBanks;
   private final BalanceRows balances;
+  private final Fingerprint content = new Fingerprint();
+  private final Map<String, Fingerprint> byAccount = new HashMap<>();
+  private boolean hasDates;
 
   /** That of a payment's row. Another row with more cells has had them slip. */
   private final int width;
@@ -47,19 +53,57 @@ final class StatementTable {
 
   /**
    * @param otherBanks rows that name one of these are passed over
-   * @return the days and balances that it shows
+   * @return one for each of its own accounts
    */
-  static Optional<Span> read(
+  static List<Statement> read(
       TableFile file, TableLayout layout, Set<String> otherBanks, Consumer<Booking> bookings)
       throws IOException {
     var table = new StatementTable(layout, otherBanks, file.firstPayment());
+    file.forEach(table::survey);
     file.forEach(
         cells -> {
           table.read(cells).ifPresent(bookings);
           return true;
         });
     table.balances.faults().forEach(bookings);
-    return table.balances.span();
+    var statements = new ArrayList<Statement>();
+    table
+        .balances
+        .spans()
+        .forEach(
+            (account, span) -> {
+              Fingerprint its = table.fingerprintOf(account);
+              statements.add(
+                  new Statement(
+                      its.id(),
+                      Statement.Form.TABLE,
+                      span,
+                      Optional.empty(),
+                      its.samples(),
+                      table.balances.lastDayIsEven(account),
+                      0));
+            });
+    return statements;
+  }
+
+  private boolean survey(CsvTable cells) {
+    var row = new TableRow(layout, cells.line(), cells.cells());
+    content.add(String.join("\n", row.cells()));
+    hasDates =
+        hasDates
+            || (row.dayIn(row.first(Role.DATE)).isPresent()
+                && row.labels(List.of()).stream().allMatch(label -> row.labelled(label).isEmpty()));
+    return true;
+  }
+
+  private Fingerprint fingerprintOf(String account) {
+    return byAccount.computeIfAbsent(
+        account,
+        _ -> {
+          var its = new Fingerprint();
+          its.add(content.id() + " " + account);
+          return its;
+        });
   }
 
   private Optional<Booking> read(CsvTable cells) {
@@ -74,11 +118,21 @@ final class StatementTable {
       if (row.cells().size() != width) {
         cells.requireAligned();
       }
-      if (otherBanks.contains(TableLayout.valueKey(row.first(Role.BANK))) || isNotBooked(row)) {
-        balances.passOver(row);
+      Fingerprint statement = fingerprintOf(balances.accountOf(row));
+      // A row that has failed shows too which bookings the table is about.
+      row.dayIn(row.first(Role.DATE)).ifPresent(day -> statement.sample(day, row.text()));
+      boolean isOtherBanks = otherBanks.contains(TableLayout.valueKey(row.first(Role.BANK)));
+      if (isOtherBanks || isNotBooked(row)) {
+        balances.passOver(row, !isOtherBanks && row.meanings().contains(Meaning.FAILED));
         return Optional.empty();
       }
-      Booking booking = booking(row);
+      Booking booking = booking(row, statement.id());
+      require(
+          !hasDates
+              || booking.day().isPresent()
+              || !(booking.namesFile()
+                  || StatementColumns.holdsReference(booking.text().replace(" ", ""))),
+          "it has no date, as the other rows have, so it may not be booked yet; delete it, or export booked rows only");
       balances.add(row, booking);
       return Optional.of(booking);
     } catch (InvalidException fault) {
@@ -106,7 +160,7 @@ final class StatementTable {
     return true;
   }
 
-  private static Booking booking(TableRow row) {
+  private static Booking booking(TableRow row, long statement) {
     String currency = row.currency();
     require(!currency.isEmpty(), "the row names no currency; give --currency");
     Decision.decimalsOf(currency);
@@ -126,14 +180,15 @@ final class StatementTable {
         row.line(),
         text,
         movement(row, flow),
-        flow,
+        flow != Flow.OUT && BankWords.tellOfRepeat(text) ? Flow.UNSURE : flow,
         amount,
         fee(row, currency),
         currency,
         account.isEmpty() ? "" : Decision.canonicalAccount(Cells.account(account)),
         row.day(),
         Mentions.fileIn(text),
-        "");
+        "",
+        new Origin(statement, "", row.time()));
   }
 
   private static Flow flow(TableRow row, String amount) {

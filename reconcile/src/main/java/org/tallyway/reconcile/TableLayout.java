@@ -64,6 +64,8 @@ public record TableLayout(
     CURRENCY,
     /** The other party's. Of several, the first that is filled counts. */
     ACCOUNT,
+    /** The platform's account, on which the row is booked. */
+    OWN_ACCOUNT,
     DIRECTION,
     STATUS,
     KIND,

@@ -3,7 +3,10 @@ package org.tallyway.reconcile;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +32,8 @@ record TableRow(TableLayout layout, long line, List<String> cells) {
   private static final Pattern NO_LETTERS = Pattern.compile("\\P{L}+");
   private static final Pattern WITH_SIDE = Pattern.compile("(?i)([^-(]*[0-9]) ?([CD])R?");
   private static final Pattern DECIMALS = Pattern.compile("[.,][0-9]{1,2}(?![0-9])");
+
+  private static final Pattern TIME = Pattern.compile("[T\\s]([01]?[0-9]|2[0-3]):([0-5][0-9])");
 
   String at(int place) {
     return place < cells.size() ? cells.get(place) : "";
@@ -118,6 +123,23 @@ record TableRow(TableLayout layout, long line, List<String> cells) {
         .findFirst();
   }
 
+  /** The minute beside its date, as if in UTC. A spreadsheet may drop the seconds. */
+  Optional<Instant> time() {
+    Matcher time = TIME.matcher(first(Role.DATE));
+    if (!time.find()) {
+      return Optional.empty();
+    }
+    LocalTime hour = LocalTime.of(Integer.parseInt(time.group(1)), Integer.parseInt(time.group(2)));
+    return day()
+        .filter(_ -> !hour.equals(LocalTime.MIDNIGHT))
+        .map(day -> day.atTime(hour).toInstant(ZoneOffset.UTC));
+  }
+
+  /** Empty if it names none. */
+  String ownAccount() {
+    return isAligned() ? Columns.key(first(Role.OWN_ACCOUNT)).toUpperCase(Locale.ROOT) : "";
+  }
+
   Optional<LocalDate> dayIn(String cell) {
     DateOrder order = layout.dateOrder();
     return order == null ? DateOrder.plainDay(cell) : order.read(cell);
@@ -169,7 +191,9 @@ record TableRow(TableLayout layout, long line, List<String> cells) {
       return List.of();
     }
     Set<Integer> coded =
-        places(its -> its.isCoded() || its == Role.BALANCE).boxed().collect(Collectors.toSet());
+        places(its -> its.isCoded() || its == Role.BALANCE || its == Role.OWN_ACCOUNT)
+            .boxed()
+            .collect(Collectors.toSet());
     return IntStream.range(0, cells.size())
         .filter(place -> place >= usual.size() || !at(place).equals(usual.get(place)))
         .filter(

@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -29,25 +28,21 @@ final class UnlistedPayments {
   private final Opener opener;
   private final History history;
   private final Predicate<SlotId> isListed;
-  private final Set<String> currencies;
+
   private final Consumer<Finding> findings;
 
-  /**
-   * @param currencies those in which the statement lists each transfer of its days
-   */
   UnlistedPayments(
       Genesis genesis,
       Opener opener,
       History history,
       Predicate<SlotId> isListed,
-      Set<String> currencies,
       Consumer<Finding> findings) {
     this.genesis = genesis;
     books = opener.books();
     this.opener = opener;
     this.history = history;
     this.isListed = isListed;
-    this.currencies = currencies;
+
     this.findings = findings;
   }
 
@@ -96,7 +91,7 @@ final class UnlistedPayments {
       return false;
     }
     LocalDate sealed = history.profile().dayOf(at);
-    return history.daysBefore().firstLacking(sealed, sealed).isEmpty();
+    return history.daysBefore().include(sealed);
   }
 
   /** Only its own bank's key opens a decision. */
@@ -113,13 +108,14 @@ final class UnlistedPayments {
       return;
     }
     boolean paid = item.fate().isPresent();
-    List<Booking> remembered = transfers(slot);
+    List<Tally.Booked> remembered = history.tally(List.of(), slot).all();
+    List<Tally.Booked> debits =
+        remembered.stream().filter(its -> !its.booking().cameBack()).toList();
     Optional<LocalDate> leftOut =
-        remembered.stream()
-            .filter(its -> !its.cameBack() && currencies.contains(its.currency()))
-            .flatMap(its -> its.day().stream())
-            .filter(history.days()::isInCurrentFile)
-            .findFirst();
+        debits.stream()
+            .flatMap(its -> its.booking().day().stream())
+            .findFirst()
+            .filter(_ -> debits.stream().allMatch(Tally.Booked::isWithdrawn));
     if (item.fate().equals(Optional.of(Fate.REJECTED))
         || (!remembered.isEmpty() && leftOut.isEmpty())) {
       history.memory().close(slot);

@@ -59,6 +59,11 @@ abstract class OnPaper {
   final Set<Long> holds = new HashSet<>();
   final Map<Long, Instant> seals = new HashMap<>();
   final Map<String, List<Long>> files = new HashMap<>();
+
+  /** For the slots that pay another amount, in cents, or another account. */
+  final Map<Long, Long> amounts = new HashMap<>();
+
+  final Map<Long, String> accounts = new HashMap<>();
   boolean logLies;
 
   Profile profile = Profile.USUAL;
@@ -211,7 +216,7 @@ abstract class OnPaper {
     public Logged logged(SlotId slot) {
       long n = slot.slot();
       Body body = body(n).published();
-      var leaf = new Leaf(n, KEY.passbook(routing + "00" + n).tag(), 1, body.commitment());
+      var leaf = new Leaf(n, KEY.passbook(account(n)).tag(), 1, body.commitment());
       return new Logged.Sealed(Optional.of(new Entry(leaf, body)), sealedAt(n));
     }
 
@@ -230,7 +235,7 @@ abstract class OnPaper {
     public Optional<HandOvers.Item> handOver(SlotId slot) {
       long n = slot.slot();
       long back = cameBack.getOrDefault(n, 0L);
-      boolean whole = back == 100 * n;
+      boolean whole = back == amounts.getOrDefault(n, 100 * n);
       return Optional.ofNullable(ledger.get(n))
           .map(fate -> new HandOvers.Item(n, fate, whole, whole ? 0 : back, false));
     }
@@ -255,22 +260,26 @@ abstract class OnPaper {
           .forEach(slot -> visitor.accept(executedAtAnyBank(new SlotId(lane, slot)).orElseThrow()));
     }
 
+    private String account(long slot) {
+      return routing + accounts.getOrDefault(slot, "00" + slot);
+    }
+
     private Instant sealedAt(long slot) {
       return seals.getOrDefault(slot, Instant.EPOCH);
     }
 
     private KeyedBody body(long n) {
       Kind kind = holds.contains(n) ? Kind.HOLD : paying;
-      return KEY.passbook(routing + "00" + n)
+      return KEY.passbook(account(n))
           .encrypt(
               Decision.of(
                   "id-" + n,
                   "w",
                   kind,
-                  100 * n,
+                  amounts.getOrDefault(n, 100 * n),
                   "EUR",
                   "bank-0",
-                  routing + "00" + n,
+                  account(n),
                   null,
                   null,
                   null));

@@ -70,7 +70,7 @@ public final class ProfileCommand extends Subcommand {
       order = 2,
       paramLabel = "HEADING=ROLE",
       description =
-          "What a column holds: amount, amount_minor, debit, credit, fee, balance, currency, account, direction, status, kind, bank, date or text.")
+          "What a column holds: amount, amount_minor, debit, credit, fee, balance, currency, account, own_account, direction, status, kind, bank, date or text.")
   List<String> columns = new ArrayList<>();
 
   @Option(

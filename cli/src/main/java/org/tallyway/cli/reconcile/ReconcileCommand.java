@@ -199,6 +199,9 @@ public final class ReconcileCommand extends Subcommand {
       Period period = forPeriod(() -> reconciliation.finish(coverage, start(), end()));
       settle(settle && confirmed ? reconciliation.unsettled() : new TreeSet<>(), network);
       summarise(reconciliation.matched(), period, confirmed);
+      if (confirmed && !check && !reconciliation.canBeRemembered()) {
+        err().println("Its payments have no dates, so the statement is not remembered.");
+      }
       if (keys.someLaneWasSilent()) {
         err()
             .println(

@@ -1,0 +1,32 @@
+package org.tallyway.reconcile;
+
+import java.time.Instant;
+import java.util.Optional;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * What tells a line from another that moves the same money.
+ *
+ * @param statement the id of the {@link Statement} that shows it
+ * @param name the bank's own reference for the booking; may be empty
+ * @param time of the booking, where the statement gives more than its day
+ */
+public record Origin(long statement, String name, Optional<Instant> time) implements Wire {
+  static final Origin UNKNOWN = new Origin(0, "", Optional.empty());
+
+  @Override
+  public void encode(Encoder out) {
+    out.i64(statement)
+        .text(Booking.shortened(name))
+        .optional(time.<Wire>map(its -> to -> to.i64(its.toEpochMilli())));
+  }
+
+  static Origin decode(Decoder in) {
+    return new Origin(
+        in.i64(),
+        in.text(Booking.MAX_TEXT_BYTES),
+        in.optional(its -> Instant.ofEpochMilli(its.i64())));
+  }
+}

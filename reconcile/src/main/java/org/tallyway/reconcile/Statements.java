@@ -1,0 +1,46 @@
+package org.tallyway.reconcile;
+
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** All of a bank's statements that were ever read, with those in hand. */
+final class Statements {
+  private final Map<Long, Statement> byId = new HashMap<>();
+  private final Set<Long> inHand = new HashSet<>();
+  private final Map<LocalDate, List<Statement>> wholeByDay = new HashMap<>();
+
+  /**
+   * @param listAll whether every transfer of the file in hand is known
+   */
+  Statements(List<Statement> earlier, List<Statement> current, boolean listAll) {
+    long reading = earlier.stream().mapToLong(Statement::reading).max().orElse(0) + 1;
+    earlier.forEach(its -> byId.put(its.id(), its));
+    for (Statement statement : current) {
+      byId.put(statement.id(), statement.found(listAll, reading));
+      inHand.add(statement.id());
+    }
+  }
+
+  Statement of(Booking line) {
+    return byId.getOrDefault(line.origin().statement(), Statement.UNKNOWN);
+  }
+
+  boolean isInHand(Statement statement) {
+    return inHand.contains(statement.id());
+  }
+
+  Stream<Statement> all() {
+    return byId.values().stream();
+  }
+
+  /** Those that list a day's bookings one by one. */
+  List<Statement> covering(LocalDate day) {
+    return wholeByDay.computeIfAbsent(
+        day, _ -> all().filter(its -> its.span().whole() && its.span().contains(day)).toList());
+  }
+}

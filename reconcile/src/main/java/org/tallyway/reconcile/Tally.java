@@ -1,0 +1,164 @@
+package org.tallyway.reconcile;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One payment's bookings, worked out from all the lines that statements have shown for it. The
+ * order in which those were read counts only between two listings that end on the same day.
+ */
+final class Tally {
+  /**
+   * The flow that counts where lines disagree. Doubt outweighs a code, and a code outweighs none.
+   */
+  private static final List<Booking.Flow> BY_WEIGHT =
+      List.of(
+          Booking.Flow.UNSURE,
+          Booking.Flow.OUT,
+          Booking.Flow.DOUBTED,
+          Booking.Flow.UNDELIVERABLE,
+          Booking.Flow.RETURNED,
+          Booking.Flow.IN,
+          Booking.Flow.NO_MINUS);
+
+  /** One booking, with each line that shows it. */
+  static final class Booked {
+    /** The weightiest statement's comes first. */
+    private final List<Booking> lines = new ArrayList<>();
+
+    private boolean mayBeCopy;
+    private boolean withdrawn;
+    private boolean onlyInTables;
+
+    /** What its lines say together. */
+    Booking booking() {
+      Booking weightiest =
+          Collections.min(lines, Comparator.comparing(its -> BY_WEIGHT.indexOf(its.flow())));
+      return lines.getFirst().as(weightiest.movement(), weightiest.flow());
+    }
+
+    List<Booking> lines() {
+      return lines;
+    }
+
+    boolean isOn(long statement) {
+      return lines.stream().anyMatch(line -> line.origin().statement() == statement);
+    }
+
+    /** Whether a later listing of its day lacks it. */
+    boolean isWithdrawn() {
+      return withdrawn;
+    }
+
+    /** Whether it stands, and is none of the others. */
+    boolean isSure() {
+      return !mayBeCopy && !withdrawn;
+    }
+
+    /** An export shows how things stood, and the next may date a row anew or call it failed. */
+    boolean isReplaced() {
+      return withdrawn && onlyInTables;
+    }
+  }
+
+  private final Statements statements;
+  private final List<Booked> all = new ArrayList<>();
+
+  Tally(List<Booking> lines, Statements statements) {
+    this.statements = statements;
+    Comparator<Statement> weightiestFirst =
+        Comparator.comparing(Statement::form)
+            .thenComparingLong(
+                its -> its.span().first().toEpochDay() - its.span().last().toEpochDay())
+            .thenComparing(its -> its.span().first())
+            .thenComparingLong(Statement::id);
+    lines.stream()
+        .filter(line -> line.movement() != Booking.Movement.FEE)
+        .collect(
+            Collectors.groupingBy(
+                statements::of, () -> new TreeMap<>(weightiestFirst), Collectors.toList()))
+        .values()
+        .forEach(this::addStatement);
+    for (Booked booked : all) {
+      booked.withdrawn = isLeftOut(booked.lines);
+      booked.onlyInTables =
+          booked.lines.stream().allMatch(its -> statements.of(its).form() == Statement.Form.TABLE);
+    }
+    // What may only be a copy of a row that has been replaced is the booking itself.
+    for (Booked booked : all) {
+      booked.mayBeCopy =
+          all.stream()
+              .takeWhile(earlier -> !earlier.equals(booked))
+              .anyMatch(
+                  earlier ->
+                      !earlier.isReplaced()
+                          && likeness(booked.lines.getFirst(), earlier) == Likeness.UNSURE
+                          && booked.lines.stream()
+                              .noneMatch(line -> earlier.isOn(line.origin().statement())));
+    }
+  }
+
+  List<Booked> all() {
+    return all;
+  }
+
+  /** Those that the bank may have made, the most that can be counted. */
+  Stream<Booked> counted() {
+    return all.stream().filter(booked -> !booked.isReplaced());
+  }
+
+  private void addStatement(List<Booking> lines) {
+    var left = new ArrayList<>(lines);
+    for (Likeness wanted : List.of(Likeness.SAME_NAME, Likeness.SAME_DAY, Likeness.BOOKED_LATER)) {
+      left.removeIf(
+          line ->
+              all.stream()
+                  .filter(booked -> likeness(line, booked) == wanted)
+                  .findFirst()
+                  .map(booked -> booked.lines.add(line))
+                  .isPresent());
+    }
+    for (Booking line : left) {
+      var booked = new Booked();
+      booked.lines.add(line);
+      all.add(booked);
+    }
+  }
+
+  private Likeness likeness(Booking line, Booked booked) {
+    List<Likeness> each =
+        booked.lines.stream().map(its -> Likeness.of(line, its, statements)).toList();
+    return each.contains(Likeness.DIFFERENT) ? Likeness.DIFFERENT : Collections.min(each);
+  }
+
+  private boolean isLeftOut(List<Booking> lines) {
+    Booking first = lines.getFirst();
+    return first.day().stream()
+        .flatMap(day -> statements.covering(day).stream())
+        .filter(later -> lines.stream().allMatch(line -> supersedes(later, line)))
+        .anyMatch(later -> !mayShow(later, first));
+  }
+
+  /** Whether a statement moves that money on that day, if perhaps in another booking. */
+  private boolean mayShow(Statement statement, Booking line) {
+    return all.stream()
+        .flatMap(booked -> booked.lines.stream())
+        .anyMatch(
+            its ->
+                its.origin().statement() == statement.id()
+                    && its.movesSameMoneyAs(line)
+                    && its.day().equals(line.day()));
+  }
+
+  private boolean supersedes(Statement later, Booking line) {
+    Statement own = statements.of(line);
+    int order = later.span().last().compareTo(own.span().last());
+    return (order > 0 || (order == 0 && later.reading() > own.reading()))
+        && line.day().filter(day -> later.relists(own, day)).isPresent();
+  }
+}

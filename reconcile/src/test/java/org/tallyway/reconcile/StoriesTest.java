@@ -1,0 +1,240 @@
+package org.tallyway.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Short stories of statements. Each row has the files with a slash between them, the last one's
+ * findings, and all that was written to the ledger.
+ */
+class StoriesTest extends InShorthand {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          052 noperiod; debit 2 at=09:10 / 052 noperiod; debit 2 at=15:40 | repeated @2 |
+          053 number=1 noperiod; debit 2 / 053 number=2 noperiod; debit 2 | repeated @2 |
+          053; debit 2 id=A / 053; debit 2 id=A / 053 day=2; credit 2 reason=MS03 | altered @2 |
+          053 to=7; debit 2 / 053 to=7 own=2; debit 2 day=3 | repeated @2 |
+          053; debit 2 / 053 day=2 / 053 day=3; credit 1 noref noaccount day=1; debit 2 | credit, repeated @2 |
+          053; debit 2 / 054 day=2; debit 2 reversal / 054 day=2; credit 2 reason=AC04 | altered @2 |
+          054; debit 2 batch=A / 054; debit 2 batch=B / 053; debit 2 sum batch=A; debit 2 sum batch=B | repeated @2 |
+          table opening=9; debit 2 / table opening=7; debit 2 | repeated @2 |
+          table own=1; debit 2 / table own=2; debit 2 | repeated @2 |
+          """)
+  void twoBookingsAreNotTakenForOne(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          054; debit 2 id=A at=23:30 / 053 / 053 day=2; debit 2 id=A | |
+          054; debit 2 at=23:30 / 053 / 053 day=2; debit 2 | |
+          053; debit 2 / 054; credit 2 amount=1 reason=AC06 id=R / 053 day=2; credit 2 amount=1 reason=AC06 id=R | altered @2 | 2 part 100
+          053 id=S opening=9; debit 2 id=A + 053 id=S opening=9; debit 2 id=A | |
+          053 opening=9; debit 2 + 053 to=7 opening=9; debit 2 | |
+          052 until=14:00:00; debit 2 id=NONREF / 052 until=16:00:00; debit 2 id=NONREF / 053; debit 2 / table; debit 2 | |
+          """)
+  void oneBookingIsNotTakenForTwo(String story, @Nullable String findings, @Nullable String writes)
+      throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          054; debit 2 id=NONREF / 054; debit 2 id=NONREF | possible_repeat @2 |
+          054; debit 2 id=NONREF / 054; debit 2 id=NONREF / 054; credit 2 reason=AC04 | altered @2 |
+          054; debit 2 id=NONREF / 054; debit 2 id=NONREF / 053; debit 2 | |
+          table; debit 2 / table day=3; credit 1 noref noaccount day=1; debit 2 | credit, possible_repeat @2 |
+          table; debit 2 at=09:10 / table; debit 2 at=15:40 | possible_repeat @2 |
+          """)
+  void linesThatMayBeOneBookingOrTwoAreNamedUntilAStatementTells(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2 / 053 day=2 unread; debit 2 / 053 day=2 own=2 / 053 day=3; credit 2 reason=MS03 | altered @2, gap |
+          053 to=7; debit 2 / 053 to=7 own=2 | |
+          table own=1 opening=9; debit 2 / table day=2 own=2 opening=70; credit 5 noref noaccount / table day=3 own=1 opening=7; credit 1 noref noaccount | credit |
+          table own=1 opening=9; debit 2; credit 1 noref; credit 3 noref; credit 5 noref own=2 balance=75 | credit, credit, credit |
+          """)
+  void eachAccountHasItsOwnDays(String story, @Nullable String findings, @Nullable String writes)
+      throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053 noperiod; debit 2 / 053 noperiod unread; debit 2 / 053 day=2 noperiod; credit 2 reason=MS03 | altered @2, gap |
+          053 number=1; debit 2 / 053 day=2 number=3 | gap |
+          053 number=1; debit 2 / 053 number=3; credit 2 reason=MS03 | altered @2, gap |
+          053 number=1 / 053 day=2 to=9 number=3 | gap, awaited @2 |
+          053 number=365; debit 2 / 053 day=2 number=1; credit 2 reason=MS03 | altered @2 | 2 whole
+          """)
+  void aGapBreaksARunOfDays(String story, @Nullable String findings, @Nullable String writes)
+      throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2 / 053 day=2; credit 2 reason=R24 | altered @2 |
+          053; debit 2 / 053 day=2; credit 2 reason=R06 | altered @2 |
+          053; debit 2 / 053 day=2; credit 2 reason=CUST | altered @2 |
+          053; debit 2 / 053 day=2; credit 2 reason=NARR | altered @2 |
+          053; debit 2 / 053 day=2; credit 2 reason=MS03 text=Recall | altered @2 |
+          053; debit 2 / 053 day=2; credit 2 reason=MS03 text=Duplikat | altered @2 |
+          053; debit 2 / 053 day=2; credit 2 reversal / 054 day=2; credit 2 reason=AC04 | altered @2 |
+          053; debit 2 / 053 day=2; credit 2 reason=AC06; debit 2 noref / 054 day=2; credit 2 reason=AC06 | altered @2 |
+          053; debit 5 sum batch=A / 053 day=2 to=6; credit 2 reason=BE04 day=3; debit 2 day=4 | altered @2, other_period @2 |
+          053; debit 5 sum batch=A / 053 day=2 noperiod; credit 2 reason=BE04; debit 2 | altered @2 |
+          053 to=6; credit 2 reason=BE04 day=3; debit 2 day=4 | altered @2 |
+          053; debit 2 / table day=2; credit 2 / 054 day=2; credit 2 reason=R03 | altered @2 | 2 whole
+          053 day=2 opening=7; credit 2 reason=MS03 / 053 opening=9; debit 2 | altered @2 | 2 whole
+          """)
+  void onlyAProvenReturnIsRecorded(String story, @Nullable String findings, @Nullable String writes)
+      throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table; credit 1 noref noaccount; debit 2 undated | credit, unreadable @2 |
+          053; debit 2 undated / 053 day=2; debit 2 | repeated @2 |
+          """)
+  void aRowWithNoDateIsNotBookedAndAnEntryWithNoneIsRemembered(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table; debit 2 / table; debit 2 status=failed; credit 5 noref day=7 / 053 day=8 | missing @2 |
+          table; debit 2 status=failed; credit 5 noref day=7 / table; debit 2 | missing @2 |
+          table; debit 2 / table; debit 2 status=failed; credit 5 noref day=7 / table day=8; debit 2 | |
+          """)
+  void aDebitThatTheBankTakesBackStaysMissing(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2 sum batch=FILE; credit 2 sum batch=FILE | whole_file, returned, in_doubt @2 |
+          053 day=2 opening=7; credit 2 sum batch=FILE / 053 opening=9; debit 2 | in_doubt @2 |
+          053; debit 2 batch=A; credit 2 sum batch=A | returned, in_doubt @2 |
+          053; debit 2; credit 2 reason=AC04 noref | returned, in_doubt @2 |
+          054 day=2; credit 2 reason=AC04 noref noaccount / 053; debit 2 | in_doubt @2 |
+          054; debit 2 account=777 / 053; debit 2 sum batch=FILE | whole_file, in_doubt @2 |
+          053; debit 2 sum batch=FILE; credit 2 noref noaccount | whole_file, credit, in_doubt @2 | 2 paid
+          """)
+  void onlyAProvenPaymentIsSettled(String story, @Nullable String findings, @Nullable String writes)
+      throws IOException {
+    ledger.put(2L, Optional.empty());
+    files.put(FILE, List.of(2L));
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2 / 053 day=2; credit 2 reason=AC06; debit 2 noref | unbacked, altered @2 |
+          053; debit 2 / 053 day=2; credit 2 reason=AC06; debit 2 noref account=XXXX0002 | unbacked, altered @2 |
+          053; debit 2 routing=011000015 | altered @2 |
+          053; debit 2 routing=021000021 / 053 day=2; credit 2 noref | returned |
+          table; debit 2 account=021000021002 | |
+          """)
+  void anAmericanAccountIsOneAccountInEachSpelling(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    routing = "021000021/";
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          054; credit 2 reason=AC04 noaccount | unchecked @21, altered @2, awaited @21 |
+          054; credit 2 amount=1 reason=AC04 noaccount | altered @2, awaited @21 |
+          054; credit 2 reason=AC04 | altered @2, awaited @21 | 2 whole
+          053; debit 2; debit 21 amount=2 ref=2 | cut_reference @21 |
+          """)
+  void aCutReferenceRecordsNothingForThePaymentThatItSeemsToName(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    routing = "021000021/";
+    amounts.put(21L, 200L);
+    execute(21);
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table; debit 2; debit 30 ref=3 / table day=2; debit 30 ref=3 | cut_reference @31 |
+          table; debit 2; debit 30 ref=3 / table day=2; debit 30 ref=3 / table day=2; debit 30 ref=3 | cut_reference @31 |
+          table; debit 2; debit 30 ref=3 / table day=2; debit 30 ref=3 / 054 day=2; debit 30 ref=3 | cut_reference @31 |
+          table; debit 2; debit 30 ref=3 / table day=2; debit 30 ref=3 / table day=3; debit 30 ref=3 | cut_reference @31, repeated @31 |
+          """)
+  void equalCutLinesTakeEqualPaymentsInTurn(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    execute(30, 31);
+    amounts.put(31L, 3000L);
+    accounts.put(31L, "0030");
+    play(story, findings, writes);
+  }
+
+  @BeforeEach
+  void payOne() {
+    execute(2);
+  }
+
+  private void play(String story, @Nullable String findings, @Nullable String writes)
+      throws IOException {
+    assertThat(read(story.split(" / ", -1))).containsExactlyInAnyOrderElementsOf(listOf(findings));
+    assertThat(written).containsExactlyElementsOf(listOf(writes));
+  }
+
+  private static List<String> listOf(@Nullable String items) {
+    return items == null ? List.of() : List.of(items.split(", ", -1));
+  }
+}

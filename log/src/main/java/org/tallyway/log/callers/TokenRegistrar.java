@@ -51,15 +51,14 @@ final class TokenRegistrar {
   /** A leader has applied all that earlier ones committed, and a deposed one commits nothing. */
   private void consider(Stored wanted, RpcRequest request) {
     Lane lane = parts.lane();
-    Optional<LaneMachine> machine = lane.machine().filter(_ -> lane.replica().leading());
+    Optional<LaneMachine> machine = lane.machine().filter(_ -> lane.leadsWhole());
     if (adding || machine.isEmpty()) {
       request.decline("this node does not lead, or is adding another token");
     } else if (isTaken(wanted, machine.get().terms().settings())) {
       request.reply(answer(false));
     } else {
       adding = true;
-      lane.replica()
-          .submit(new Command.Agree(Terms.NONE.with(wanted.asSetting())).toBytes())
+      lane.submit(new Command.Agree(Terms.NONE.with(wanted.asSetting())).toBytes())
           .thenAccept(
               outcome -> {
                 adding = false;

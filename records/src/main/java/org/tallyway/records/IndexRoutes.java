@@ -118,11 +118,12 @@ record IndexRoutes(Answers answers, Executor threads) {
       throw Problem.badRequest("Give 'from' or 'after'.");
     }
     RowKey start = RowKey.firstAt(time(call, "from").orElse(0));
-    RowKey from = cursor(call).map(start::orLater).orElse(start);
+    
     long toMs = end(call).orElse(END_OF_TIME_MS);
-    return ExportPage.BYTES.equals(call.header("accept"))
-        ? Response.of(200, ExportPage.BYTES, answers.export(from, toMs, ROWS_IN_BYTES).toBytes())
-        : Response.json(answers.export(from, toMs, MOST_IN_PAGE)::writeFields);
+    boolean asBytes = ExportPage.BYTES.equals(call.header("accept"));
+ExportPage page = answers.export(start, cursor(call), toMs, asBytes ? ROWS_IN_BYTES : MOST_IN_PAGE);
+
+return asBytes ? Response.of(200, ExportPage.BYTES, page.toBytes()) : Response.json(page::writeFields);
   }
 
   private static OptionalLong end(Exchange call) {

@@ -63,7 +63,10 @@ public final class Acts {
   private static final Set<String> NEED_NO_BOARD =
       Set.of("cancel", "cancel_batch", "pause", "resume", "begin_shutdown");
 
-  private final Lane lane;
+  /** Gives the next page of each lane, or of each shard, that answers. */
+private interface Source { CompletableFuture<List<Optional<List<ActList.Placed>>>> after(List<Long> places); }
+
+private final Lane lane;
   private final Loop replicaLoop;
   private final Leaders leaders;
   private final PayoutWorld world;
@@ -217,27 +220,9 @@ public final class Acts {
     String[] halves = Objects.requireNonNullElse(call.parameter("after"), "").split("-", 2);
     List<Long> inLanes = LedgerActs.places(halves[0]);
     List<Long> inShards = LedgerActs.places(halves.length > 1 ? halves[1] : "");
-    var ofLanes =
-        Controls.all(
-            IntStream.range(0, lanes.getAsInt())
-                .mapToObj(
-                    each ->
-                        Controls.ask(
-                            leaders,
-                            each,
-                            LIST,
-                            LedgerWire.NUMBER.encode(LedgerActs.placeOf(each, inLanes)),
-                            ActList.Placed::decodeAll)));
-    var ofShards =
-        world
-            .gateways()
-            .exchange(
-                world.loop(),
-                LedgerActs.PATH + "?after=" + next(inShards, List.of()),
-                Optional.empty(),
-                LedgerActs::decode,
-                _ -> true)
-            .thenApply(heard -> heard.map(LedgerActs::byShard).orElse(List.of(Optional.empty())));
+    var ofLanes = pagesAfter(inLanes, this::ofLanes);
+var ofShards = pagesAfter(inShards, this::ofShards);
+
     Controls.answer(
         call,
         ofLanes.thenCombine(
@@ -263,7 +248,46 @@ public final class Acts {
                 }));
   }
 
-  private static Stream<ActList.Placed> actsIn(List<Optional<List<ActList.Placed>>> pages) {
+  /** A place is a time, so one in the future would hide the acts to come. It is refused unless its group has an act that late, as after a fast clock. */
+private CompletableFuture<List<Optional<List<ActList.Placed>>>> pagesAfter(List<Long> places, Source source) {
+long nowMs = world.rules().clock().millis();
+List<Integer> ahead = IntStream.range(0, places.size()).filter(group -> places.get(group) > nowMs).boxed().toList();
+if (ahead.isEmpty()) { return source.after(places); }
+return source.after(places.stream().map(place -> Math.max(0, place - 1)).toList()).thenCompose(pages -> {
+if (ahead.stream().anyMatch(group -> group < pages.size() && pages.get(group).filter(List::isEmpty).isPresent())) {
+throw Problem.badRequest("'after' is beyond the end. Give the 'next' of an earlier answer.");
+}
+return source.after(places); });
+}
+
+private CompletableFuture<List<Optional<List<ActList.Placed>>>> ofLanes(List<Long> inLanes) {
+    return
+        Controls.all(
+            IntStream.range(0, lanes.getAsInt())
+                .mapToObj(
+                    each ->
+                        Controls.ask(
+                            leaders,
+                            each,
+                            LIST,
+                            LedgerWire.NUMBER.encode(LedgerActs.placeOf(each, inLanes)),
+                            ActList.Placed::decodeAll)));
+    }
+
+private CompletableFuture<List<Optional<List<ActList.Placed>>>> ofShards(List<Long> inShards) {
+return
+        world
+            .gateways()
+            .exchange(
+                world.loop(),
+                LedgerActs.PATH + "?after=" + next(inShards, List.of()),
+                Optional.empty(),
+                LedgerActs::decode,
+                _ -> true)
+            .thenApply(heard -> heard.map(LedgerActs::byShard).orElse(List.of(Optional.empty())));
+}
+
+private static Stream<ActList.Placed> actsIn(List<Optional<List<ActList.Placed>>> pages) {
     return pages.stream().flatMap(Optional::stream).flatMap(List::stream);
   }
 

@@ -101,8 +101,7 @@ public record Frame(
    */
   static Optional<Frame> next(ByteBuffer in) {
     int at = in.position();
-    int length =
-        in.remaining() > HEADER_BYTES && in.getInt(at) == MAGIC ? in.getInt(at + LENGTH_AT) : 0;
+    int length = claimedBytes(in);
     boolean good =
         length > HEADER_BYTES
             && length <= in.remaining()
@@ -116,7 +115,13 @@ public record Frame(
         : Optional.empty();
   }
 
-  private static Frame decode(Decoder in) {
+  /** The length that a frame at the buffer's position gives itself, unchecked, or 0. */
+static int claimedBytes(ByteBuffer in) {
+int at = in.position();
+return in.remaining() > HEADER_BYTES && in.getInt(at) == MAGIC ? in.getInt(at + LENGTH_AT) : 0;
+}
+
+private static Frame decode(Decoder in) {
     int version = in.u8();
     if (version != VERSION && version != UNPLACED_VERSION) {
       throw new IllegalStateException(

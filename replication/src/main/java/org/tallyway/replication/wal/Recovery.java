@@ -1,5 +1,7 @@
 package org.tallyway.replication.wal;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,7 +16,7 @@ import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.store.FileWork;
 
-/** Reads the log's files at start. */
+/** Reads the log's files at start. A lane's seals wait for this, so it reads each once. */
 final class Recovery {
   /** A good frame, and the offsets at which it begins and ends. */
   private record Placed(Frame frame, int at, int end) {}
@@ -41,12 +43,15 @@ final class Recovery {
     List<Segment> found = new ArrayList<>();
     List<Path> headless = new ArrayList<>();
     for (Path file : files.list()) {
-      Frame.next(load(file))
+      Frame.next(load(file, Frame.claimedBytes(load(file, Frame.SECTOR_BYTES))))
           .flatMap(first -> first.start().map(at -> new Segment(file, first.stamp(), at.index())))
           .ifPresentOrElse(found::add, () -> headless.add(file));
     }
-    for (Path file : List.copyOf(headless)) {
-      beheaded(file)
+    Map<Path, Long> newestUse = new HashMap<>();
+for (Path file : List.copyOf(headless)) {
+Optional<Frame> newest = firstOfNewestUse(file);
+newest.ifPresent(frame -> newestUse.put(file, frame.stamp().sequence()));
+beheaded(file, newest)
           .filter(
               its ->
                   found.stream().noneMatch(other -> other.stamp.sequence() == its.stamp.sequence()))
@@ -67,7 +72,7 @@ final class Recovery {
     }
     found.subList(0, first).forEach(stale -> files.recycle(stale.file));
     for (Path file : headless) {
-      dropNewerFrames(load(file));
+      if (newestUse.getOrDefault(file, 0L) > sequence) { dropNewerFrames(load(file)); }
       files.recycle(file);
     }
   }
@@ -76,18 +81,23 @@ final class Recovery {
    * The segment in a file whose first frame is bad, if its other frames say where they belong. It
    * keeps its place, so that the older segments are not taken for stale.
    */
-  private Optional<Segment> beheaded(Path file) throws IOException {
+  private static Optional<Segment> beheaded(Path file, Optional<Frame> first) {
+    
+    return first.flatMap(
+        frame -> frame.previous().map(end -> new Segment(file, frame.stamp(), end.index())));
+  }
+
+  private Optional<Frame> firstOfNewestUse(Path file) throws IOException {
     Optional<Frame> first = Optional.empty();
     for (ByteBuffer bytes = load(file); bytes.hasRemaining(); ) {
       long newest = first.map(its -> its.stamp().sequence()).orElse(0L);
       Optional<Frame> newer = Frame.next(bytes).filter(its -> its.stamp().sequence() > newest);
       first = newer.isPresent() ? newer : first;
     }
-    return first.flatMap(
-        frame -> frame.previous().map(end -> new Segment(file, frame.stamp(), end.index())));
-  }
+return first;
+}
 
-  /** The sequence number of the newest segment. */
+/** The sequence number of the newest segment. */
   long sequence() {
     return sequence;
   }
@@ -169,7 +179,11 @@ final class Recovery {
   }
 
   private ByteBuffer load(Path file) throws IOException {
-    int size = Math.toIntExact(Files.size(file));
+    return load(file, Integer.MAX_VALUE);
+}
+
+private ByteBuffer load(Path file, int mostBytes) throws IOException {
+int size = Math.clamp(mostBytes, 0, Math.toIntExact(Files.size(file)));
     if (size > buffer.capacity()) {
       buffer = ByteBuffer.allocate(size);
     }

@@ -20,4 +20,5 @@ A copy of a paused lane that is asked for new events can take the tenure. The la
 
 **What remains.** A lane that has only run out of windows, because the board is silent, answers without waiting. Its windows are still open, and a lane that is lost with open windows was never promised to catch up.
 
-**Test.** `RestoredLaneTest`.
+**Test.** `RestoredLaneTest`. On real processes, the ten payouts are now paid, and the order, the period and the cursor stay.
+The script for the order needed a second caller, since a sender can no longer resume its own payout.

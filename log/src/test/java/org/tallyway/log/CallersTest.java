@@ -233,8 +233,9 @@ class CallersTest {
                 .list("events", event -> event.list("ids", JsonValue::text)))
         .containsExactly(List.of("a"));
     assertThat(call(0, "GET", "/v1/audit-events?after=x", OPERATOR, "").status()).isEqualTo(400);
-String mistyped = "7" + page.text("next").substring(1);
-assertThat(call(0, "GET", "/v1/audit-events?after=" + mistyped, OPERATOR, "").status()).isEqualTo(400);
+    String mistyped = "7" + page.text("next").substring(1);
+    assertThat(call(0, "GET", "/v1/audit-events?after=" + mistyped, OPERATOR, "").status())
+        .isEqualTo(400);
   }
 
   @Test

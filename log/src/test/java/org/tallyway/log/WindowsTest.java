@@ -53,18 +53,20 @@ class WindowsTest {
     rig.assertSealsMatchReceipts();
   }
 
-  /** Expected to fail: only a replica can seal, and a busy machine can take this long to start one. */
-@Test
-void aLaneWhoseReplicasStartSlowlyKeepsTheBond() {
-rig.nodes.forEach(RigNode::crash);
-rig.run(20);
-rig.nodes.forEach(RigNode::restart);
-rig.nodes.forEach(node -> node.loop.pause());
+  /**
+   * Expected to fail: only a replica can seal, and a busy machine can take this long to start one.
+   */
+  @Test
+  void aLaneWhoseReplicasStartSlowlyKeepsTheBond() {
+    rig.nodes.forEach(RigNode::crash);
+    rig.run(20);
+    rig.nodes.forEach(RigNode::restart);
+    rig.nodes.forEach(node -> node.loop.pause());
 
-assertThatThrownBy(() -> rig.run(15)).isInstanceOf(AssertionError.class);
-}
+    assertThatThrownBy(() -> rig.run(15)).isInstanceOf(AssertionError.class);
+  }
 
-@Test
+  @Test
   void aReservationThatOnlyADeadLeaderKnewOfIsSealed() {
     int reserved = windows.reserved.size();
     rig.clock.runUntil(() -> windows.reserved.size() > reserved, Duration.ofSeconds(2));

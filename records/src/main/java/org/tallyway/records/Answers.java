@@ -99,16 +99,16 @@ record Answers(Lanes lanes, Genesis genesis) {
   }
 
   /** Refuses a cursor from the future, which would hide the rows to come. */
-ExportPage export(RowKey start, Optional<RowKey> cursor, long toMs, int limit) {
-ExportPage page = export(cursor.map(start::orLater).orElse(start), toMs, limit);
-long untilMs = page.coverage().until().toEpochMilli();
-if (!page.coverage().closed() && cursor.filter(after -> after.atMs() > untilMs).isPresent()) {
-throw Problem.badRequest("'after' is beyond the end. Give the 'next' of an earlier answer.");
-}
-return page;
-}
+  ExportPage export(RowKey start, Optional<RowKey> cursor, long toMs, int limit) {
+    ExportPage page = export(cursor.map(start::orLater).orElse(start), toMs, limit);
+    long untilMs = page.coverage().until().toEpochMilli();
+    if (!page.coverage().closed() && cursor.filter(after -> after.atMs() > untilMs).isPresent()) {
+      throw Problem.badRequest("'after' is beyond the end. Give the 'next' of an earlier answer.");
+    }
+    return page;
+  }
 
-ExportPage export(RowKey from, long toMs, int limit) {
+  ExportPage export(RowKey from, long toMs, int limit) {
     return lanes.readClosed(
         toMs,
         (all, coverage) -> {

@@ -118,12 +118,15 @@ record IndexRoutes(Answers answers, Executor threads) {
       throw Problem.badRequest("Give 'from' or 'after'.");
     }
     RowKey start = RowKey.firstAt(time(call, "from").orElse(0));
-    
+
     long toMs = end(call).orElse(END_OF_TIME_MS);
     boolean asBytes = ExportPage.BYTES.equals(call.header("accept"));
-ExportPage page = answers.export(start, cursor(call), toMs, asBytes ? ROWS_IN_BYTES : MOST_IN_PAGE);
+    ExportPage page =
+        answers.export(start, cursor(call), toMs, asBytes ? ROWS_IN_BYTES : MOST_IN_PAGE);
 
-return asBytes ? Response.of(200, ExportPage.BYTES, page.toBytes()) : Response.json(page::writeFields);
+    return asBytes
+        ? Response.of(200, ExportPage.BYTES, page.toBytes())
+        : Response.json(page::writeFields);
   }
 
   private static OptionalLong end(Exchange call) {

@@ -190,8 +190,9 @@ class AnswersTest {
     assertThat(index.export(RowKey.ofCursor(soFar.next()), NEVER, 100).rows())
         .extracting(ExportRow::logged)
         .containsExactly(late, late);
-var mistyped = Optional.of(RowKey.ofCursor("7" + soFar.next().substring(1)));
-assertThatThrownBy(() -> index.export(RowKey.firstAt(0), mistyped, NEVER, 100)).hasMessageContaining("beyond the end");
+    var mistyped = Optional.of(RowKey.ofCursor("7" + soFar.next().substring(1)));
+    assertThatThrownBy(() -> index.export(RowKey.firstAt(0), mistyped, NEVER, 100))
+        .hasMessageContaining("beyond the end");
   }
 
   @Test

@@ -47,7 +47,8 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
         settings.refresh(),
         current -> {
           if (!current) {
-            throw Problem.unavailable("No lane has a leader.");
+            throw Problem.unavailable(
+                "No lane has a leader that is known to have its whole history.");
           }
           call.respond(Response.json(Clearing.limitsIn(settings.known())::writeFields));
         });

@@ -64,9 +64,11 @@ public final class Acts {
       Set.of("cancel", "cancel_batch", "pause", "resume", "begin_shutdown");
 
   /** Gives the next page of each lane, or of each shard, that answers. */
-private interface Source { CompletableFuture<List<Optional<List<ActList.Placed>>>> after(List<Long> places); }
+  private interface Source {
+    CompletableFuture<List<Optional<List<ActList.Placed>>>> after(List<Long> places);
+  }
 
-private final Lane lane;
+  private final Lane lane;
   private final Loop replicaLoop;
   private final Leaders leaders;
   private final PayoutWorld world;
@@ -221,7 +223,7 @@ private final Lane lane;
     List<Long> inLanes = LedgerActs.places(halves[0]);
     List<Long> inShards = LedgerActs.places(halves.length > 1 ? halves[1] : "");
     var ofLanes = pagesAfter(inLanes, this::ofLanes);
-var ofShards = pagesAfter(inShards, this::ofShards);
+    var ofShards = pagesAfter(inShards, this::ofShards);
 
     Controls.answer(
         call,
@@ -248,46 +250,63 @@ var ofShards = pagesAfter(inShards, this::ofShards);
                 }));
   }
 
-  /** A place is a time, so one in the future would hide the acts to come. It is refused unless its group has an act that late, as after a fast clock. */
-private CompletableFuture<List<Optional<List<ActList.Placed>>>> pagesAfter(List<Long> places, Source source) {
-long nowMs = world.rules().clock().millis();
-List<Integer> ahead = IntStream.range(0, places.size()).filter(group -> places.get(group) > nowMs).boxed().toList();
-if (ahead.isEmpty()) { return source.after(places); }
-return source.after(places.stream().map(place -> Math.max(0, place - 1)).toList()).thenCompose(pages -> {
-if (ahead.stream().anyMatch(group -> group < pages.size() && pages.get(group).filter(List::isEmpty).isPresent())) {
-throw Problem.badRequest("'after' is beyond the end. Give the 'next' of an earlier answer.");
-}
-return source.after(places); });
-}
-
-private CompletableFuture<List<Optional<List<ActList.Placed>>>> ofLanes(List<Long> inLanes) {
-    return
-        Controls.all(
-            IntStream.range(0, lanes.getAsInt())
-                .mapToObj(
-                    each ->
-                        Controls.ask(
-                            leaders,
-                            each,
-                            LIST,
-                            LedgerWire.NUMBER.encode(LedgerActs.placeOf(each, inLanes)),
-                            ActList.Placed::decodeAll)));
+  /**
+   * A place is a time, so one in the future would hide the acts to come. It is refused unless its
+   * group has an act that late, as after a fast clock.
+   */
+  private CompletableFuture<List<Optional<List<ActList.Placed>>>> pagesAfter(
+      List<Long> places, Source source) {
+    long nowMs = world.rules().clock().millis();
+    List<Integer> ahead =
+        IntStream.range(0, places.size())
+            .filter(group -> places.get(group) > nowMs)
+            .boxed()
+            .toList();
+    if (ahead.isEmpty()) {
+      return source.after(places);
     }
+    return source
+        .after(places.stream().map(place -> Math.max(0, place - 1)).toList())
+        .thenCompose(
+            pages -> {
+              if (ahead.stream()
+                  .anyMatch(
+                      group ->
+                          group < pages.size()
+                              && pages.get(group).filter(List::isEmpty).isPresent())) {
+                throw Problem.badRequest(
+                    "'after' is beyond the end. Give the 'next' of an earlier answer.");
+              }
+              return source.after(places);
+            });
+  }
 
-private CompletableFuture<List<Optional<List<ActList.Placed>>>> ofShards(List<Long> inShards) {
-return
-        world
-            .gateways()
-            .exchange(
-                world.loop(),
-                LedgerActs.PATH + "?after=" + next(inShards, List.of()),
-                Optional.empty(),
-                LedgerActs::decode,
-                _ -> true)
-            .thenApply(heard -> heard.map(LedgerActs::byShard).orElse(List.of(Optional.empty())));
-}
+  private CompletableFuture<List<Optional<List<ActList.Placed>>>> ofLanes(List<Long> inLanes) {
+    return Controls.all(
+        IntStream.range(0, lanes.getAsInt())
+            .mapToObj(
+                each ->
+                    Controls.ask(
+                        leaders,
+                        each,
+                        LIST,
+                        LedgerWire.NUMBER.encode(LedgerActs.placeOf(each, inLanes)),
+                        ActList.Placed::decodeAll)));
+  }
 
-private static Stream<ActList.Placed> actsIn(List<Optional<List<ActList.Placed>>> pages) {
+  private CompletableFuture<List<Optional<List<ActList.Placed>>>> ofShards(List<Long> inShards) {
+    return world
+        .gateways()
+        .exchange(
+            world.loop(),
+            LedgerActs.PATH + "?after=" + next(inShards, List.of()),
+            Optional.empty(),
+            LedgerActs::decode,
+            _ -> true)
+        .thenApply(heard -> heard.map(LedgerActs::byShard).orElse(List.of(Optional.empty())));
+  }
+
+  private static Stream<ActList.Placed> actsIn(List<Optional<List<ActList.Placed>>> pages) {
     return pages.stream().flatMap(Optional::stream).flatMap(List::stream);
   }
 

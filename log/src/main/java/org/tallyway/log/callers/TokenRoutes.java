@@ -200,7 +200,8 @@ record TokenRoutes(
         .thenApply(
             current -> {
               if (!current) {
-                throw Problem.unavailable("No lane has a leader.");
+                throw Problem.unavailable(
+                    "No lane has a leader that is known to have its whole history.");
               }
               return callers.byHash();
             });

@@ -148,7 +148,7 @@ record FirstReceipts(PayoutWorld world, Questions questions, Notes notes, Courie
                   : notes.submit(new Command.Give(toGive)))
               .thenAcceptAsync(
                   given ->
-                      answers.reply(
+                      answers.replyOnceLasting(
                           request,
                           out -> {
                             Json.writeList(

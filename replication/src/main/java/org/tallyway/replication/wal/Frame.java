@@ -116,12 +116,12 @@ public record Frame(
   }
 
   /** The length that a frame at the buffer's position gives itself, unchecked, or 0. */
-static int claimedBytes(ByteBuffer in) {
-int at = in.position();
-return in.remaining() > HEADER_BYTES && in.getInt(at) == MAGIC ? in.getInt(at + LENGTH_AT) : 0;
-}
+  static int claimedBytes(ByteBuffer in) {
+    int at = in.position();
+    return in.remaining() > HEADER_BYTES && in.getInt(at) == MAGIC ? in.getInt(at + LENGTH_AT) : 0;
+  }
 
-private static Frame decode(Decoder in) {
+  private static Frame decode(Decoder in) {
     int version = in.u8();
     if (version != VERSION && version != UNPLACED_VERSION) {
       throw new IllegalStateException(

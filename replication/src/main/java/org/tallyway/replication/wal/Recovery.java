@@ -1,7 +1,5 @@
 package org.tallyway.replication.wal;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -9,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tallyway.replication.model.Anchor;
@@ -48,10 +48,10 @@ final class Recovery {
           .ifPresentOrElse(found::add, () -> headless.add(file));
     }
     Map<Path, Long> newestUse = new HashMap<>();
-for (Path file : List.copyOf(headless)) {
-Optional<Frame> newest = firstOfNewestUse(file);
-newest.ifPresent(frame -> newestUse.put(file, frame.stamp().sequence()));
-beheaded(file, newest)
+    for (Path file : List.copyOf(headless)) {
+      Optional<Frame> newest = firstOfNewestUse(file);
+      newest.ifPresent(frame -> newestUse.put(file, frame.stamp().sequence()));
+      beheaded(file, newest)
           .filter(
               its ->
                   found.stream().noneMatch(other -> other.stamp.sequence() == its.stamp.sequence()))
@@ -72,7 +72,9 @@ beheaded(file, newest)
     }
     found.subList(0, first).forEach(stale -> files.recycle(stale.file));
     for (Path file : headless) {
-      if (newestUse.getOrDefault(file, 0L) > sequence) { dropNewerFrames(load(file)); }
+      if (newestUse.getOrDefault(file, 0L) > sequence) {
+        dropNewerFrames(load(file));
+      }
       files.recycle(file);
     }
   }
@@ -82,7 +84,7 @@ beheaded(file, newest)
    * keeps its place, so that the older segments are not taken for stale.
    */
   private static Optional<Segment> beheaded(Path file, Optional<Frame> first) {
-    
+
     return first.flatMap(
         frame -> frame.previous().map(end -> new Segment(file, frame.stamp(), end.index())));
   }
@@ -94,10 +96,10 @@ beheaded(file, newest)
       Optional<Frame> newer = Frame.next(bytes).filter(its -> its.stamp().sequence() > newest);
       first = newer.isPresent() ? newer : first;
     }
-return first;
-}
+    return first;
+  }
 
-/** The sequence number of the newest segment. */
+  /** The sequence number of the newest segment. */
   long sequence() {
     return sequence;
   }
@@ -180,10 +182,10 @@ return first;
 
   private ByteBuffer load(Path file) throws IOException {
     return load(file, Integer.MAX_VALUE);
-}
+  }
 
-private ByteBuffer load(Path file, int mostBytes) throws IOException {
-int size = Math.clamp(mostBytes, 0, Math.toIntExact(Files.size(file)));
+  private ByteBuffer load(Path file, int mostBytes) throws IOException {
+    int size = Math.clamp(mostBytes, 0, Math.toIntExact(Files.size(file)));
     if (size > buffer.capacity()) {
       buffer = ByteBuffer.allocate(size);
     }

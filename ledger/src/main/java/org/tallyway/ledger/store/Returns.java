@@ -89,7 +89,7 @@ public final class Returns {
   /** The payment must be executed. A word that changes nothing that is told gets no number. */
   public void record(Return word) {
     numberAll();
-    SlotId slot = word.slot();
+    SlotId slot = word.slot(); if (word.unlessUndone() && wasUndone(slot)) { return; }
     Map<Integer, MoneyBack> run = in(slot.run());
     MoneyBack before = run.getOrDefault(slot.offset(), MoneyBack.NONE);
     MoneyBack after = before.after(word);
@@ -113,7 +113,13 @@ public final class Returns {
     }
   }
 
-  /** Gateways go on repeating a bank's word, and a rollback may have lost it and its undo. */
+  /** A person's undo leaves nothing but its place in the list of changes. */
+private boolean wasUndone(SlotId slot) {
+ Predicate<Change> isUndo = change -> change.slot() == slot.slot() && !change.executionOnly() && change.after().outcome() == PaymentOutcome.PAID && change.after().returnedMinor() == 0;
+ return !changes(slot.lane(), 0, isUndo, 1).isEmpty();
+}
+
+/** Gateways go on repeating a bank's word, and a rollback may have lost it and its undo. */
   private boolean mayRepeatAnUndoneWord(Return word, MoneyBack before, MoneyBack after) {
     return !word.bank().isEmpty()
         && !(word.extent() instanceof Return.Undo)
@@ -223,19 +229,23 @@ public final class Returns {
    * out, and is listed anew once it is confirmed.
    */
   public List<Change> changes(ChangeQuery query, int limit) {
-    var found = new ArrayList<Change>();
     Predicate<Change> stands =
         change -> !mayHaveBeenUndone(new SlotId(query.lane(), change.slot()), change.after());
+return changes(query.lane(), query.after(), stands, limit);
+}
+
+private List<Change> changes(int lane, long after, Predicate<Change> wanted, int limit) {
+var found = new ArrayList<Change>();
     store.scan(
-        Keys.RETURN_CHANGE.of(query.lane(), query.after() + 1),
-        Keys.RETURN_CHANGE.of(query.lane() + 1, 0),
+        Keys.RETURN_CHANGE.of(lane, after + 1),
+        Keys.RETURN_CHANGE.of(lane + 1, 0),
         (_, stored) -> {
-          Optional.of(LedgerWire.CHANGE.decode(stored)).filter(stands).ifPresent(found::add);
+          Optional.of(LedgerWire.CHANGE.decode(stored)).filter(wanted).ifPresent(found::add);
           return found.size() < limit;
         });
-    unwrittenChanges.getOrDefault(query.lane(), List.of()).stream()
-        .filter(change -> change.number() > query.after())
-        .filter(stands)
+    unwrittenChanges.getOrDefault(lane, List.of()).stream()
+        .filter(change -> change.number() > after)
+        .filter(wanted)
         .limit(limit - found.size())
         .forEach(found::add);
     return found;

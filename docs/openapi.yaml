@@ -2051,6 +2051,7 @@ components:
       required: [returned]
       properties:
         returned: {type: boolean, description: "False takes back all that was recorded."}
+        unless_undone: {type: boolean, description: "True changes nothing if a return of this payment was ever taken back."}
         bank_code: {type: string}
         part:
           description: >-

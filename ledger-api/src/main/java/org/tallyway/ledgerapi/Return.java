@@ -27,7 +27,8 @@ import org.tallyway.runtime.json.JsonValue;
  *     person's word
  * @param unlessUndone whether it is to be ignored if a return of that payment was ever undone
  */
-public record Return(SlotId slot, Extent extent, String bankCode, String bank, boolean unlessUndone) implements Wire {
+public record Return(SlotId slot, Extent extent, String bankCode, String bank, boolean unlessUndone)
+    implements Wire {
   public static final Extent WHOLE = new Whole();
   public static final Extent UNDO = new Undo();
 
@@ -81,21 +82,25 @@ public record Return(SlotId slot, Extent extent, String bankCode, String bank, b
 
   private enum Tag {
     UNDO,
-    WHOLE, PART,
-/** Stands before one of the others. */
-UNLESS_UNDONE }
+    WHOLE,
+    PART,
+    /** Stands before one of the others. */
+    UNLESS_UNDONE
+  }
 
   private static final String RETURNED = "returned";
   private static final String PART = "part";
-private static final String UNLESS_UNDONE = "unless_undone";
+  private static final String UNLESS_UNDONE = "unless_undone";
 
   public Return {
     bankCode = Grounds.codeOf(bankCode);
   }
 
-  public Return(SlotId slot, Extent extent, String bankCode, String bank) { this(slot, extent, bankCode, bank, false); }
+  public Return(SlotId slot, Extent extent, String bankCode, String bank) {
+    this(slot, extent, bankCode, bank, false);
+  }
 
-/** A person's word. */
+  /** A person's word. */
   public Return(SlotId slot, Extent extent, String bankCode) {
     this(slot, extent, bankCode, "");
   }
@@ -106,9 +111,16 @@ private static final String UNLESS_UNDONE = "unless_undone";
   }
 
   /** A statement's word. It can be read again at any time, so it never overrules an undo. */
-public static Return onStatement(SlotId slot, Extent extent) { return new Return(slot, extent, "", "", true); }
+  public static Return onStatement(SlotId slot, Extent extent) {
+    return new Return(slot, extent, "", "", true);
+  }
 
-@Override public void encode(Encoder out) { out.put(slot); if (unlessUndone) { out.choice(Tag.UNLESS_UNDONE); }
+  @Override
+  public void encode(Encoder out) {
+    out.put(slot);
+    if (unlessUndone) {
+      out.choice(Tag.UNLESS_UNDONE);
+    }
     switch (extent) {
       case Undo _ -> out.choice(Tag.UNDO);
       case Whole _ -> out.choice(Tag.WHOLE);
@@ -119,21 +131,27 @@ public static Return onStatement(SlotId slot, Extent extent) { return new Return
 
   static Return decode(Decoder in) {
     SlotId slot = SlotId.decode(in);
-Tag first = in.choice(Tag.values());
-return new Return(slot, switch (first == Tag.UNLESS_UNDONE ? in.choice(Tag.values()) : first) {
-case UNLESS_UNDONE -> throw new InvalidException("a return has no extent");
+    Tag first = in.choice(Tag.values());
+    return new Return(
+        slot,
+        switch (first == Tag.UNLESS_UNDONE ? in.choice(Tag.values()) : first) {
+          case UNLESS_UNDONE -> throw new InvalidException("a return has no extent");
           case UNDO -> UNDO;
           case WHOLE -> WHOLE;
           case PART -> Part.decode(in);
         },
         in.text(PaymentReport.MAX_CODE_BYTES),
-        in.text(Genesis.MAX_NAME_BYTES), first == Tag.UNLESS_UNDONE);
+        in.text(Genesis.MAX_NAME_BYTES),
+        first == Tag.UNLESS_UNDONE);
   }
 
   /** The body of {@code POST /v1/returns/LANE/SLOT}. */
   public void writeFields(JsonGenerator out) throws IOException {
     out.writeBooleanField(RETURNED, !(extent instanceof Undo));
-    ReportJson.writeCode(out, bankCode); if (unlessUndone) { out.writeBooleanField(UNLESS_UNDONE, true); }
+    ReportJson.writeCode(out, bankCode);
+    if (unlessUndone) {
+      out.writeBooleanField(UNLESS_UNDONE, true);
+    }
     if (extent instanceof Part part) {
       out.writeObjectFieldStart(PART);
       out.writeStringField("source", Codes.of(part.source()));
@@ -149,7 +167,11 @@ case UNLESS_UNDONE -> throw new InvalidException("a return has no extent");
     JsonValue body = json.only(Set.of(RETURNED, PART, UNLESS_UNDONE, ReportJson.BANK_CODE));
     if (body.bool(RETURNED)) {
       return new Return(
-          slot, body.has(PART) ? readPart(body.get(PART)) : WHOLE, ReportJson.codeIn(body), "", body.has(UNLESS_UNDONE) && body.bool(UNLESS_UNDONE));
+          slot,
+          body.has(PART) ? readPart(body.get(PART)) : WHOLE,
+          ReportJson.codeIn(body),
+          "",
+          body.has(UNLESS_UNDONE) && body.bool(UNLESS_UNDONE));
     }
     if (body.has(PART) || body.has(ReportJson.BANK_CODE)) {
       throw new JsonException(

@@ -63,18 +63,20 @@ class ReturnsTest {
   }
 
   @Test
-void aStatementNeverOverrulesAnUndoAndAPersonMay() {
- end(SLOT, Settlement.Ending.EXECUTED);
- Return whole = Return.onStatement(SLOT, Return.WHOLE);
- assertThat(record(whole).outcome()).isEqualTo(RETURNED);
- record(new Return(SLOT, false));
- assertThat(record(whole)).isEqualTo(PaymentReport.of(PAID));
- reopen();
- assertThat(record(Return.onStatement(SLOT, new Return.Part(STATEMENT, "total", 500, AMOUNT)))).isEqualTo(PaymentReport.of(PAID));
- assertThat(record(new Return(SLOT, true)).outcome()).isEqualTo(RETURNED);
-}
+  void aStatementNeverOverrulesAnUndoAndAPersonMay() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    Return whole = Return.onStatement(SLOT, Return.WHOLE);
+    assertThat(record(whole).outcome()).isEqualTo(RETURNED);
+    record(new Return(SLOT, false));
+    assertThat(record(whole)).isEqualTo(PaymentReport.of(PAID));
+    reopen();
+    assertThat(record(Return.onStatement(SLOT, new Return.Part(STATEMENT, "total", 500, AMOUNT))))
+        .isEqualTo(PaymentReport.of(PAID));
+    assertThat(record(new Return(SLOT, true)).outcome()).isEqualTo(RETURNED);
+  }
 
-@Test void moneyThatTwoSourcesSawCountsOnceAndALateTotalLowersNothing() {
+  @Test
+  void moneyThatTwoSourcesSawCountsOnceAndALateTotalLowersNothing() {
     end(SLOT, Settlement.Ending.EXECUTED);
     part(BANK, "total", 8000);
     assertThat(part(STATEMENT, "a", 8000)).isEqualTo(PaymentReport.of(PAID, 8000, ""));

@@ -292,7 +292,9 @@ public final class Reconciliation {
     finishPayment();
     strays.recall(memory, history.statements());
     for (PaymentLines payment : withCredits) {
-      payment.weighCredits().ifPresent(back -> returns.add(Return.onStatement(payment.slot(), back)));
+      payment
+          .weighCredits()
+          .ifPresent(back -> returns.add(Return.onStatement(payment.slot(), back)));
       matched += payment.matched();
     }
     unsettled.values().removeIf(payment -> strays.thatMayBeOf(payment).isPresent());

@@ -3,12 +3,17 @@ package org.tallyway.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.testkit.MemoryKeyValue;
 
 /**
  * Short stories of statements. Each row has the files with a slash between them, the last one's
@@ -221,6 +226,45 @@ class StoriesTest extends InShorthand {
     amounts.put(31L, 3000L);
     accounts.put(31L, "0030");
     play(story, findings, writes);
+  }
+
+  @Test
+  void onlyAnAccountWithItsRoutingNumberSettles() throws IOException {
+    routing = "021000021/";
+    ledger.put(2L, Optional.empty());
+    play("table; debit 2", "in_doubt @2", null);
+    play("053; debit 2 routing=021000021", "in_doubt @2", "2 paid");
+  }
+
+  @Test
+  void aLineThatAnEarlierReleaseKeptShowsARepeatAndProvesNothingUntilItIsReadAgain()
+      throws IOException {
+    execute(3);
+    var store = new MemoryKeyValue();
+    for (int slot = 2; slot <= 3; slot++) {
+      long cents = 100L * slot;
+      Wire line =
+          out ->
+              out.number(0)
+                  .choice(Booking.Movement.PAY)
+                  .choice(Booking.Flow.OUT)
+                  .number(cents)
+                  .number(0)
+                  .text("EUR")
+                  .text("")
+                  .optional(Optional.<Wire>of(day -> day.i64(0)))
+                  .text("")
+                  .text("");
+      Wire lines = out -> out.list(List.of(line));
+      store.write(
+          new Batch()
+              .put(
+                  ByteBuffer.allocate(10).put((byte) 'b').put((byte) 0).putLong(slot).array(),
+                  lines.toBytes()));
+    }
+    memory = store;
+    play("053 day=2 opening=4; credit 2 reason=AC04; debit 3", "altered @2, repeated @3", null);
+    play("053 opening=9; debit 2; debit 3", "altered @2, repeated @3", "2 whole");
   }
 
   @BeforeEach

@@ -299,10 +299,14 @@ public final class ReconcileCommand extends Subcommand {
         state.outcome() == PaymentOutcome.RETURNED
             || (back.extent() instanceof Return.Part part
                 && state.report().returnedMinor() >= part.minor());
-    String advice = state.outcome() == PaymentOutcome.PAID
- ? ", since its return was undone. If the money has come back after all, run `%s`."
- : ", so the return is not recorded. Once the payment reads paid, run this again, or `%s`.";
-return ReturnedCommand.describe(state) + (recorded ? "." : advice.formatted(Finding.commandToRecord(state.reference(), back.extent())));
+    String advice =
+        state.outcome() == PaymentOutcome.PAID
+            ? ", since its return was undone. If the money has come back after all, run `%s`."
+            : ", so the return is not recorded. Once the payment reads paid, run this again, or `%s`.";
+    return ReturnedCommand.describe(state)
+        + (recorded
+            ? "."
+            : advice.formatted(Finding.commandToRecord(state.reference(), back.extent())));
   }
 
   private Optional<Instant> start() {

@@ -89,7 +89,10 @@ public final class Returns {
   /** The payment must be executed. A word that changes nothing that is told gets no number. */
   public void record(Return word) {
     numberAll();
-    SlotId slot = word.slot(); if (word.unlessUndone() && wasUndone(slot)) { return; }
+    SlotId slot = word.slot();
+    if (word.unlessUndone() && wasUndone(slot)) {
+      return;
+    }
     Map<Integer, MoneyBack> run = in(slot.run());
     MoneyBack before = run.getOrDefault(slot.offset(), MoneyBack.NONE);
     MoneyBack after = before.after(word);
@@ -114,12 +117,17 @@ public final class Returns {
   }
 
   /** A person's undo leaves nothing but its place in the list of changes. */
-private boolean wasUndone(SlotId slot) {
- Predicate<Change> isUndo = change -> change.slot() == slot.slot() && !change.executionOnly() && change.after().outcome() == PaymentOutcome.PAID && change.after().returnedMinor() == 0;
- return !changes(slot.lane(), 0, isUndo, 1).isEmpty();
-}
+  private boolean wasUndone(SlotId slot) {
+    Predicate<Change> isUndo =
+        change ->
+            change.slot() == slot.slot()
+                && !change.executionOnly()
+                && change.after().outcome() == PaymentOutcome.PAID
+                && change.after().returnedMinor() == 0;
+    return !changes(slot.lane(), 0, isUndo, 1).isEmpty();
+  }
 
-/** Gateways go on repeating a bank's word, and a rollback may have lost it and its undo. */
+  /** Gateways go on repeating a bank's word, and a rollback may have lost it and its undo. */
   private boolean mayRepeatAnUndoneWord(Return word, MoneyBack before, MoneyBack after) {
     return !word.bank().isEmpty()
         && !(word.extent() instanceof Return.Undo)
@@ -231,11 +239,11 @@ private boolean wasUndone(SlotId slot) {
   public List<Change> changes(ChangeQuery query, int limit) {
     Predicate<Change> stands =
         change -> !mayHaveBeenUndone(new SlotId(query.lane(), change.slot()), change.after());
-return changes(query.lane(), query.after(), stands, limit);
-}
+    return changes(query.lane(), query.after(), stands, limit);
+  }
 
-private List<Change> changes(int lane, long after, Predicate<Change> wanted, int limit) {
-var found = new ArrayList<Change>();
+  private List<Change> changes(int lane, long after, Predicate<Change> wanted, int limit) {
+    var found = new ArrayList<Change>();
     store.scan(
         Keys.RETURN_CHANGE.of(lane, after + 1),
         Keys.RETURN_CHANGE.of(lane + 1, 0),

@@ -14,7 +14,7 @@ The library's decoder put U+FFFD for the byte, and so asked for another id.
 
 ## Fix
 
-`ServerExchange` answers 400 unless the unescaped query is UTF-8.
+`ServerExchange` answers 400 unless the unescaped query is UTF-8. It also refuses a bare `#`, after which the library dropped the rest.
 
 ## Cost
 

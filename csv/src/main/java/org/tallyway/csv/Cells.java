@@ -20,7 +20,8 @@ public final class Cells {
    * The marks are what NFKC would take for digits or letters: raised, circled, Roman and the like.
    */
   private static final Pattern BETWEEN_MARKS =
-      Pattern.compile("[[^\\p{No}\\p{Nl}\\p{So}\\p{Lm}]№\\p{InHalfwidthAndFullwidthForms}]+");
+      Pattern.compile(
+          "[[^\\p{No}\\p{Nl}\\p{So}\\p{Lm}\\p{InMathematicalAlphanumericSymbols}]№\\p{InHalfwidthAndFullwidthForms}]+");
 
   private static final Set<String> CURRENCIES =
       Currency.getAvailableCurrencies().stream()

@@ -49,6 +49,7 @@ class LargeCommandsTest {
 
   @Test
   void aCommandThatNoReplicaCouldReadIsNeverLogged() {
+    rig.node(0).group.allowRefusals();
     var act = new Act(1, "a name that is too long ".repeat(9), "pause", Bytes.wrap(new byte[0]));
 
     assertThat(

@@ -279,7 +279,7 @@ class DecisionTableTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"¹", "₂", "①", "⒈", "½", "㎡", "ᵃ", "Ⅱ", "™"})
+  @ValueSource(strings = {"¹", "₂", "①", "⒈", "½", "㎡", "ᵃ", "Ⅱ", "𝟏", "™"})
   void aFootnoteMarkIsNoPartOfAnAmountOrAccount(String mark) throws IOException {
     assertThat(refusals(row("125" + mark, "EUR", "A1")))
         .singleElement()

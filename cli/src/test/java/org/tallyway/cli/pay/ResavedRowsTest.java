@@ -1,6 +1,7 @@
 package org.tallyway.cli.pay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -164,6 +165,28 @@ class ResavedRowsTest {
     assertThat(rows).hasSize(5000).startsWith("sent id-0");
     assertThat(rows.stream().dropWhile(row -> row.startsWith("sent")))
         .isNotEmpty()
+        .allMatch(row -> row.contains("\"retry\"") && row.contains("no leader"));
+  }
+
+  @Test
+  void noRowIsSentIfALaterLookUpFailsBeforeTheFirstHasEnded() throws IOException {
+    var failing = new CompletableFuture<Thread>();
+    List<String> rows =
+        read(
+            IntStream.range(0, 5000).mapToObj(i -> "id-" + i).toList(),
+            ids -> {
+              if (ids.contains("#id-2000")) {
+                failing.complete(Thread.currentThread());
+                throw Problem.unavailable("A lane has no leader.");
+              } else if (ids.contains("#id-0")) {
+                assertThatCode(() -> failing.join().join()).doesNotThrowAnyException();
+              }
+              return Set.of();
+            },
+            Duration.ZERO);
+
+    assertThat(rows)
+        .hasSize(5000)
         .allMatch(row -> row.contains("\"retry\"") && row.contains("no leader"));
   }
 

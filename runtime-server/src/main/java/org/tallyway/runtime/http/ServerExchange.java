@@ -315,6 +315,8 @@ final class ServerExchange implements Exchange {
   private Map<String, List<String>> query() {
     if (turn.target().indexOf('?') < 0) {
       return Map.of();
+    } else if (turn.target().indexOf('#') >= 0) {
+      throw Problem.badRequest("Write a '#' in a query as %23.");
     }
     try {
       // The library would replace what is not UTF-8, and end a value at a semicolon.

@@ -95,6 +95,13 @@ class Http1Test {
   }
 
   @Test
+  void nothingAfterAHashSignInAQueryIsDropped() throws IOException {
+    assertThat(ask("GET /word?is=wk#2 HTTP/1.0\r\n\r\n"))
+        .startsWith("HTTP/1.0 400")
+        .contains("%23");
+  }
+
+  @Test
   void aCallerThatExpectsLeaveToSendItsBodyGetsIt() throws IOException {
     send(POST + "Expect: 100-continue\r\nContent-Length: 3\r\n\r\n");
     assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");

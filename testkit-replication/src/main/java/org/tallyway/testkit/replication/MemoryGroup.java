@@ -17,6 +17,7 @@ import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
 import org.tallyway.replication.StateMachine;
+import org.tallyway.runtime.Halt;
 
 /**
  * A group whose log is a list and whose leader is chosen by the test. All seats share one loop. A
@@ -39,6 +40,7 @@ public final class MemoryGroup {
   private boolean refusing;
   private volatile boolean mayBeReplaced;
   private boolean flawsAllowed;
+  private boolean refusalsAllowed;
   private long lives;
 
   public MemoryGroup(Executor loop) {
@@ -124,6 +126,11 @@ public final class MemoryGroup {
   /** From now on a seat may report a flaw, which otherwise fails the test. */
   public void allowFlaws() {
     flawsAllowed = true;
+  }
+
+  /** From now on a command may be refused as unfit, which otherwise fails the test. */
+  public void allowRefusals() {
+    refusalsAllowed = true;
   }
 
   /** Commits a command unchecked, as the leader of an older release could. */
@@ -228,6 +235,9 @@ public final class MemoryGroup {
       }
       Optional<Outcome.Refused<R>> refusal = Replica.refusalOf(command, machine);
       if (refusal.isPresent()) {
+        // In a task of its own, so that no future swallows it.
+        loop.execute(
+            () -> Halt.check(refusalsAllowed, "a command was refused: " + refusal.get().why()));
         return CompletableFuture.completedFuture(refusal.get());
       }
       var future = new CompletableFuture<Outcome<R>>();

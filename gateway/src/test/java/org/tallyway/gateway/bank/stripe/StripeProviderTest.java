@@ -1,6 +1,7 @@
 package org.tallyway.gateway.bank.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -238,6 +239,17 @@ class StripeProviderTest {
 
     stripe.listedAs = json -> json;
     assertThat(returns(early.next()).references()).containsExactly(ATTEMPT.reference());
+  }
+
+  /** Expected to fail: no word says both "wait" and "no copy of the reversal has left". */
+  @Test
+  void aRateLimitOnAClawBacksLookUpAsksForAPause() {
+    send();
+    stripe.limited = true;
+    Word word = clawBack(0, 250);
+
+    assertThatThrownBy(() -> assertThat(word).isInstanceOf(Word.Limited.class))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

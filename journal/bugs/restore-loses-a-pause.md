@@ -13,9 +13,11 @@ Two simpler designs were dropped by reasoning:
 
 - A tenure after every change would let a stray copy of the lane take the tenure from the real one, merely by hearing of an outcome. So only a waiting answer, or new settings, ask for one.
 - A lane that is lost after the board has a tenure, and before a watch has it, can never catch up. With frequent tenures that would be the usual case.
-  So the lane offers the piece first, and bids once a watch has it, or after 1 s.
+  So the lane offers the piece first, and bids once a watch has it.
 
-**Cost.** In a pause, an answer that follows a change waits for a watch's next look and a block or two. If a paused lane cannot reach the board, those answers are 503 or `unknown`, though a revocation takes effect.
+The first fix bid after 1 s in any case. Independent testing showed that one read of the totals, with the watches stopped, then spoilt every backup. Now only bars and settings go ahead without a copy.
+
+**Cost.** In a pause, an answer that follows a change waits for a watch's next look and a block or two. If a paused lane cannot reach the board, or any watch that keeps its journal, those answers are 503 or `unknown`, though a revocation takes effect.
 A copy of a paused lane that is asked for new events can take the tenure. The lane's marker has one more number.
 
 **What remains.** A lane that has only run out of windows, because the board is silent, answers without waiting. Its windows are still open, and a lane that is lost with open windows was never promised to catch up.

@@ -55,6 +55,30 @@ class RestoredLaneTest {
   }
 
   @Test
+  void aReadOrAPauseWhileNoWatchRunsSpoilsNoBackup() {
+    List<RigNode> old = backUpAndPause(true);
+    rig.run(2);
+    rig.watch.running = false;
+    ok("POST", "/v1/pause", "");
+    assertThat(rig.clock.await(rig.node(1).core.payouts().pages().page(0, 0, true))).isEmpty();
+
+    backups.restore(old);
+
+    assertThat(status("GET", "/v1/payouts?id=unknown", OPERATOR, "")).isEqualTo(404);
+  }
+
+  @Test
+  void aPausedLaneAnswersAgainOnceAWatchIsBack() {
+    rig.pause();
+    rig.watch.running = false;
+    ok("POST", "/v1/pause", "");
+    rig.run(20);
+    rig.watch.running = true;
+
+    ok("GET", FEED, "");
+  }
+
+  @Test
   void aRevocationInAPauseNeedsNoWatchAndIsNotUndone() {
     String leaked = create("leaked");
     List<RigNode> old = backUpAndPause(true);

@@ -117,7 +117,7 @@ public final class Acts {
             lasts -> {
               if (!lasts) {
                 throw Problem.unavailable(
-                    "The log is at rest and cannot reach the board, so the order was not carried out.");
+                    "The log is at rest and cannot reach the board or any watch, so the order was not carried out.");
               }
             });
   }

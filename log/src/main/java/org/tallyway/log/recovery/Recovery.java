@@ -11,6 +11,7 @@ import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.archive.JournalPiece;
+import org.tallyway.protocol.window.Tenure;
 
 /** Runs all of a replica's recovery, and offers its journal to the watches. */
 public final class Recovery {
@@ -65,6 +66,11 @@ public final class Recovery {
    */
   public boolean isBehind(LaneMachine machine) {
     return catchUp.isDue(machine);
+  }
+
+  /** Whether the board has that tenure already, or the lane has no watch to catch up from. */
+  public boolean needsNoCopy(Tenure tenure) {
+    return board.tenure().equals(Optional.of(tenure)) || helpers.watches().get().isEmpty();
   }
 
   /** What a person should know of a lane that is behind the board. On the loop. */

@@ -130,6 +130,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private long barrings;
   private long tenureOwed;
   private volatile long tenureAfterChanges;
+  private long tenureAfterTerms;
   private @Nullable Parsed lastParsed;
 
   LaneMachine(LaneStore store, int recentIds, int foundingLanes, AmountCipher cipher) {
@@ -196,6 +197,11 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
    */
   public long tenureAfterChanges() {
     return tenureAfterChanges;
+  }
+
+  /** The same for the terms alone, since this machine was opened. Read it on the loop. */
+  public long tenureAfterTerms() {
+    return tenureAfterTerms;
   }
 
   /** How many commands have barred ids. Read it on the loop. */
@@ -287,6 +293,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       case Command.Agree(Terms news) -> {
         if (!terms.covers(news)) {
           noteChange();
+          tenureAfterTerms = tenureAfterChanges;
         }
         terms = terms.with(news);
         clearing.follow(terms);

@@ -67,16 +67,24 @@ final class RestoreGuard {
   }
 
   /**
-   * No backup can catch up with a tenure that the board has and every watch lacks. So a watch gets
-   * a moment to copy it first.
+   * No backup can catch up with a tenure that the board has and every watch lacks. So the bid waits
+   * for a copy, though only for a moment if a restore must not undo a bar, a freeze or a
+   * revocation.
    */
-  boolean mayBid(Tenure tenure) {
-    if (!tenure.equals(offered)) {
+  boolean mayBid(LaneMachine machine, Tenure tenure) {
+    boolean isNew = !tenure.equals(offered);
+    if (isNew) {
       offered = tenure;
       offeredAtNanos = loop.nanoTime();
+    }
+    if (isNew || !copied.getNow(true)) {
       copied = recovery.whenBarsAreCopied();
     }
-    return copied.getNow(false) || loop.nanoTime() - offeredAtNanos >= COPY_PATIENCE_NANOS;
+    boolean pressing =
+        tenure.number() <= Math.max(machine.tenureOwed(), machine.tenureAfterTerms());
+    return copied.getNow(false)
+        || recovery.needsNoCopy(tenure)
+        || (pressing && loop.nanoTime() - offeredAtNanos >= COPY_PATIENCE_NANOS);
   }
 
   /** See {@link Lane#whenLasting}. */

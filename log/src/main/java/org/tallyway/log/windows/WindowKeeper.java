@@ -369,7 +369,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
           machine,
           status,
           peers.ruleOutCopy(tenureCheck.heldTenure()),
-          restores::mayBid,
+          tenure -> restores.mayBid(machine, tenure),
           this::review);
     }
   }

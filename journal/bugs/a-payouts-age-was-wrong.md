@@ -23,4 +23,4 @@ A payout can overstay by the time that its bank takes to give a transfer back. A
 
 **Tests.** These fail without the fixes: the four new tests of `LongQueueTest` on progress and on a late doubt; `BatchesTest.rowsThatWereLoggedOverSomeTimeAllAgeFromTheApproval` and `theTimeForWhichAnApprovedBatchStoodIsPartOfItsAge`;
 and `NeedsPersonTest.oneBanksFreezeKeepsOnlyItsOwnRowsOfABatchYoung` and `aYoungPayThatWasStoppedGoesOnceItsRivalForAHoldIsCancelled`.
-`BatchesTest.aBatchDoesNotAgeWhileItMoves` had required payment after two standstills of 40 s, under a limit of 60 s. Its second pause is now 22 s, which counts as moving.
+`BatchesTest.aBatchAgesOnlyWhileItStandsStill` had required payment after two standstills of 40 s, under a limit of 60 s. It now requires a stop there, and payment if the second pause is 22 s, which counts as moving.

@@ -4,9 +4,11 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| The gateway beside the log lost its way to a bank. 19 of 20 cash-outs were unpaid after 40 s, though one 60 ms away would pay. | `bank_down` ends a try, so the near gateway seemed to keep up. | `Detours` remembers who called a bank down, and the next try goes to another. It starts afresh once all have said so, or after 10 s. |
+| The gateway beside the log lost its way to a bank. 19 of 20 cash-outs were unpaid after 40 s, though one 60 ms away would pay. | `bank_down` ends a try, so the near gateway seemed to keep up. | `Detours` remembers who called a bank down, and the next try goes to another. It starts afresh once all have said so, or after 10 s for each that has. |
 | One gateway of three was dead, and the others refused 64 payouts as `wrong_bank`. The wages behind them waited for over 60 s. | Each was routed to the dead gateway alone, and held one of the backlog's 32 places for 25 s. | The backlog's try ends at once if no gateway that is left is up. |
 | Fenced doubts were listed as refused, though a running gateway served their bank. | A try that ended just after one gateway's `wrong_bank` took that as its result. | Until every gateway has refused it, such a try ends as not sent. The Java library's `pay` does the same. |
+
+Later testing of the bank connectors found that the last of 18 gateways was never tried, since only the first few are at work. The first fix covers that, since a detour leaves out those that have failed.
 
 The report proposed listing a payout after a minute without a willing gateway. But the dead one may be the only one that serves the bank, and its restart would then leave a whole file to a person.
 So these payouts wait, up to their age limit.

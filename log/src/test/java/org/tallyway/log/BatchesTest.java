@@ -1,5 +1,7 @@
 package org.tallyway.log;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -306,7 +308,9 @@ class BatchesTest {
     assertThat(report.count(PaymentOutcome.CANCELLED)).isEqualTo(40);
     assertThat(statusOf(approve("ana", sums(40)))).isEqualTo(409);
     assertThat(engine.lookUp(file.getFirst().id()).hasWholeReceipt()).isFalse();
-    assertThat(rig.decide(file.getFirst())).isInstanceOf(DecisionResult.Refused.class);
+    DecisionResult repeat = rig.decide(file.getFirst());
+assertThat(repeat).matches(RigEngine::isWithheld);
+assertThat(((DecisionResult.Pending) repeat).cancelled()).isTrue();
     assertThat(rig.gateway.presented).isZero();
   }
 
@@ -402,8 +406,7 @@ class BatchesTest {
     assertThat(show().outcomes()).containsEntry(PaymentOutcome.CANCELLED, 1L);
   }
 
-  @Test
-  void aBatchDoesNotAgeWhileItMoves() {
+  @ParameterizedTest @CsvSource({"22, 5000", "40, 4096"}) void aBatchAgesOnlyWhileItStandsStill(int secondPause, int paid) {
     var one = new Rig(1, 1);
     var its = new RigEngine(one, one.node(0));
     RigEngine.decisions(Rig.BANK, 5000).stream()
@@ -428,13 +431,13 @@ class BatchesTest {
           return command;
         };
     one.order(one.node(0), Control.Order.RESUME);
-    one.run(22);
+    one.run(secondPause);
     assertThat(one.gateway.paidSlots).hasSize(4096);
 
     one.order(one.node(0), Control.Order.RESUME);
     one.run(10);
 
-    assertThat(one.gateway.paidSlots).hasSize(5000);
+    assertThat(one.gateway.paidSlots).hasSize(paid);
   }
 
   @Test

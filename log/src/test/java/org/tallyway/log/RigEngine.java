@@ -45,7 +45,7 @@ record RigEngine(Rig rig, RigNode node) {
   }
 
   static boolean isWithheld(DecisionResult result) {
-    return result instanceof DecisionResult.Pending(var logged, _)
+    return result instanceof DecisionResult.Pending(var logged, _, _)
         && logged.receipt().equals(Receipt.withoutPrivatePart(logged.receipt()));
   }
 

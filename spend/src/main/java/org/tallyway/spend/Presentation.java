@@ -40,9 +40,9 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
   /**
    * To spend the receipt without paying it.
    *
-   * @param parks whether a slot that cannot be spent yet is parked. Up to release 0.3.0, none was.
+   * @param lasts whether it is remembered if the slot cannot be spent yet. Up to release 0.3.0, none was.
    */
-  public record Cancel(boolean parks) implements Intent {
+  public record Cancel(boolean lasts) implements Intent {
     public Cancel() {
       this(true);
     }
@@ -75,7 +75,7 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
     switch (intent) {
       case Claim claim ->
           out.u8(CLAIM).text(claim.bank).i64(claim.attempt).text(claim.sender).bool(claim.forLog);
-      case Cancel(boolean parks) -> out.u8(parks ? CANCEL : BARE_CANCEL);
+      case Cancel(boolean lasts) -> out.u8(lasts ? CANCEL : BARE_CANCEL);
       case Ask _ -> out.u8(ASK);
       case RecordOnly(String bank, boolean forLog) -> out.u8(RECORD_ONLY).text(bank).bool(forLog);
     }

@@ -27,7 +27,8 @@ final class Detours {
   private static final int MOST_RECEIPTS = 100_000;
   private static final int MOST_ROUTES = 1024;
 
-  private static final long DOWN_FOR_NANOS = Duration.ofSeconds(10).toNanos();
+  /** For each gateway of an outage, so that a long search is not soon made again. */
+private static final long DOWN_FOR_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** The gateways that have called a bank down, and when the last did. */
   private record Outage(BitSet gateways, long heardAt) {}
@@ -86,7 +87,7 @@ final class Detours {
   private void forgetOldOutages() {
     if (!outages.isEmpty()) {
       long now = servers.getFirst().nanoTime();
-      outages.values().removeIf(outage -> now - outage.heardAt > DOWN_FOR_NANOS);
+      outages.values().removeIf(outage -> now - outage.heardAt > DOWN_FOR_NANOS * outage.gateways.cardinality());
     }
   }
 

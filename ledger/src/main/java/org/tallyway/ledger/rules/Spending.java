@@ -76,7 +76,7 @@ public final class Spending {
   private void present(Bundle bundle, List<SlotState> states) {
     StoredSlot slot = at(bundle.presentations().getFirst().slot());
     int lowestNew = Run.SLOTS;
-    for (Presentation presented : bundle.presentations()) {
+    for (Presentation asked : bundle.presentations()) { Presentation presented = unlessCancelled(asked);
       boolean untied = slot.moveTo(presented.slot()).leaf() == null;
       SlotState state;
       if (isParked(slot, presented)) {
@@ -99,15 +99,23 @@ public final class Spending {
     }
   }
 
+  /** Whoever holds the receipt may still have it paid, but the log may not. */
+  private Presentation unlessCancelled(Presentation asked) {
+    return isForLog(asked) && store.cancelling().has(asked.slot())
+        ? new Presentation(asked.slot(), asked.leaf(), asked.seal(), new Presentation.Cancel())
+        : asked;
+  }
+
+  private static boolean isForLog(Presentation presented) {
+    return switch (presented.intent()) {
+      case Presentation.Claim claim -> claim.forLog();
+      case Presentation.RecordOnly only -> only.forLog();
+      case Presentation.Ask _, Presentation.Cancel _ -> false;
+    };
+  }
+
   private boolean isParked(StoredSlot slot, Presentation presented) {
-    boolean forLog =
-        switch (presented.intent()) {
-          case Presentation.Claim claim -> claim.forLog();
-          case Presentation.RecordOnly only -> only.forLog();
-          case Presentation.Ask _, Presentation.Cancel _ -> false;
-        };
-    return forLog
-        && store.parked().has(slot.id())
+    return isForLog(presented) && store.parked().has(slot.id())
         && LedgerRule.ask(slot, presented.leaf(), presented.seal()) == Verdict.FREE;
   }
 
@@ -136,14 +144,14 @@ public final class Spending {
       }
       case Presentation.Ask _ -> LedgerRule.ask(slot, presented.leaf(), presented.seal());
       case Presentation.RecordOnly _ -> LedgerRule.record(slot, presented.leaf(), presented.seal());
-      case Presentation.Cancel(boolean parks) -> {
+      case Presentation.Cancel(boolean lasts) -> {
         ClaimState before = slot.state();
         Verdict verdict = LedgerRule.cancel(slot, presented.leaf(), presented.seal());
         if (slot.state() == ClaimState.CANCELLED && before != ClaimState.CANCELLED) {
           refusals.ended(slot.id());
         }
-        if (parks && UNDECIDED.contains(verdict)) {
-          store.parked().set(slot.id(), true);
+        if (lasts && UNDECIDED.contains(verdict)) {
+          store.cancelling().set(slot.id(), true);
         }
         yield verdict;
       }
@@ -273,8 +281,7 @@ public final class Spending {
 
   /** Lets any gateway send a held attempt, and says whether that is now so. */
   public boolean share(Sharing wish) {
-    HeldAttempt asked = wish.held();
-    return !(wish.forLog() && store.parked().has(asked.slot()))
+    HeldAttempt asked = wish.held(); boolean stopped = store.parked().has(asked.slot()) || store.cancelling().has(asked.slot()); return !(wish.forLog() && stopped)
         && !store.freezes().stop(store.bankOf(asked.slot()))
         && LedgerRule.share(at(asked.slot()), asked.attempt());
   }

@@ -21,10 +21,12 @@ public final class ParkedSlots {
   private final Map<Run, BitSet> runs = new HashMap<>();
   private final Set<Run> unwritten = new TreeSet<>();
 
-  ParkedSlots(KeyValue store) {
+  private final Keys kind;
+
+ParkedSlots(KeyValue store, Keys kind) { this.kind = kind;
     store.scan(
-        Keys.PARKED.first(),
-        Keys.PARKED.end(),
+        kind.first(),
+        kind.end(),
         (key, bits) -> {
           runs.put(
               Keys.runOf(key),
@@ -50,10 +52,10 @@ public final class ParkedSlots {
     for (Run run : unwritten) {
       BitSet parked = runs.get(run);
       if (parked == null) {
-        batch.delete(Keys.PARKED.of(run));
+        batch.delete(kind.of(run));
       } else {
         batch.put(
-            Keys.PARKED.of(run),
+            kind.of(run),
             new Encoder().u8(Wire.VERSION).bytes(parked.toByteArray()).toArray());
       }
     }

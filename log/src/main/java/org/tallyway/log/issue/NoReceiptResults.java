@@ -88,16 +88,14 @@ final class NoReceiptResults {
 
   /** For a repeat that asks for a receipt. */
   static DecisionResult withheld(DecisionResult.Issued whole, Tracked had) {
-    return had.isFinished()
-        ? invalid(whole.id(), "id was cancelled before it was cleared, so it has no receipt to pay")
-        : new DecisionResult.Pending(
+    return  new DecisionResult.Pending(
             new DecisionResult.Issued(
                 whole.id(),
                 whole.lane(),
                 whole.slot(),
                 whole.window(),
                 Receipt.withoutPrivatePart(whole.receipt())),
-            had.isOverLimit());
+            had.isOverLimit(), had.isFinished());
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.tallyway.log.payout;
 
+import org.tallyway.protocol.decision.PaymentOutcome;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -21,9 +22,11 @@ final class CancelRequest implements Progress<PaymentResult> {
   private final CompletableFuture<List<Outcome<PaymentResult>>> all = new CompletableFuture<>();
   private final List<Outcome<PaymentResult>> outcomes;
   private final BitSet ended = new BitSet();
-  private boolean sentAgain;
+  private final boolean insists;
+private boolean sentAgain;
 
-  CancelRequest(int receipts) {
+  /** Unless it {@code insists}, a gateway's "in doubt" is the end. */
+CancelRequest(int receipts, boolean insists) { this.insists = insists;
     outcomes = new ArrayList<>(Collections.nCopies(receipts, new Outcome.Unknown<>("no answer")));
   }
 
@@ -37,7 +40,9 @@ final class CancelRequest implements Progress<PaymentResult> {
     outcomes.set(index, outcome);
   }
 
-  @Override
+  @Override public boolean keepsTrying(int index, String reason) { return insists || !reason.equals(PaymentOutcome.IN_DOUBT.code()); }
+
+@Override
   public void delayed(int index, String reason, boolean mayHaveHappened) {
     sentAgain = true;
   }

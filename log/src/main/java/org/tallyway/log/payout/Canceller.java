@@ -33,7 +33,7 @@ record Canceller(PayoutWorld world, Lane lane, Courier courier) {
     }
   }
 
-  /** For those that proved unsent only after their cancellation. What fails comes round again. */
+  /** For those whose cancellation has not ended. What fails comes round again. */
   void cancel(List<Tracked> payouts) {
     if (!payouts.isEmpty()) {
       var _ = cancelFound(_ -> new StoredBook.Found(payouts, OptionalLong.empty()));
@@ -55,8 +55,7 @@ record Canceller(PayoutWorld world, Lane lane, Courier courier) {
             read ->
                 read.isEmpty()
                     ? completedFuture(OptionalLong.empty())
-                    : courier
-                        .cancel(world.loop(), read.get().getKey())
+                    : courier.cancelOnce(world.loop(), read.get().getKey())
                         .thenApply(_ -> read.get().getValue()),
             world.loop());
   }

@@ -1,5 +1,6 @@
 package org.tallyway.log.payout;
 
+import java.util.HashSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import org.tallyway.spend.PayerRule.Step;
  */
 final class Checking implements Errand {
   private static final int AT_ONCE = 2048;
+private static final long REMINDING_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Where and when this leader began. */
   record Takeover(long nextSlot, long utcMs) {
@@ -46,7 +48,11 @@ final class Checking implements Errand {
   private final AwaitedFacts awaited;
   private final Group group;
   private final Takeover takeover;
-  private long nextSlot;
+  /** The doubts whose cancellations were repeated since {@link #remindedSince}. */
+private final Set<Long> reminded = new HashSet<>();
+
+private long remindedSince;
+private long nextSlot;
 
   Checking(
       PayoutWorld world,
@@ -64,7 +70,7 @@ final class Checking implements Errand {
     this.group = group;
     parking = new Parking(world.gateways(), world.loop(), lane.number());
     canceller = new Canceller(world, lane, sifting.courier());
-    this.takeover = takeover;
+    this.takeover = takeover; remindedSince = world.loop().nanoTime();
   }
 
   @Override
@@ -113,7 +119,7 @@ final class Checking implements Errand {
     return heard
         .thenApply(
             words -> {
-              cancelUnsent(had, words);
+              cancelAgain(had, words);
               List<Note> news = new ArrayList<>();
 
               for (int i = 0; i < had.size(); i++) {
@@ -134,15 +140,24 @@ final class Checking implements Errand {
         .min(Comparator.naturalOrder());
   }
 
-  /** What is withheld has its batch's rounds. */
-  private void cancelUnsent(List<Tracked> had, List<PaymentReport> words) {
-    canceller.cancel(
-        IntStream.range(0, had.size())
-            .filter(i -> words.get(i).outcome() == PaymentOutcome.NOT_SENT)
-            .mapToObj(had::get)
-            .filter(payout -> payout.cancelling() && !payout.withheld())
-            .toList());
+  /**
+ * What is withheld has its batch's rounds. A doubt's cancellation is repeated too: after a rollback, the ledger lists for a ruling only what is presented.
+ */
+private void cancelAgain(List<Tracked> had, List<PaymentReport> words) {
+  if (world.loop().nanoTime() - remindedSince >= REMINDING_NANOS) {
+    remindedSince = world.loop().nanoTime();
+    reminded.clear();
   }
+  List<Tracked> due = new ArrayList<>();
+  for (int i = 0; i < had.size(); i++) {
+    Tracked payout = had.get(i);
+    PaymentOutcome heard = words.get(i).outcome();
+    if (payout.cancelling() && !payout.withheld() && (heard == PaymentOutcome.NOT_SENT || (heard == PaymentOutcome.IN_DOUBT && reminded.add(payout.slot())))) {
+      due.add(payout);
+    }
+  }
+  canceller.cancel(due);
+}
 
   private CompletableFuture<Boolean> enter(List<Tracked> had, List<Note> news) {
     Set<Long> young =

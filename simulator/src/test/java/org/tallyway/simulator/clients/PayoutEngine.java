@@ -1,5 +1,6 @@
 package org.tallyway.simulator.clients;
 
+import java.util.HashSet;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
 import java.util.HashMap;
@@ -55,14 +56,16 @@ public final class PayoutEngine {
   private final Sender sender;
   private final List<Node> logs;
   private final Map<String, PaymentOutcome> fed = new HashMap<>();
-  private String cursor = "";
+  private final Set<String> cancelled = new HashSet<>();
+private final Deployment deployment;
+private String cursor = "";
   private int decisions;
   private int cashOuts;
 
   public PayoutEngine(Cluster cluster, Dice dice, Journal journal, Referee referee) {
     this.dice = dice;
     this.journal = journal;
-    this.referee = referee;
+    this.referee = referee; deployment = cluster.deployment();
     loop = cluster.newLoop();
     http = cluster.http(Engine.HOSTS.getFirst(), loop);
     logs = cluster.deployment().trust().nodes(Role.LOG);
@@ -129,7 +132,7 @@ public final class PayoutEngine {
                 referee.receipts.issued(decision, receipt);
                 judge(receipt, logged.outcome());
                 if (dice.oneIn(6)) {
-                  byte[] ids = Json.list("ids", List.of(decision.id()), JsonGenerator::writeString);
+                  cancelled.add(decision.id()); byte[] ids = Json.list("ids", List.of(decision.id()), JsonGenerator::writeString);
                   http.send(
                       Request.post(dice.oneOf(logs).url(), "/v1/cancellations", ids, TIMEOUT),
                       _ -> {});
@@ -167,7 +170,10 @@ public final class PayoutEngine {
         Promise.PAYOUTS_FINISH,
         () -> payout.id() + " is looked up with another receipt");
     judge(receipt, payout.outcome());
-    if (payout.needsPerson() && receipt.open().bank().equals(Deployment.UNFENCED_BANK)) {
+    String bank = receipt.open().bank();
+ // Only sending it again could end a doubt at a bank with keys.
+ boolean cancelledInDoubt = cancelled.contains(payout.id()) && deployment.hasKeys(bank) && payout.outcome() == PaymentOutcome.IN_DOUBT;
+ if (payout.needsPerson() && (bank.equals(Deployment.UNFENCED_BANK) || cancelledInDoubt)) {
       journal.note("payout left to a person", payout.id());
       return true;
     }

@@ -1880,7 +1880,7 @@ components:
         window: {$ref: "#/components/schemas/Count"}
         receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/PublicPart"}], description: "Only the public part while it is `pending`."}
         needs_person: {type: boolean}
-        reason: {enum: [invalid, id_conflict, batch_closed, over_limit, in_batch, over_ref, already_replaced, not_replaceable, no_window, suspended, overloaded, no_leader, disk_low, awaiting_ref, leader_changed, key_missing]}
+        reason: {enum: [invalid, id_conflict, batch_closed, over_limit, in_batch, cancelled, over_ref, already_replaced, not_replaceable, no_window, suspended, overloaded, no_leader, disk_low, awaiting_ref, leader_changed, key_missing]}
         detail: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
         second_receipt: {$ref: "#/components/schemas/Receipt", description: "From the crooked log only."}

@@ -112,7 +112,8 @@ class LedgerMachineTest {
 
     assertThat(apply(Command.Type.SHARE, resend).map(LedgerWire.YES_OR_NO::decode)).contains(false);
     settle(5, 2, Ending.RELEASED);
-    assertThat(present(new Presentation.Claim("bank-0", 4, "", true))).isEqualTo(new SlotState.Settled(Fate.CANCELLED));
+    assertThat(present(new Presentation.Claim("bank-0", 4, "", true)))
+        .isEqualTo(new SlotState.Settled(Fate.CANCELLED));
   }
 
   @Test

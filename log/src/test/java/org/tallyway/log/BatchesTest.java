@@ -1,7 +1,5 @@
 package org.tallyway.log;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.brakes.BatchReport.State;
 import org.tallyway.client.brakes.BatchSums;
@@ -309,8 +309,8 @@ class BatchesTest {
     assertThat(statusOf(approve("ana", sums(40)))).isEqualTo(409);
     assertThat(engine.lookUp(file.getFirst().id()).hasWholeReceipt()).isFalse();
     DecisionResult repeat = rig.decide(file.getFirst());
-assertThat(repeat).matches(RigEngine::isWithheld);
-assertThat(((DecisionResult.Pending) repeat).cancelled()).isTrue();
+    assertThat(repeat).matches(RigEngine::isWithheld);
+    assertThat(((DecisionResult.Pending) repeat).cancelled()).isTrue();
     assertThat(rig.gateway.presented).isZero();
   }
 
@@ -406,7 +406,9 @@ assertThat(((DecisionResult.Pending) repeat).cancelled()).isTrue();
     assertThat(show().outcomes()).containsEntry(PaymentOutcome.CANCELLED, 1L);
   }
 
-  @ParameterizedTest @CsvSource({"22, 5000", "40, 4096"}) void aBatchAgesOnlyWhileItStandsStill(int secondPause, int paid) {
+  @ParameterizedTest
+  @CsvSource({"22, 5000", "40, 4096"})
+  void aBatchAgesOnlyWhileItStandsStill(int secondPause, int paid) {
     var one = new Rig(1, 1);
     var its = new RigEngine(one, one.node(0));
     RigEngine.decisions(Rig.BANK, 5000).stream()

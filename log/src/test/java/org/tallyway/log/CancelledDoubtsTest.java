@@ -86,11 +86,11 @@ class CancelledDoubtsTest {
   }
 
   private long fallIntoDoubt() {
-    rig.gateway.takesNoCancellations = true;
     return goOut(PaymentOutcome.IN_DOUBT);
   }
 
   private long goOut(PaymentOutcome outcome) {
+    rig.gateway.takesNoCancellations = true;
     rig.gateway.bankDown = true;
     engine.send(new Origin("engine", BATCH), List.of(wage));
     engine.approve(BATCH, 1);

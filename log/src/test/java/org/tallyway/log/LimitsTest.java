@@ -103,7 +103,9 @@ class LimitsTest {
     rig.run(40);
 
     assertThat(rig.decide(hundreds.get(0))).isInstanceOf(DecisionResult.Issued.class);
-    assertThat(rig.decide(hundreds.get(1))).isInstanceOf(DecisionResult.Refused.class);
+    assertThat(rig.decide(hundreds.get(1)))
+        .matches(RigEngine::isWithheld)
+        .matches(repeat -> ((DecisionResult.Pending) repeat).cancelled());
     assertThat(engine.needingPerson()).isEmpty();
     assertThat(rig.gateway.presented).isZero();
   }

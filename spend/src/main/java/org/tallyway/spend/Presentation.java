@@ -40,7 +40,8 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
   /**
    * To spend the receipt without paying it.
    *
-   * @param lasts whether it is remembered if the slot cannot be spent yet. Up to release 0.3.0, none was.
+   * @param lasts whether it is remembered if the slot cannot be spent yet. Up to release 0.3.0,
+   *     none was.
    */
   public record Cancel(boolean lasts) implements Intent {
     public Cancel() {

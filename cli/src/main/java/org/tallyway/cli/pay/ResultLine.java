@@ -29,7 +29,7 @@ record ResultLine(String json, Ending ending) {
         switch (result) {
           case DecisionResult.Issued _ -> Ending.ISSUED;
           case DecisionResult.Pending pending when pending.cancelled() -> Ending.REFUSED;
-case DecisionResult.Pending pending ->
+          case DecisionResult.Pending pending ->
               pending.overLimit() ? Ending.NEEDS_PERSON : Ending.PENDING;
           case DecisionResult.Refused _ -> Ending.REFUSED;
           case DecisionResult.Retry _, DecisionResult.Unknown _ -> Ending.UNSETTLED;

@@ -28,7 +28,7 @@ final class Detours {
   private static final int MOST_ROUTES = 1024;
 
   /** For each gateway of an outage, so that a long search is not soon made again. */
-private static final long DOWN_FOR_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long DOWN_FOR_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** The gateways that have called a bank down, and when the last did. */
   private record Outage(BitSet gateways, long heardAt) {}
@@ -87,7 +87,10 @@ private static final long DOWN_FOR_NANOS = Duration.ofSeconds(10).toNanos();
   private void forgetOldOutages() {
     if (!outages.isEmpty()) {
       long now = servers.getFirst().nanoTime();
-      outages.values().removeIf(outage -> now - outage.heardAt > DOWN_FOR_NANOS * outage.gateways.cardinality());
+      outages
+          .values()
+          .removeIf(
+              outage -> now - outage.heardAt > DOWN_FOR_NANOS * outage.gateways.cardinality());
     }
   }
 

@@ -22,12 +22,14 @@ public sealed interface DecisionResult {
    * gives the whole receipt.
    *
    * @param logged has only the receipt's public part
-   * @param overLimit whether it waits for a person to resume it. 
- * @param cancelled whether it was cancelled first, and so is never cleared. If it is neither, it waits for its batch.
+   * @param overLimit whether it waits for a person to resume it.
+   * @param cancelled whether it was cancelled first, and so is never cleared. If it is neither, it
+   *     waits for its batch.
    */
   record Pending(Issued logged, boolean overLimit, boolean cancelled) implements DecisionResult {
-public Pending(Issued logged, boolean overLimit) { this(logged, overLimit, false); }
-
+    public Pending(Issued logged, boolean overLimit) {
+      this(logged, overLimit, false);
+    }
 
     @Override
     public String id() {

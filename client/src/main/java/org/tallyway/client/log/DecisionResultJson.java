@@ -47,7 +47,8 @@ public final class DecisionResultJson {
       case DecisionResult.Pending(Issued logged, boolean overLimit, boolean cancelled) -> {
         out.writeStringField("status", PENDING);
         out.writeBooleanField("needs_person", overLimit);
-        out.writeStringField("reason", cancelled ? "cancelled" : overLimit ? "over_limit" : "in_batch");
+        out.writeStringField(
+            "reason", cancelled ? "cancelled" : overLimit ? "over_limit" : "in_batch");
         writeReceipt(out, logged);
       }
       case Refused refused -> Results.refused(out, Codes.of(refused.reason()), refused.detail());
@@ -61,7 +62,11 @@ public final class DecisionResultJson {
   public static DecisionResult read(JsonValue json) {
     return switch (json.text("status")) {
       case ISSUED -> readReceipt(json);
-      case PENDING -> new DecisionResult.Pending(readReceipt(json), json.bool("needs_person"), json.text("reason").equals("cancelled"));
+      case PENDING ->
+          new DecisionResult.Pending(
+              readReceipt(json),
+              json.bool("needs_person"),
+              json.text("reason").equals("cancelled"));
       case Results.REFUSED ->
           new Refused(
               json.textOrNull("id"),

@@ -76,7 +76,8 @@ public final class Spending {
   private void present(Bundle bundle, List<SlotState> states) {
     StoredSlot slot = at(bundle.presentations().getFirst().slot());
     int lowestNew = Run.SLOTS;
-    for (Presentation asked : bundle.presentations()) { Presentation presented = unlessCancelled(asked);
+    for (Presentation asked : bundle.presentations()) {
+      Presentation presented = unlessCancelled(asked);
       boolean untied = slot.moveTo(presented.slot()).leaf() == null;
       SlotState state;
       if (isParked(slot, presented)) {
@@ -115,7 +116,8 @@ public final class Spending {
   }
 
   private boolean isParked(StoredSlot slot, Presentation presented) {
-    return isForLog(presented) && store.parked().has(slot.id())
+    return isForLog(presented)
+        && store.parked().has(slot.id())
         && LedgerRule.ask(slot, presented.leaf(), presented.seal()) == Verdict.FREE;
   }
 
@@ -281,7 +283,9 @@ public final class Spending {
 
   /** Lets any gateway send a held attempt, and says whether that is now so. */
   public boolean share(Sharing wish) {
-    HeldAttempt asked = wish.held(); boolean stopped = store.parked().has(asked.slot()) || store.cancelling().has(asked.slot()); return !(wish.forLog() && stopped)
+    HeldAttempt asked = wish.held();
+    boolean stopped = store.parked().has(asked.slot()) || store.cancelling().has(asked.slot());
+    return !(wish.forLog() && stopped)
         && !store.freezes().stop(store.bankOf(asked.slot()))
         && LedgerRule.share(at(asked.slot()), asked.attempt());
   }

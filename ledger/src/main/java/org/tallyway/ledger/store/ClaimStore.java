@@ -55,7 +55,8 @@ public final class ClaimStore {
   private final BankRegister banks;
   private final Departures departures;
   private final ClaimSources sources;
-  private final ParkedSlots parked; private final ParkedSlots cancelling;
+  private final ParkedSlots parked;
+  private final ParkedSlots cancelling;
   private final StoredFreezes freezes;
   private final ActList acts;
   private final LatePayers latePayers;
@@ -99,7 +100,8 @@ public final class ClaimStore {
     banks = new BankRegister(store);
     departures = new Departures(store);
     sources = new ClaimSources(store);
-    parked = new ParkedSlots(store, Keys.PARKED); cancelling = new ParkedSlots(store, Keys.CANCELLING);
+    parked = new ParkedSlots(store, Keys.PARKED);
+    cancelling = new ParkedSlots(store, Keys.CANCELLING);
     freezes = new StoredFreezes(store);
     acts = new ActList(store, Keys.ACTS.first()[0]);
     latePayers = new LatePayers(store, history);
@@ -162,8 +164,10 @@ public final class ClaimStore {
     return parked;
   }
 
-/** Those whose cancellations met a doubt. The log's next claim completes the cancellation. */
-public ParkedSlots cancelling() { return cancelling; }
+  /** Those whose cancellations met a doubt. The log's next claim completes the cancellation. */
+  public ParkedSlots cancelling() {
+    return cancelling;
+  }
 
   public StoredFreezes freezes() {
     return freezes;
@@ -358,7 +362,8 @@ public ParkedSlots cancelling() { return cancelling; }
     banks.writeTo(batch);
     departures.writeTo(batch);
     sources.writeTo(batch);
-    parked.writeTo(batch); cancelling.writeTo(batch);
+    parked.writeTo(batch);
+    cancelling.writeTo(batch);
     freezes.writeTo(batch);
     acts.writeTo(batch);
     latePayers.writeTo(batch);

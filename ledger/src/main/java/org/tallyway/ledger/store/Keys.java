@@ -46,8 +46,8 @@ enum Keys {
   CLAIM_SOURCE('j'),
   /** A run's {@link ParkedSlots}. */
   PARKED('q'),
-/** The same for those whose cancellations met a doubt. */
-CANCELLING('C'),
+  /** The same for those whose cancellations met a doubt. */
+  CANCELLING('C'),
   /** See {@link StoredFreezes}. */
   FREEZES('Z'),
   /** The {@code ActList}, which has keys of its own form. */

@@ -23,7 +23,8 @@ public final class ParkedSlots {
 
   private final Keys kind;
 
-ParkedSlots(KeyValue store, Keys kind) { this.kind = kind;
+  ParkedSlots(KeyValue store, Keys kind) {
+    this.kind = kind;
     store.scan(
         kind.first(),
         kind.end(),
@@ -55,8 +56,7 @@ ParkedSlots(KeyValue store, Keys kind) { this.kind = kind;
         batch.delete(kind.of(run));
       } else {
         batch.put(
-            kind.of(run),
-            new Encoder().u8(Wire.VERSION).bytes(parked.toByteArray()).toArray());
+            kind.of(run), new Encoder().u8(Wire.VERSION).bytes(parked.toByteArray()).toArray());
       }
     }
     unwritten.clear();

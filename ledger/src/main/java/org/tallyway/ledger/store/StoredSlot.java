@@ -157,7 +157,8 @@ public final class StoredSlot implements Slot {
     }
     Fate fate = claim.fate();
     if (fate != null) {
-      store.parked().set(id, false); store.cancelling().set(id, false);
+      store.parked().set(id, false);
+      store.cancelling().set(id, false);
       store.facts().ended(page.run(), id.offset(), fate, claim.bank());
     }
     if (shrink) {

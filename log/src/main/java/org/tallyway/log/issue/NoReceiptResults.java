@@ -88,14 +88,15 @@ final class NoReceiptResults {
 
   /** For a repeat that asks for a receipt. */
   static DecisionResult withheld(DecisionResult.Issued whole, Tracked had) {
-    return  new DecisionResult.Pending(
-            new DecisionResult.Issued(
-                whole.id(),
-                whole.lane(),
-                whole.slot(),
-                whole.window(),
-                Receipt.withoutPrivatePart(whole.receipt())),
-            had.isOverLimit(), had.isFinished());
+    return new DecisionResult.Pending(
+        new DecisionResult.Issued(
+            whole.id(),
+            whole.lane(),
+            whole.slot(),
+            whole.window(),
+            Receipt.withoutPrivatePart(whole.receipt())),
+        had.isOverLimit(),
+        had.isFinished());
   }
 
   /**

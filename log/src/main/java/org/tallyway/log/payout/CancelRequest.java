@@ -1,6 +1,5 @@
 package org.tallyway.log.payout;
 
-import org.tallyway.protocol.decision.PaymentOutcome;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.http.Problem;
 
 /**
@@ -23,10 +23,11 @@ final class CancelRequest implements Progress<PaymentResult> {
   private final List<Outcome<PaymentResult>> outcomes;
   private final BitSet ended = new BitSet();
   private final boolean insists;
-private boolean sentAgain;
+  private boolean sentAgain;
 
   /** Unless it {@code insists}, a gateway's "in doubt" is the end. */
-CancelRequest(int receipts, boolean insists) { this.insists = insists;
+  CancelRequest(int receipts, boolean insists) {
+    this.insists = insists;
     outcomes = new ArrayList<>(Collections.nCopies(receipts, new Outcome.Unknown<>("no answer")));
   }
 
@@ -40,9 +41,12 @@ CancelRequest(int receipts, boolean insists) { this.insists = insists;
     outcomes.set(index, outcome);
   }
 
-  @Override public boolean keepsTrying(int index, String reason) { return insists || !reason.equals(PaymentOutcome.IN_DOUBT.code()); }
+  @Override
+  public boolean keepsTrying(int index, String reason) {
+    return insists || !reason.equals(PaymentOutcome.IN_DOUBT.code());
+  }
 
-@Override
+  @Override
   public void delayed(int index, String reason, boolean mayHaveHappened) {
     sentAgain = true;
   }

@@ -55,7 +55,8 @@ record Canceller(PayoutWorld world, Lane lane, Courier courier) {
             read ->
                 read.isEmpty()
                     ? completedFuture(OptionalLong.empty())
-                    : courier.cancelOnce(world.loop(), read.get().getKey())
+                    : courier
+                        .cancelOnce(world.loop(), read.get().getKey())
                         .thenApply(_ -> read.get().getValue()),
             world.loop());
   }

@@ -1,15 +1,14 @@
 package org.tallyway.log.payout;
 
-import java.util.HashSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.tallyway.log.book.Group;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stage;
@@ -26,7 +25,7 @@ import org.tallyway.spend.PayerRule.Step;
  */
 final class Checking implements Errand {
   private static final int AT_ONCE = 2048;
-private static final long REMINDING_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long REMINDING_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Where and when this leader began. */
   record Takeover(long nextSlot, long utcMs) {
@@ -48,11 +47,12 @@ private static final long REMINDING_NANOS = Duration.ofSeconds(5).toNanos();
   private final AwaitedFacts awaited;
   private final Group group;
   private final Takeover takeover;
-  /** The doubts whose cancellations were repeated since {@link #remindedSince}. */
-private final Set<Long> reminded = new HashSet<>();
 
-private long remindedSince;
-private long nextSlot;
+  /** The doubts whose cancellations were repeated since {@link #remindedSince}. */
+  private final Set<Long> reminded = new HashSet<>();
+
+  private long remindedSince;
+  private long nextSlot;
 
   Checking(
       PayoutWorld world,
@@ -70,7 +70,8 @@ private long nextSlot;
     this.group = group;
     parking = new Parking(world.gateways(), world.loop(), lane.number());
     canceller = new Canceller(world, lane, sifting.courier());
-    this.takeover = takeover; remindedSince = world.loop().nanoTime();
+    this.takeover = takeover;
+    remindedSince = world.loop().nanoTime();
   }
 
   @Override
@@ -141,23 +142,27 @@ private long nextSlot;
   }
 
   /**
- * What is withheld has its batch's rounds. A doubt's cancellation is repeated too: after a rollback, the ledger lists for a ruling only what is presented.
- */
-private void cancelAgain(List<Tracked> had, List<PaymentReport> words) {
-  if (world.loop().nanoTime() - remindedSince >= REMINDING_NANOS) {
-    remindedSince = world.loop().nanoTime();
-    reminded.clear();
-  }
-  List<Tracked> due = new ArrayList<>();
-  for (int i = 0; i < had.size(); i++) {
-    Tracked payout = had.get(i);
-    PaymentOutcome heard = words.get(i).outcome();
-    if (payout.cancelling() && !payout.withheld() && (heard == PaymentOutcome.NOT_SENT || (heard == PaymentOutcome.IN_DOUBT && reminded.add(payout.slot())))) {
-      due.add(payout);
+   * What is withheld has its batch's rounds. A doubt's cancellation is repeated too: after a
+   * rollback, the ledger lists for a ruling only what is presented.
+   */
+  private void cancelAgain(List<Tracked> had, List<PaymentReport> words) {
+    if (world.loop().nanoTime() - remindedSince >= REMINDING_NANOS) {
+      remindedSince = world.loop().nanoTime();
+      reminded.clear();
     }
+    List<Tracked> due = new ArrayList<>();
+    for (int i = 0; i < had.size(); i++) {
+      Tracked payout = had.get(i);
+      PaymentOutcome heard = words.get(i).outcome();
+      if (payout.cancelling()
+          && !payout.withheld()
+          && (heard == PaymentOutcome.NOT_SENT
+              || (heard == PaymentOutcome.IN_DOUBT && reminded.add(payout.slot())))) {
+        due.add(payout);
+      }
+    }
+    canceller.cancel(due);
   }
-  canceller.cancel(due);
-}
 
   private CompletableFuture<Boolean> enter(List<Tracked> had, List<Note> news) {
     Set<Long> young =

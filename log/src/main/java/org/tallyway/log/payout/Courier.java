@@ -223,12 +223,17 @@ final class Courier {
    * Spends receipts without paying them. Call it on the loop, if the gateways are known. It never
    * fails.
    */
-  CompletableFuture<List<Outcome<PaymentResult>>> cancel(Loop loop, List<Load> loads) { return cancel(loop, loads, true); }
+  CompletableFuture<List<Outcome<PaymentResult>>> cancel(Loop loop, List<Load> loads) {
+    return cancel(loop, loads, true);
+  }
 
-/** The same, with no wait for a doubt to end. */
-CompletableFuture<List<Outcome<PaymentResult>>> cancelOnce(Loop loop, List<Load> loads) { return cancel(loop, loads, false); }
+  /** The same, with no wait for a doubt to end. */
+  CompletableFuture<List<Outcome<PaymentResult>>> cancelOnce(Loop loop, List<Load> loads) {
+    return cancel(loop, loads, false);
+  }
 
-private CompletableFuture<List<Outcome<PaymentResult>>> cancel(Loop loop, List<Load> loads, boolean insists) {
+  private CompletableFuture<List<Outcome<PaymentResult>>> cancel(
+      Loop loop, List<Load> loads, boolean insists) {
     List<CompletableFuture<List<Outcome<PaymentResult>>>> requests = new ArrayList<>();
     for (int from = 0; from < loads.size(); from += CancelRequest.MAX_RECEIPTS) {
       List<Load> part =

@@ -1,9 +1,9 @@
 package org.tallyway.simulator.clients;
 
-import java.util.HashSet;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,15 +57,16 @@ public final class PayoutEngine {
   private final List<Node> logs;
   private final Map<String, PaymentOutcome> fed = new HashMap<>();
   private final Set<String> cancelled = new HashSet<>();
-private final Deployment deployment;
-private String cursor = "";
+  private final Deployment deployment;
+  private String cursor = "";
   private int decisions;
   private int cashOuts;
 
   public PayoutEngine(Cluster cluster, Dice dice, Journal journal, Referee referee) {
     this.dice = dice;
     this.journal = journal;
-    this.referee = referee; deployment = cluster.deployment();
+    this.referee = referee;
+    deployment = cluster.deployment();
     loop = cluster.newLoop();
     http = cluster.http(Engine.HOSTS.getFirst(), loop);
     logs = cluster.deployment().trust().nodes(Role.LOG);
@@ -132,7 +133,8 @@ private String cursor = "";
                 referee.receipts.issued(decision, receipt);
                 judge(receipt, logged.outcome());
                 if (dice.oneIn(6)) {
-                  cancelled.add(decision.id()); byte[] ids = Json.list("ids", List.of(decision.id()), JsonGenerator::writeString);
+                  cancelled.add(decision.id());
+                  byte[] ids = Json.list("ids", List.of(decision.id()), JsonGenerator::writeString);
                   http.send(
                       Request.post(dice.oneOf(logs).url(), "/v1/cancellations", ids, TIMEOUT),
                       _ -> {});
@@ -171,9 +173,12 @@ private String cursor = "";
         () -> payout.id() + " is looked up with another receipt");
     judge(receipt, payout.outcome());
     String bank = receipt.open().bank();
- // Only sending it again could end a doubt at a bank with keys.
- boolean cancelledInDoubt = cancelled.contains(payout.id()) && deployment.hasKeys(bank) && payout.outcome() == PaymentOutcome.IN_DOUBT;
- if (payout.needsPerson() && (bank.equals(Deployment.UNFENCED_BANK) || cancelledInDoubt)) {
+    // Only sending it again could end a doubt at a bank with keys.
+    boolean cancelledInDoubt =
+        cancelled.contains(payout.id())
+            && deployment.hasKeys(bank)
+            && payout.outcome() == PaymentOutcome.IN_DOUBT;
+    if (payout.needsPerson() && (bank.equals(Deployment.UNFENCED_BANK) || cancelledInDoubt)) {
       journal.note("payout left to a person", payout.id());
       return true;
     }

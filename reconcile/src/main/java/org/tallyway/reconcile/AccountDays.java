@@ -26,9 +26,8 @@ final class AccountDays {
 
     /** With no day between them, the lacking statement is of one of their own. */
     Span days() {
-      return hasDaysBetween()
-          ? Span.whole(before.last().plusDays(1), after.first().minusDays(1))
-          : Span.whole(before.last(), after.first());
+      int step = hasDaysBetween() ? 1 : 0;
+      return Span.whole(before.last().plusDays(step), after.first().minusDays(step));
     }
   }
 
@@ -150,6 +149,9 @@ final class AccountDays {
 
   /** Numbers may start again, and daily and weekly statements may each have their own. */
   private Optional<Joint> skippedNumber(Span span) {
+    if (span.number() == 0) {
+      return Optional.empty();
+    }
     List<Span> earlier =
         own.stream()
             .filter(other -> other.number() > 0 && other.isDated() == span.isDated())

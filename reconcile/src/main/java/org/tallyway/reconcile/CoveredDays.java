@@ -93,6 +93,11 @@ final class CoveredDays {
     return all.stream().anyMatch(span -> span.isDated() && !span.first().isAfter(day));
   }
 
+  /** The statements from a day on that have a debit with no reference. */
+  Stream<Span> withStraysSince(LocalDate day) {
+    return all.stream().filter(span -> span.hasStrays() && !span.last().isBefore(day));
+  }
+
   /** Whether some account's statements cover a day. */
   boolean include(LocalDate day) {
     return accounts.stream().anyMatch(account -> of(account).include(day));

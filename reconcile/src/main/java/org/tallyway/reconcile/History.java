@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.tallyway.protocol.payment.SlotId;
 
 /**
@@ -86,6 +87,21 @@ record History(
                             && its.span().number() > 1
                             && its.span().first().equals(first));
     return days.of(account).areProven(mayOpenLate ? first.minusDays(1) : first, last);
+  }
+
+  /** The first days of the statements whose stray debits release 0.3.0 noted, and did not keep. */
+  Stream<LocalDate> daysWithForgottenStrays(LocalDate since) {
+    return days.withStraysSince(since)
+        .filter(
+            span ->
+                statements
+                    .all()
+                    .noneMatch(
+                        its ->
+                            its.form() != Statement.Form.NOTIFICATION
+                                && its.span().sharesADayWith(span)
+                                && its.span().own().mayBe(span.own())))
+        .map(Span::first);
   }
 
   private String accountOf(Booking line) {

@@ -16,10 +16,16 @@ enum Likeness {
   static Likeness of(Booking one, Booking other, Statements statements) {
     Statement its = statements.of(one);
     Statement others = statements.of(other);
-    if (one.origin().statement() == other.origin().statement()
-        || !one.movesSameMoneyAs(other)
-        || its.isApartFrom(others)) {
+    if (one.origin().statement() == other.origin().statement() || !one.movesSameMoneyAs(other)) {
       return DIFFERENT;
+    }
+    if (its.isApartFrom(others)) {
+      // An advice may repeat a booking from before the hours that it names.
+      boolean mayBeRepeated =
+          its.isAdvice()
+              && its.span().own().is(others.span().own())
+              && one.origin().hasNameOf(other.origin());
+      return mayBeRepeated ? UNSURE : DIFFERENT;
     }
     if (one.day().isEmpty() || other.day().isEmpty()) {
       return one.day().equals(other.day()) ? DIFFERENT : SAME_DAY;
@@ -45,7 +51,7 @@ enum Likeness {
 
   private record Line(Origin origin, LocalDate day, Statement statement) {
     boolean hasNameOf(Line other) {
-      return !origin.name().isEmpty() && origin.name().equals(other.origin.name());
+      return origin.hasNameOf(other.origin);
     }
 
     /** A bank may name a booking anew in each kind of document. */

@@ -16,6 +16,10 @@ import org.tallyway.protocol.wire.Wire;
 public record Origin(long statement, String name, Optional<Instant> time) implements Wire {
   static final Origin UNKNOWN = new Origin(0, "", Optional.empty());
 
+  boolean hasNameOf(Origin other) {
+    return !name.isEmpty() && name.equals(other.name);
+  }
+
   @Override
   public void encode(Encoder out) {
     out.i64(statement)

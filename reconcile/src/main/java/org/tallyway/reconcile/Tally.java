@@ -38,7 +38,7 @@ final class Tally {
     /** What its lines say together. */
     Booking booking() {
       Booking weightiest =
-          Collections.min(lines, Comparator.comparing(its -> BY_WEIGHT.indexOf(its.flow())));
+          Collections.min(lines, Comparator.comparingInt(its -> BY_WEIGHT.indexOf(its.flow())));
       return lines.getFirst().as(weightiest.movement(), weightiest.flow());
     }
 

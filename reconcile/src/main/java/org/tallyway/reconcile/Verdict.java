@@ -58,9 +58,11 @@ final class Verdict {
 
   /** A day whose statement must be read again, since too little of it is remembered. */
   Optional<LocalDate> dayToReadAgain() {
-    return bookings()
-        .filter(its -> its.origin().equals(Origin.UNKNOWN))
-        .flatMap(its -> its.day().stream())
+    Stream<LocalDate> withNoOrigin =
+        bookings()
+            .filter(its -> its.origin().equals(Origin.UNKNOWN))
+            .flatMap(its -> its.day().stream());
+    return Stream.concat(withNoOrigin, history.daysWithForgottenStrays(forStrays.since()))
         .min(LocalDate::compareTo);
   }
 

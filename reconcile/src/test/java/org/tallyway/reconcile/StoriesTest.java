@@ -1,9 +1,11 @@
 package org.tallyway.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -265,6 +267,44 @@ class StoriesTest extends InShorthand {
     memory = store;
     play("053 day=2 opening=4; credit 2 reason=AC04; debit 3", "altered @2, repeated @3", null);
     play("053 opening=9; debit 2; debit 3", "altered @2, repeated @3", "2 whole");
+  }
+
+  @Test
+  void aStrayDebitThatAnEarlierReleaseOnlyNotedStillStopsAReturn() throws IOException {
+    var store = new MemoryKeyValue();
+    new StatementMemory(store, true)
+        .commit(List.of(Span.whole(LocalDate.EPOCH, LocalDate.EPOCH).found(true, true)));
+    memory = store;
+    play("054; credit 2 reason=AC04", "altered @2", null);
+  }
+
+  /**
+   * Expected to fail: a repeat is named only by the runs whose statements show one of its debits.
+   */
+  @Test
+  void aRepeatIsNamedInEveryLaterRun() throws IOException {
+    List<String> findings = read("053; debit 2; debit 2", "053 day=2");
+    assertThatThrownBy(() -> assertThat(findings).contains("repeated @2"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: with no times or balances, two exports of one day are taken to overlap. */
+  @Test
+  void twoExportsOfOneDayMayEachHaveADebit() throws IOException {
+    List<String> findings = read("table; debit 2 text=T1", "table; debit 2 text=T2");
+    assertThatThrownBy(() -> assertThat(findings).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** Expected to fail: tables that name no own account are taken to be of one. */
+  @Test
+  void tablesOfTwoUnnamedAccountsHaveNoGap() throws IOException {
+    List<String> findings =
+        read(
+            "table opening=9; debit 2",
+            "table day=2 opening=70; credit 5 noref",
+            "table day=3 opening=7; credit 5 noref");
+    assertThatThrownBy(() -> assertThat(findings).doesNotContain("gap"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @BeforeEach

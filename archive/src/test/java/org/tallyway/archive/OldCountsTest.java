@@ -6,6 +6,7 @@ import static org.tallyway.archive.TestLane.tag;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -187,6 +188,30 @@ class OldCountsTest {
     assertSumsProveBorrowedLinks();
 
     assertThat(lane.archive.packed().added().objects()).isPositive();
+  }
+
+  /** Expected to fail: a recount without an account's newest entry has another root. */
+  @Test
+  void countsThatWereBorrowedAreSummedThoughAnAccountsNewestEntryIsLost() {
+    var peer = new OldCountsTest();
+    Archive sound = Archive.open(0, peer.directory, peer.index, Runnable::run);
+    List<Borrowing.Lender> lenders =
+        List.of(request -> CompletableFuture.completedFuture(sound.lend(request).orElseThrow()));
+    directory.open(JOURNAL).damage(100);
+    long sealedEnd = Manifest.load(0, index, directory).windows().openAt();
+    directory.open("entries-0000000000000000.seg").damage(sealedEnd - 3);
+    Archive archive = TestLane.salvage(directory, () -> index, () -> {});
+
+    for (int second = 0; second < 100; second++) {
+      archive.repair().setTime(Duration.ofSeconds(second).toNanos());
+      var _ = archive.repair().step(lenders, Runnable::run).join();
+    }
+    archive.persist(MARKER).join();
+
+    assertThat(archive.repair().isNeeded()).isFalse();
+    var mark = (CountsMark.Paged) Manifest.load(0, index, directory).counts();
+    assertThatThrownBy(() -> assertThat(mark.hasLinkSums()).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   private void assertGoesOn() {

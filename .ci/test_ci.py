@@ -3,6 +3,7 @@
 import contextlib
 import io
 import os
+import re
 import shutil
 import unittest
 

@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, the options tried with their numbers, the wrong guesses,
 and the choice. An entry's figures compare options as the code then stood. The product's own figures are in
-[performance.md](../docs/performance.md). Each bug has an entry in [bugs](bugs/README.md).
+[performance.md](../docs/performance.md). Each bug has an entry in [bugs](bugs/README.md), and [one table](state-of-the-bugs.md) says which are open.
 
 ## Rules and formats
 

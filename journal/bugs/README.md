@@ -4,14 +4,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 
 | Entry | What went wrong |
 | --- | --- |
+| [a-payouts-age-was-wrong](a-payouts-age-was-wrong.md) | Overdue payouts were sent, and new ones were stopped as too old |
 | [a-replica-is-ready-without-its-objects](a-replica-is-ready-without-its-objects.md) | A new replica passed for a whole copy before it had the old history |
 | [abandoned-streams-block-a-loop](abandoned-streams-block-a-loop.md) | Hanging up on 18,000 HTTP/2 streams blocked a loop for 13 s |
 | [accepted-after-rejected-is-silent](accepted-after-rejected-is-silent.md) | Nobody heard when a file bank accepted a transfer that had been called unpaid |
 | [accepted-after-unfunded-is-sent-again](accepted-after-unfunded-is-sent-again.md) | A transfer that its bank accepted after a shortage was sent again |
 | [account-without-its-zeros-is-paid](account-without-its-zeros-is-paid.md) | An account that had lost its leading zeros was paid |
+| [accounts-shared-their-days](accounts-shared-their-days.md) | One account's statements covered another's days |
 | [added-lane-reopens-a-period](added-lane-reopens-a-period.md) | An added lane could put rows into a closed period |
 | [added-voter-unknown-to-followers](added-voter-unknown-to-followers.md) | `member add` gave a vote to a node that the followers could not reach |
+| [american-account-had-two-spellings](american-account-had-two-spellings.md) | A stranger's American account passed for the payee's |
 | [amounts-unencrypted-on-the-logs-disks](amounts-unencrypted-on-the-logs-disks.md) | Amounts and sums lay unencrypted on a log node's disks |
+| [ampersands-halt-the-gateways](ampersands-halt-the-gateways.md) | Text full of `&` halted every gateway |
 | [backup-from-before-rollback-pays-twice](backup-from-before-rollback-pays-twice.md) | A replica from before a rollback joined its shard with other contents, and paid twice |
 | [backup-of-010-pays-twice-beside-empty-watches](backup-of-010-pays-twice-beside-empty-watches.md) | A ledger restored from backups of 0.1.0 paid again beside watches that had lost their marks |
 | [backup-of-020-revives-undone-return](backup-of-020-revives-undone-return.md) | A return that was undone after the upgrade came back with a backup of 0.2.0 |
@@ -20,27 +24,34 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [bank-settings-were-guessed](bank-settings-were-guessed.md) | Three things about a bank were guessed |
 | [bar-hands-out-followers-receipt](bar-hands-out-followers-receipt.md) | After a resumption, a look-up gave the whole receipt of a claw-back that had never been sent |
 | [batch-entry-is-called-unbacked](batch-entry-is-called-unbacked.md) | A gateway's own file, booked as one sum, was called unbacked |
+| [batch-in-the-query-pays-at-once](batch-in-the-query-pays-at-once.md) | An unknown parameter was ignored, so `?batch=` paid with no approval |
 | [blocked-currency-account-rejects-payday](blocked-currency-account-rejects-payday.md) | A blocked account in one currency had its payday rejected |
 | [blocked-payees-never-end-after-pending](blocked-payees-never-end-after-pending.md) | Blocked payees were not rejected at a bank that answers `pending` |
 | [blocked-payer-in-single-reports](blocked-payer-in-single-reports.md) | A blocked payer had payments rejected or returned, one report at a time |
 | [blocked-payer-rejects-a-trickle](blocked-payer-rejects-a-trickle.md) | A blocked payer had every payout rejected if they came slowly |
 | [blocked-payer-rejects-or-returns-whole-file](blocked-payer-rejects-or-returns-whole-file.md) | A blocked payer's account rejected, or returned, a whole file |
+| [board-and-lane-waited-for-each-other](board-and-lane-waited-for-each-other.md) | After a full stop, the board and a lane could wait for each other |
 | [board-first-costs-the-bond](board-first-costs-the-bond.md) | Starting the board before the log, after a full stop, could cost the bond |
 | [board-health-under-slow-callers](board-health-under-slow-callers.md) | A board node once answered `/health` with 503 under a crowd |
 | [board-party-exhausts-watch-heap](board-party-exhausts-watch-heap.md) | One board party's endless answers halted every watch |
 | [booked-rows-are-passed-over](booked-rows-are-passed-over.md) | `reconcile` passed over rows that had moved money |
+| [booking-had-no-name](booking-had-no-name.md) | Two bookings counted as one, and one as two |
 | [busy-leader-hands-over](busy-leader-hands-over.md) | A busy leader handed over to a colder replica, again and again |
 | [busy-node-accepts-no-connection](busy-node-accepts-no-connection.md) | A busy node took no new connection in time |
+| [busy-restart-misses-a-seal](busy-restart-misses-a-seal.md) | On a busy machine, a lane's restart outlasts its deadline |
+| [callback-hangs-other-calls](callback-hangs-other-calls.md) | One call's failing callback hung another call of the Java client |
 | [camt-balances-unchecked](camt-balances-unchecked.md) | `reconcile` passed a camt whose balances showed that a debit was left out |
 | [camt-parser-exception](camt-parser-exception.md) | A DOCTYPE with a rare character crashed `reconcile` |
 | [camt-with-hidden-debit-passes](camt-with-hidden-debit-passes.md) | A camt passed, or recorded a return, though its pages, interim balance or summary showed a missing debit |
 | [camt-without-the-first-debit-records-return](camt-without-the-first-debit-records-return.md) | A payment was recorded as returned from a camt that need not hold its first debit |
 | [cancel-collapse](cancel-collapse.md) | A crowd of long cancellations stopped all other work |
+| [cancelled-doubts-were-paid](cancelled-doubts-were-paid.md) | A cancelled batch was paid, if its payouts were in doubt |
 | [cancelled-hold-cancels-its-pay](cancelled-hold-cancels-its-pay.md) | Cancelling a hold silently cancelled the `pay` that named it |
 | [cancelled-reads-in-doubt](cancelled-reads-in-doubt.md) | A repeat of a cancelled payout read `in_doubt` |
 | [cancelled-slot-leaves-its-twin-in-doubt](cancelled-slot-leaves-its-twin-in-doubt.md) | After a rollback, the second receipt for a cancelled slot stayed in doubt for ever |
 | [cancelling-a-paid-public-part-halts-gateways](cancelling-a-paid-public-part-halts-gateways.md) | Cancelling a paid receipt by its public part halted every gateway |
 | [cash-out-loses-its-priority](cash-out-loses-its-priority.md) | A cash-out whose first try failed waited behind the file |
+| [catch-up-repeats-news](catch-up-repeats-news.md) | A catch-up entered again the news that its backup already had |
 | [cheated-statement-exits-0](cheated-statement-exits-0.md) | `statement` exited 0 when the operator had been convicted of cheating about the account |
 | [cheats-skip-payouts](cheats-skip-payouts.md) | An armed cheat never fired on `/v1/payouts` |
 | [check-empty-file](check-empty-file.md) | A file with no rows passed `--check` |
@@ -49,6 +60,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [check-late-copy](check-late-copy.md) | A late copy of a settled file made its payout `returned` |
 | [check-partial-return](check-partial-return.md) | 5.00 back of 125.50 made a payout `returned` |
 | [check-provider-exports](check-provider-exports.md) | `reconcile` refused or misread payment providers' exports |
+| [check-refuses-accounts-that-are-paid](check-refuses-accounts-that-are-paid.md) | `--check` left out rows that were then paid |
 | [check-stripe-file-check](check-stripe-file-check.md) | `payout --check` called every Stripe account an error |
 | [check-stripe-kept-500](check-stripe-kept-500.md) | Twenty stored 500s used up a bank's rate limit |
 | [check-stripe-key-lacks-right](check-stripe-key-lacks-right.md) | A key that lacked one right gave wrong outcomes, in silence |
@@ -57,6 +69,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [check-unicode-id](check-unicode-id.md) | One id, composed and decomposed, was paid twice |
 | [check-zipped-statement](check-zipped-statement.md) | A ZIP archive was called "not UTF-8 text" |
 | [class-cache-ran-other-code](class-cache-ran-other-code.md) | A class cache could run old, damaged or unfit code |
+| [claw-backs-pass-their-payment](claw-backs-pass-their-payment.md) | Claw-backs took five times their payment, or took from another account |
 | [clawback-exceeds-its-ref](clawback-exceeds-its-ref.md) | A claw-back could take more than the payment that it named |
 | [clawback-follows-unheard-return](clawback-follows-unheard-return.md) | A claw-back could follow a returned payment while the ledger was silent |
 | [clawback-leaves-after-return](clawback-leaves-after-return.md) | A claw-back left up to 25 s after its payment was recorded as returned |
@@ -66,6 +79,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
 | [commented-row-paid-twice](commented-row-paid-twice.md) | A paid row that was commented out was paid again |
 | [common-exports-not-reconciled](common-exports-not-reconciled.md) | Clean statements with three banks' headings did not reconcile |
+| [container-restart-counted-as-a-reboot](container-restart-counted-as-a-reboot.md) | A container's restart counted as a reboot |
+| [converted-counts-had-no-link-sums](converted-counts-had-no-link-sums.md) | Counts that were damaged before their conversion could make a seal wait for a store |
 | [copy-of-cut-off-lane-issues](copy-of-cut-off-lane-issues.md) | A copy of a lane issued while the lane was cut off from the board for 3 s |
 | [counted-long-ids-are-refused-as-paid](counted-long-ids-are-refused-as-paid.md) | New rows with counted ids of 16 digits or more were refused as paid |
 | [counts-and-entries-wait-for-each-other](counts-and-entries-wait-for-each-other.md) | A lane that lost its counts and some entries waited for ever, and lost the bond |
@@ -73,6 +88,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [crash-forgets-unknown-history](crash-forgets-unknown-history.md) | A crash made a replica forget that its state was of an unknown history |
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |
 | [csv-dates-ignored-missing-day-passes](csv-dates-ignored-missing-day-passes.md) | A CSV statement that lacked a whole day passed |
+| [cursor-beyond-the-end](cursor-beyond-the-end.md) | A cursor beyond the end read as nothing new |
 | [cut-entries-cost-the-bond](cut-entries-cost-the-bond.md) | A file of entries that was cut short on every replica cost the bond |
 | [cut-off-gateway-lists-half-the-ledger](cut-off-gateway-lists-half-the-ledger.md) | A gateway that had missed a new shard listed half the ledger |
 | [cut-reference-is-called-unbacked](cut-reference-is-called-unbacked.md) | A reference that a bank had cut short read as another slot's |
@@ -88,6 +104,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [dashboard-hides-the-cause](dashboard-hides-the-cause.md) | The dashboard gave the wrong cause of two faults |
 | [debit-passes-reconcile](debit-passes-reconcile.md) | `reconcile` passed holds and claw-backs that were paid out, and debits that it took for balances |
 | [debit-under-first-header-is-skipped](debit-under-first-header-is-skipped.md) | A lone debit above a second header was passed over |
+| [decide-says-retry-after-logging](decide-says-retry-after-logging.md) | The Java client said that nothing was done, of a decision that it had logged |
 | [demand-says-answered-for-voided-receipt](demand-says-answered-for-voided-receipt.md) | One board node made `demand` say `answered` for a voided receipt |
 | [demand-stays-open-for-ever](demand-stays-open-for-ever.md) | One board node kept `demand` waiting for ever |
 | [demo-stops-at-a-pending-claw-back](demo-stops-at-a-pending-claw-back.md) | The demo stopped at a claw-back that was still pending |
@@ -96,16 +113,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [disk-low-though-quorum-has-room](disk-low-though-quorum-has-room.md) | Listing a new node stopped a lane with `disk_low` |
 | [disputes-hide-later-returns](disputes-hide-later-returns.md) | Returns that had to wait hid all later ones |
 | [doctype-in-inbox-halts-gateways](doctype-in-inbox-halts-gateways.md) | One report with a DOCTYPE halted every gateway |
+| [documents-disagreed](documents-disagreed.md) | The documents disagreed with each other in 19 places |
 | [doubt-hides-double-debit](doubt-hides-double-debit.md) | One open doubt turned a double debit's exit code from 1 into 3 |
+| [doubt-listed-at-the-next-poll](doubt-listed-at-the-next-poll.md) | A doubt was listed for a person up to 2 s after its time |
 | [doubt-unlisted-after-cold-start](doubt-unlisted-after-cold-start.md) | The first list of doubts after a shard's restart left some out |
 | [doubtful-payment-gets-tick](doubtful-payment-gets-tick.md) | The bank line of a payment in doubt got a tick |
 | [down-host-skips-the-seal](down-host-skips-the-seal.md) | `down` skipped its seal while nodes without a vote were listed |
 | [dropped-answers-slash-honest-operator](dropped-answers-slash-honest-operator.md) | One board node that dropped answers had an honest operator slashed |
+| [dropped-rows-stayed-on-disk](dropped-rows-stayed-on-disk.md) | Rows that the index had dropped stayed on its disk, in the clear |
 | [duplicate-batch-reversal-returns-whole-payday](duplicate-batch-reversal-returns-whole-payday.md) | A duplicate batch that the bank took back was recorded as a payday of returns |
 | [dutch-dates-ignored](dutch-dates-ignored.md) | Dates such as 20270107 were ignored under a Dutch or German heading |
 | [early-grant-evidence-lost-with-leader](early-grant-evidence-lost-with-leader.md) | An early grant's evidence could be lost with its leader's disk |
+| [emptied-replica-counted-without-its-objects](emptied-replica-counted-without-its-objects.md) | An emptied replica counted as caught up before it had its objects |
 | [empty-account-misleads](empty-account-misleads.md) | An account with no decisions got a puzzling line under a green tick |
 | [empty-return-column-returns-whole-payday](empty-return-column-returns-whole-payday.md) | `f` or `NULL` in a column about returns made a debit a return |
+| [encrypted-amounts-broke-stored-data](encrypted-amounts-broke-stored-data.md) | Encrypting the amounts made the data of 0.3.0 unreadable |
 | [endless-limit-hangs-call](endless-limit-hangs-call.md) | A call with an endless time limit never ended |
 | [enquiries-ignore-the-longest-list](enquiries-ignore-the-longest-list.md) | Enquiries were longer than the bank allows |
 | [evidence-omits-broken-receipt](evidence-omits-broken-receipt.md) | Saved evidence left out a broken receipt |
@@ -113,7 +135,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [executed-hold-reads-spendable](executed-hold-reads-spendable.md) | An executed hold was refused as spendable |
 | [expired-certificates-pass-status](expired-certificates-pass-status.md) | `status` found nothing wrong with expired certificates |
 | [export-disagrees-with-the-screen](export-disagrees-with-the-screen.md) | The page's export had other dates and sums than its screen |
+| [export-replaces-another-file](export-replaces-another-file.md) | `export` overwrote a file that was no export |
 | [failed-fetch-shown-as-gap](failed-fetch-shown-as-gap.md) | A lost connection was shown as missing decisions |
+| [false-count-passes-while-a-loss-is-learnt](false-count-passes-while-a-loss-is-learnt.md) | A false count passed while the watches went past a lost window |
 | [false-count-takes-every-bond](false-count-takes-every-bond.md) | One false count, voided receipt or missing entry forfeited each later bond |
 | [far-leader-on-one-machine](far-leader-on-one-machine.md) | Leaders changed needlessly on a starved machine |
 | [fast-clock-dates-rows-ahead](fast-clock-dates-rows-ahead.md) | One fast clock dated rows in the future |
@@ -130,10 +154,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [file-status-overrides-its-counts](file-status-overrides-its-counts.md) | A file's status overrode the report's own counts |
 | [file-waits-for-limited-bank](file-waits-for-limited-bank.md) | A rate-limited bank held up the other banks in a file |
 | [filters-and-cursors-ignored](filters-and-cursors-ignored.md) | A filter was ignored, and an invented cursor skipped events |
+| [first-fixes-of-refs-left-six-holes](first-fixes-of-refs-left-six-holes.md) | The first fixes of refs and refunds left six holes |
 | [first-pack-with-own-disk-never-founds](first-pack-with-own-disk-never-founds.md) | Founders with a `data_dir` of their own never formed their group |
 | [five-voters-shrink-unremarked](five-voters-shrink-unremarked.md) | `member remove` took five voters down to three without a word |
 | [flawed-replicas-never-mend-each-other](flawed-replicas-never-mend-each-other.md) | Replicas that were damaged in different places never mended each other |
 | [flipped-bit-in-early-file-stops-replica](flipped-bit-in-early-file-stops-replica.md) | A flipped bit in an early file stopped a ledger replica for good |
+| [footnote-mark-is-paid-as-a-digit](footnote-mark-is-paid-as-a-digit.md) | A table paid `125¹` as 1,251.00 |
 | [forced-lane-never-issues-again](forced-lane-never-issues-again.md) | A lane that was forced back to before a change of windows never issued again |
 | [foreign-certificate-halts-log](foreign-certificate-halts-log.md) | Another party's certificate halted the log through its peer port |
 | [forgotten-overruling-passes-to-next-gateway](forgotten-overruling-passes-to-next-gateway.md) | An overruling freed a forgotten transfer that lay in another gateway's `outbox` |
@@ -146,17 +172,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [free-convictions-outlast-a-statement](free-convictions-outlast-a-statement.md) | Thousands of convictions kept a statement from being complete on a slow link |
 | [frozen-stopping-replica-reopens-windows](frozen-stopping-replica-reopens-windows.md) | A stopping replica that froze let the lane reserve windows again |
 | [full-bucket-slashes-honest-operator](full-bucket-slashes-honest-operator.md) | 513 chosen accounts cost an honest operator every bond |
+| [full-holds-halt-the-lane](full-holds-halt-the-lane.md) | A list of 34 releases halted a lane |
 | [future-certificate-is-taken-up](future-certificate-is-taken-up.md) | Nodes took up a certificate that was not valid yet |
 | [gap-between-statements-passes](gap-between-statements-passes.md) | Money vanished between two statements, and `reconcile` exited 0 |
+| [gap-broke-no-run-of-days](gap-broke-no-run-of-days.md) | A return was recorded across a gap |
 | [gateway-keeps-wrong-key-of-added-bank](gateway-keeps-wrong-key-of-added-bank.md) | A gateway kept the wrong key of an added bank |
 | [gateway-slashes-during-fork-alarm](gateway-slashes-during-fork-alarm.md) | A gateway had an honest operator slashed during a fork alarm |
 | [gateways-401-fails-a-cancellation](gateways-401-fails-a-cancellation.md) | A gateway's 401 was passed on as the log's, after part of a cancellation had taken effect |
 | [gateways-differ-on-key-life](gateways-differ-on-key-life.md) | A gateway with a shorter key life freed a transfer that another was still sending |
 | [gateways-differ-on-wait-for-seal](gateways-differ-on-wait-for-seal.md) | One gateway paid unsealed receipts to a bank that waits for the seal |
+| [giving-up-took-mendable-entries](giving-up-took-mendable-entries.md) | A replica gave up entries that a peer or a watch still had |
 | [glued-header-pays-hundredfold](glued-header-pays-hundredfold.md) | A second header that was glued to a row, or had a digit, was not seen |
 | [green-after-conviction](green-after-conviction.md) | A conviction that came while the page loaded was missed |
 | [group-shrinks-to-one](group-shrinks-to-one.md) | `member remove` took a shard down to one voter |
 | [grouped-dinars-paid-a-thousandth](grouped-dinars-paid-a-thousandth.md) | `250.000` dinars were paid as 250 |
+| [half-a-return-reads-as-whole](half-a-return-reads-as-whole.md) | Half a return read as a whole one |
 | [held-payouts-told-wrongly](held-payouts-told-wrongly.md) | Three wrong answers about payouts that a limit or a batch held |
 | [hold-at-its-bank-reads-unsent](hold-at-its-bank-reads-unsent.md) | A hold that was at a slow bank was answered `not_sent` |
 | [holds-delay-backlog-of-pay](holds-delay-backlog-of-pay.md) | Waiting holds delayed a bank's ordinary payouts |
@@ -164,14 +194,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [id-not-found-under-missing-locale](id-not-found-under-missing-locale.md) | Under a locale that is not installed, an id with an accent was not found |
 | [id-through-a-double-paid-twice](id-through-a-double-paid-twice.md) | A paid table was paid again after a script had read its ids as numbers |
 | [id-with-plainer-letters-paid-twice](id-with-plainer-letters-paid-twice.md) | An id whose letters were saved in another code page was paid twice |
+| [idle-account-halts-the-watches](idle-account-halts-the-watches.md) | A false count for an idle account halted the watches |
 | [in-doubt-not-listed](in-doubt-not-listed.md) | Payouts needed a person by their look-up, and the list was empty |
+| [instant-rejection-pauses-the-bank](instant-rejection-pauses-the-bank.md) | One rejected cash-out paused its bank |
 | [item-reported-after-its-end](item-reported-after-its-end.md) | The client reported an item after it had ended |
 | [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
 | [journal-is-not-refilled-from-a-watch](journal-is-not-refilled-from-a-watch.md) | A journal of ids that was cut short everywhere stayed so, and stopped every cancellation of a free id |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
 | [key-rotation-frees-false-receipt](key-rotation-frees-false-receipt.md) | A key rotation disowned a receipt in a window that was never reserved |
 | [keyless-node-refuses-paid-payout](keyless-node-refuses-paid-payout.md) | A log node that lacked a bank's key called a paid payout `invalid` |
+| [lagging-list-loses-a-stripe-return](lagging-list-loses-a-stripe-return.md) | A Stripe reversal was lost if the list of transfers lagged |
 | [lanes-added-beyond-a-watchs-heap](lanes-added-beyond-a-watchs-heap.md) | `add-lanes` was taken though a pinned watch had no room for them |
+| [large-open-window-had-no-spare](large-open-window-had-no-spare.md) | A lane stayed shut if a large open window was lost on every replica |
 | [large-total-fails-verify](large-total-fails-verify.md) | Evidence with a very large total failed `verify` |
 | [late-booking-called-missing](late-booking-called-missing.md) | Sound payments were called `missing` or `unbacked` |
 | [later-decision-passes-one-awaiting-its-ref](later-decision-passes-one-awaiting-its-ref.md) | Of two decisions with one id, the later won if the earlier waited for its `ref` |
@@ -183,14 +217,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [leaders-wrong-address-blames-the-node](leaders-wrong-address-blames-the-node.md) | `up` blamed a board node for its leader's wrong address |
 | [ledger-and-watches-go-back-together](ledger-and-watches-go-back-together.md) | A shard that went back to snapshots with all of its watches paid again |
 | [ledger-never-ready-under-unlisted-leader](ledger-never-ready-under-unlisted-leader.md) | A shard never became ready under a leader that the trust files left out |
+| [ledger-restart-unlisted-doubts](ledger-restart-unlisted-doubts.md) | A doubt left the list for a person when the ledger restarted |
 | [limits-lost-in-a-restore](limits-lost-in-a-restore.md) | A restore lost limits and approvals that were given during a pause |
 | [lines-with-receipts-not-sent](lines-with-receipts-not-sent.md) | `prove`, `pay` and `cancel` passed over lines that had receipts |
 | [link-with-escaped-space-refused](link-with-escaped-space-refused.md) | A link with `%20` in it was refused, and `/index.html` gave raw JSON |
+| [list-asks-for-wrong-refunds](list-asks-for-wrong-refunds.md) | The list for a person asked for refunds that were not owed, and left out wages paid twice |
 | [list-burst-with-one-replica-down](list-burst-with-one-replica-down.md) | A burst of requests for a list convicted an honest operator |
 | [listed-replicas-unpin-every-watch](listed-replicas-unpin-every-watch.md) | Listing new ledger replicas unpinned every watch |
 | [lists-show-returns-in-doubt](lists-show-returns-in-doubt.md) | The lists showed returns that a resumption had put in doubt |
 | [locked-bucket-took-no-upload](locked-bucket-took-no-upload.md) | A bucket with Object Lock would take no upload |
 | [log-memory-never-shown-to-level-off](log-memory-never-shown-to-level-off.md) | The log's resident memory had not been shown to level off |
+| [logged-id-was-called-invalid](logged-id-was-called-invalid.md) | The repeat of a logged decision was called invalid |
 | [lone-ledger-halts-at-start](lone-ledger-halts-at-start.md) | A shard of one replica could halt as it started |
 | [lone-replica-slashed-by-init-node](lone-replica-slashed-by-init-node.md) | Listing a second node stopped a lane of one from sealing |
 | [long-cold-look-up-is-always-refused](long-cold-look-up-is-always-refused.md) | A look-up of many old payouts was refused every time |
@@ -207,6 +244,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lost-priority](lost-priority.md) | On three lanes or more, a whole file was treated as cash-outs |
 | [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md) | One lost slot could take every later bond |
 | [lost-transfer-never-resent-at-low-rate](lost-transfer-never-resent-at-low-rate.md) | A lost transfer was never sent again at a low rate limit |
+| [lost-turn-of-a-batch](lost-turn-of-a-batch.md) | Across an election, a batch's cancellation succeeded and cancelled nothing |
 | [lower-case-code-is-final](lower-case-code-is-final.md) | A bank's code in another letter case was a final rejection |
 | [mangled-link-shows-json](mangled-link-shows-json.md) | A link that had lost its `#` showed raw JSON |
 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself in nine places |
@@ -215,6 +253,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [memory-snapshot-goes-unnoticed](memory-snapshot-goes-unnoticed.md) | A node that was resumed from a snapshot of its memory went on as if nothing had happened |
 | [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |
 | [merge-is-undone-by-older-amendment](merge-is-undone-by-older-amendment.md) | `init merge` reported success, and an older amendment undid it on every node |
+| [missing-payment-was-forgotten](missing-payment-was-forgotten.md) | A missing payment was forgotten, and equal payments were called a repeat |
+| [misspelt-bank-option-is-ignored](misspelt-bank-option-is-ignored.md) | A misspelt option dropped a bank's rate limit |
 | [new-board-leader-leaves-out-an-insisted-seal](new-board-leader-leaves-out-an-insisted-seal.md) | A new board leader left out a seal that it had insisted on itself |
 | [new-commands-cannot-reach-board-of-010](new-commands-cannot-reach-board-of-010.md) | This release's commands called a healthy board of 0.1.0 out of reach |
 | [new-lane-reference-called-mistyped](new-lane-reference-called-mistyped.md) | A reference from a newly added lane was called mistyped |
@@ -228,6 +268,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [node-takes-wrong-tls-key](node-takes-wrong-tls-key.md) | A replica took up a damaged TLS key, or another node's |
 | [old-decision-not-cancelled-by-id](old-decision-not-cancelled-by-id.md) | A decision that 0.1.0 logged could not be cancelled by its id |
 | [old-ledger-unwitnessed](old-ledger-unwitnessed.md) | A copy of a shard that no watch had heard paid its receipts again |
+| [old-settings-halt-the-lane](old-settings-halt-the-lane.md) | Old tokens and freezes piled up until the lane halted |
 | [old-trust-file-stops-seals](old-trust-file-stops-seals.md) | An older trust file stopped the seals of a working lane |
 | [old-watch-hides-part-return](old-watch-hides-part-return.md) | A watch of 0.2.0 signed a payment as plainly paid, though a part had come back |
 | [older-claw-back-outlives-its-payment](older-claw-back-outlives-its-payment.md) | An older release's claw-back stood unnoticed after its payment had come back |
@@ -235,11 +276,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [one-bank-exhausts-gateway-heap](one-bank-exhausts-gateway-heap.md) | One bank's endless answers halted every gateway |
 | [one-bank-returns-another-banks-payment](one-bank-returns-another-banks-payment.md) | One bank's word returned another bank's payment |
 | [one-doubt-stops-a-rate-limited-bank](one-doubt-stops-a-rate-limited-bank.md) | One doubt stopped a bank with a low rate limit |
+| [one-exception-ended-the-reconciler](one-exception-ended-the-reconciler.md) | One exception ended a leader's work on payouts, with no word |
 | [one-gap-takes-a-bond-for-each-ordinal](one-gap-takes-a-bond-for-each-ordinal.md) | One gap of several ordinals cost a bond for each |
 | [one-minus-returns-whole-payday](one-minus-returns-whole-payday.md) | A negative balance made an unsigned list of payments read as returns |
 | [one-misdeed-takes-every-bond](one-misdeed-takes-every-bond.md) | One malformed leaf, already paid for, forfeited each later bond |
 | [one-node-refuses-a-tenure](one-node-refuses-a-tenure.md) | One board node's word refused a lane's tenure, or confirmed it against another's |
 | [one-node-refuses-twice](one-node-refuses-twice.md) | One lying board node could refuse twice, and be believed |
+| [one-odd-item-spoils-a-banks-list](one-odd-item-spoils-a-banks-list.md) | One odd item spoiled a bank's whole list |
 | [one-party-holds-the-level-back](one-party-holds-the-level-back.md) | One party could keep the board at an old level for ever |
 | [one-refusal-drops-gateways](one-refusal-drops-gateways.md) | One payment that could not be carried dropped gateways for its bank |
 | [one-restart-after-site-loss-stops-payments](one-restart-after-site-loss-stops-payments.md) | After a site was lost, one restart of a ledger process stopped all payments |
@@ -251,8 +294,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [other-debit-settles-unpaid-payment](other-debit-settles-unpaid-payment.md) | Any debit that mentioned a forgotten payment settled it |
 | [other-directory-frees-sent-transfer](other-directory-frees-sent-transfer.md) | A gateway with another directory freed a transfer that had left |
 | [other-status-column-hides-debits](other-status-column-hides-debits.md) | A `Pending` in any status column hid a booked debit |
+| [over-limit-resume-lost-its-reason](over-limit-resume-lost-its-reason.md) | Resuming a bank's payouts over a limit lost its reason |
+| [over-limit-row-dated-before-its-approval](over-limit-row-dated-before-its-approval.md) | A batch's payout went over a limit before its batch was approved |
 | [overdue-payout-paid-after-a-freeze](overdue-payout-paid-after-a-freeze.md) | Payouts past their age limit were paid when a frozen gateway woke |
 | [overdue-payout-paid-after-outage](overdue-payout-paid-after-outage.md) | A payout past its age limit was paid after an outage |
+| [overlong-decision-halts-the-lane](overlong-decision-halts-the-lane.md) | One long payout halted its lane for good |
 | [overtaken-payout-grows-too-old](overtaken-payout-grows-too-old.md) | A payout that only found no room grew too old |
 | [overturned-rejection-reads-rejected](overturned-rejection-reads-rejected.md) | A payout that its bank had settled after all could still read `rejected` |
 | [own-payout-resumed-over-its-limit](own-payout-resumed-over-its-limit.md) | A caller could resume its own payout over a limit |
@@ -262,11 +308,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [page-ignores-the-other-watch](page-ignores-the-other-watch.md) | The worker's page failed with its watch, though another was up |
 | [page-refuses-saved-conviction](page-refuses-saved-conviction.md) | The page called a saved conviction false |
 | [page-takes-other-end-of-demand](page-takes-other-end-of-demand.md) | The page took another case's proof for the end of a demand |
+| [page-ticks-what-was-not-paid](page-ticks-what-was-not-paid.md) | The worker's page ticked a payment that was in doubt, cancelled or returned |
 | [paid-after-cancel-found-no-id](paid-after-cancel-found-no-id.md) | A payout was paid after a cancellation had found no such id |
 | [paid-after-listed](paid-after-listed.md) | Payouts were paid after they were listed for a person as not sent |
 | [paid-row-refused-after-line-ending-change](paid-row-refused-after-line-ending-change.md) | A paid row read `refused` after its line endings changed |
 | [paid-slot-of-added-lane-reads-404](paid-slot-of-added-lane-reads-404.md) | A paid slot of a new lane read 404 |
 | [parked-payouts-are-silent](parked-payouts-are-silent.md) | Payouts past their age limit stopped for good, in silence |
+| [parquet-export-changes-its-hash](parquet-export-changes-its-hash.md) | A closed period's Parquet export changed its hash when lanes were added |
 | [part-of-a-wrong-amount](part-of-a-wrong-amount.md) | `returned --part X --of Y` took any Y |
 | [partly-accepted-file-reads-all-paid](partly-accepted-file-reads-all-paid.md) | A file that was accepted only in part read as all paid |
 | [party-floods-the-peer-port](party-floods-the-peer-port.md) | One board party's offers kept the log's seals off the board |
@@ -277,17 +325,26 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [pasted-line-ticked-with-leftovers](pasted-line-ticked-with-leftovers.md) | Wrong bank lines still passed, and most got the page's tick |
 | [pause-leaves-added-lane-running](pause-leaves-added-lane-running.md) | An added lane went on paying after a `pause` that had succeeded |
 | [pause-misses-added-lane](pause-misses-added-lane.md) | `pause` said that all was sealed while an added lane went on |
+| [pause-trusts-a-dead-watch-process](pause-trusts-a-dead-watch-process.md) | `pause` trusted the last report of a watch process that was dead |
+| [pause-trusts-a-watch-that-gave-up-a-window](pause-trusts-a-watch-that-gave-up-a-window.md) | `pause` trusted a watch that had given up entries |
+| [pause-trusts-a-watch-without-its-stores](pause-trusts-a-watch-without-its-stores.md) | `pause` trusted a watch that could not read its object stores |
 | [pause-trusts-watch-without-past-counts](pause-trusts-watch-without-past-counts.md) | `pause` said that a watch could answer demands, though it lacked the log's past counts |
 | [pause-with-no-watch](pause-with-no-watch.md) | `pause` said that the log could stop while nothing else could answer demands |
 | [payee-check-blocks-settlement](payee-check-blocks-settlement.md) | The bank's check of names left every payout in doubt |
+| [payee-named-duplessis-hides-returns](payee-named-duplessis-hides-returns.md) | A payee called Duplessis hid three returns |
 | [payment-over-limit-pauses-bank](payment-over-limit-pauses-bank.md) | One payment over a limit kept its whole bank paused |
 | [payment-state-outwaits-its-limit](payment-state-outwaits-its-limit.md) | A payment's state took 45 s, and not 5 |
+| [payouts-waited-for-the-wrong-gateway](payouts-waited-for-the-wrong-gateway.md) | Payouts waited for a gateway that was dead or had no bank, while another would pay them |
 | [printed-report-holds-passbook](printed-report-holds-passbook.md) | A printed report carried the passbook |
 | [public-callers-exhaust-log-heap](public-callers-exhaust-log-heap.md) | Public callers within every limit filled a node's heap |
 | [query-text-was-changed](query-text-was-changed.md) | A query's value was cut at a semicolon, or its letters changed |
+| [query-that-is-not-utf8-reads-404](query-that-is-not-utf8-reads-404.md) | A query that was not UTF-8 read as 404 |
 | [recalled-duplicate-recorded-as-return](recalled-duplicate-recorded-as-return.md) | A bank's correction was recorded as a return |
 | [receipt-green-after-return](receipt-green-after-return.md) | A pasted receipt was green after its payment had come back |
 | [reconcile-returns-and-holds](reconcile-returns-and-holds.md) | `reconcile` failed a known return and a hold |
+| [record-took-recalls-for-returns](record-took-recalls-for-returns.md) | `--record` recorded what was no return |
+| [recorded-outcome-halts-older-watch](recorded-outcome-halts-older-watch.md) | One worker's statement halted every older watch |
+| [recorded-reads-as-recovered](recorded-reads-as-recovered.md) | A claw-back that moved no money read as recovered |
 | [recover-names-live-replica-as-absent](recover-names-live-replica-as-absent.md) | `recover` advised an empty node in place of the replica with the newest log |
 | [recover-twice-keeps-board-down](recover-twice-keeps-board-down.md) | A second `recover --force` on a board node took the first back |
 | [refusal-after-pending-skips-the-rule](refusal-after-pending-skips-the-rule.md) | A refusal that followed `pending` skipped the rule of whose fault it is |
@@ -318,6 +375,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [resend-called-a-transfer-without-cause](resend-called-a-transfer-without-cause.md) | The promise check called a lawful resend a transfer without a cause |
 | [resend-passes-the-rollback-bar](resend-passes-the-rollback-bar.md) | A resumed shard sent an old attempt again |
 | [resending-proxy-pays-twice](resending-proxy-pays-twice.md) | A proxy that resent a request made a receipt pay twice |
+| [reservations-ignore-what-has-left](reservations-ignore-what-has-left.md) | Reservations did not tell what was executed from what was only wanted |
 | [resets-closed-clients-connection](resets-closed-clients-connection.md) | A client closed its connection once a server had reset 200 streams |
 | [restart-outlasts-the-seal-deadline](restart-outlasts-the-seal-deadline.md) | With 90 million accounts, a restart could outlast the seal deadline |
 | [restart-revives-undone-return](restart-revives-undone-return.md) | A restart of a gateway revived a return that was undone |
@@ -325,7 +383,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [restarted-gateway-pays-from-other-account](restarted-gateway-pays-from-other-account.md) | A gateway that was restarted with another `debtor_account` paid from it |
 | [restarted-watches-miss-the-fork](restarted-watches-miss-the-fork.md) | A restarted watch raised no alarm when the board went back to its backups |
 | [restore-forgets-a-freeze](restore-forgets-a-freeze.md) | A shard that was put back just after a freeze granted again |
+| [restore-loses-a-pause](restore-loses-a-pause.md) | A restore lost what was acknowledged in a pause |
 | [restore-refused-after-init-node](restore-refused-after-init-node.md) | `restore` refused a sound group after `init node` |
+| [restored-lane-acts-before-it-is-whole](restored-lane-acts-before-it-is-whole.md) | A restored lane acted before it had caught up |
 | [restored-outbox-is-sent-again](restored-outbox-is-sent-again.md) | A restored `outbox` was sent again |
 | [restored-paused-lane-loses-bars](restored-paused-lane-loses-bars.md) | A lane restored from earlier in its pause paid an id that had been barred |
 | [restored-replica-outvotes-newer-disks](restored-replica-outvotes-newer-disks.md) | One restored disk overruled two newer ones |
@@ -334,6 +394,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [restored-share-sends-paid-transfer-again](restored-share-sends-paid-transfer-again.md) | A restored share sent a paid transfer again |
 | [results-print-payable-receipts](results-print-payable-receipts.md) | The library's results printed payable receipts |
 | [resume-believes-old-status](resume-believes-old-status.md) | `doubts resume` barred too few windows |
+| [resumed-decision-skips-its-ref](resumed-decision-skips-its-ref.md) | A decision that was resumed skipped the check of its `ref` |
 | [resumed-session-skipped-trust](resumed-session-skipped-trust.md) | A server that was no longer trusted could resume its TLS session |
 | [resumed-shard-pays-twice-at-keyed-bank](resumed-shard-pays-twice-at-keyed-bank.md) | A resumed shard paid twice at a bank with keys |
 | [retired-bank-stays-open-after-typo](retired-bank-stays-open-after-typo.md) | A typo in one bank's file kept another, retired bank open |
@@ -348,6 +409,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [returned-payment-repeat-reads-executed](returned-payment-repeat-reads-executed.md) | A repeat read `executed` after its return had been recorded |
 | [returned-reads-executed](returned-reads-executed.md) | A returned payout read `executed` |
 | [returns-in-doubt-are-on-no-list](returns-in-doubt-are-on-no-list.md) | A return that a resumption had put in doubt was on no list for a person |
+| [revoked-token-reads-events](revoked-token-reads-events.md) | A revoked token went on reading payouts |
+| [rollback-claws-back-a-returned-payment](rollback-claws-back-a-returned-payment.md) | After a rollback, a payment that had come back read `paid`, and was clawed back |
 | [rollback-forgets-late-execution](rollback-forgets-late-execution.md) | After a rollback, a payment that its bank had settled after all read `rejected` again |
 | [rollback-revives-banks-undone-return](rollback-revives-banks-undone-return.md) | A rollback forgets a bank's return and its undo, and the payout reads `returned` again |
 | [rollback-revives-undone-part](rollback-revives-undone-part.md) | A part that had been undone was told again after a rollback |
@@ -371,6 +434,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [second-return-has-no-event](second-return-has-no-event.md) | An undo, and a return after it, had no event |
 | [second-rollback-hides-returns](second-rollback-hides-returns.md) | After a second restore beside empty watches, later returns had no event |
 | [sent-after-ruled-rejected](sent-after-ruled-rejected.md) | A transfer left after it was ruled rejected |
+| [settle-ignored-money-that-came-back](settle-ignored-money-that-came-back.md) | `--settle` ruled paid what had come back |
 | [settled-after-rejected-stays-rejected](settled-after-rejected-stays-rejected.md) | The engine was told `rejected` after the bank had settled |
 | [shard-used-before-gateways-reach-it](shard-used-before-gateways-reach-it.md) | `use-shards` was taken though the gateways could not reach the new shards |
 | [share-from-before-upgrade-sends-again](share-from-before-upgrade-sends-again.md) | A transfer that left under 0.2.0 left again when the share was restored after the upgrade |
@@ -382,12 +446,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [signed-leaf-hides-the-sealed-one](signed-leaf-hides-the-sealed-one.md) | A range demand ended without its malformed leaf, if the operator had reported a receipt for that slot |
 | [silent-first-node-stalls-commands](silent-first-node-stalls-commands.md) | One frozen node stalled a cancellation for 30 s |
 | [silent-lane-counts-as-upgraded](silent-lane-counts-as-upgraded.md) | `amend submit` counted a log node that it could not reach as upgraded |
+| [slash-misses-what-statements-prove](slash-misses-what-statements-prove.md) | `slash` said that true evidence proved no offence |
 | [sleeping-gateway-sends-after-ruling](sleeping-gateway-sends-after-ruling.md) | A gateway whose machine had slept could send after a ruling |
 | [slow-backlog-moves-the-lead](slow-backlog-moves-the-lead.md) | A group whose disks were all behind changed its leader for nothing |
 | [slow-clock-resends-expired-key](slow-clock-resends-expired-key.md) | A slow clock sent an expired idempotency key again |
+| [slow-clocks-ended-the-wait-for-the-log](slow-clocks-ended-the-wait-for-the-log.md) | Slow clocks ended the board's wait for the log |
 | [slow-disk-blocks-every-election](slow-disk-blocks-every-election.md) | One slow disk blocked every election, and an honest operator lost the bond |
 | [slow-first-status-fails-a-receipt](slow-first-status-fails-a-receipt.md) | A sound receipt was "not verified" while the first status was slow |
 | [slow-ledger-outlasts-its-grants](slow-ledger-outlasts-its-grants.md) | A shard with slow disks made grants that were too old to use |
+| [slow-reader-holds-a-payment-loop](slow-reader-holds-a-payment-loop.md) | A crowd of slow readers delayed a payment by over a second |
 | [slow-share-never-sends-gathered-file](slow-share-never-sends-gathered-file.md) | On a slow share, a full gathered file never left |
 | [slow-witness-stops-payments-unnamed](slow-witness-stops-payments-unnamed.md) | A slow witness stopped all payments, and nothing said so |
 | [snapshot-of-running-lane-signs-twice](snapshot-of-running-lane-signs-twice.md) | A snapshot of a running lane signed slots twice |
@@ -410,11 +477,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [status-hides-low-disk](status-hides-low-disk.md) | `status` did not say that a lane was short of disk |
 | [status-in-a-phrase-is-proposed-as-text](status-in-a-phrase-is-proposed-as-text.md) | A status in a phrase was proposed as text, and a pending row then matched |
 | [steady-load-keeps-long-list-out](steady-load-keeps-long-list-out.md) | A steady load could keep a long list out for ever |
+| [steward-never-confirms-a-return](steward-never-confirms-a-return.md) | The simulator's steward never confirmed a return that a rollback put in doubt |
+| [still-held-disagrees-with-the-log](still-held-disagrees-with-the-log.md) | The log, the statement, the page and the CSV disagreed on what was still held |
 | [stolen-certificate-works-until-it-expires](stolen-certificate-works-until-it-expires.md) | A stolen certificate, and a removed gateway, worked for up to two years |
+| [stopped-lane-counted-as-back](stopped-lane-counted-as-back.md) | After a full stop, a lane that had stopped again counted as back |
+| [stores-show-passed-unchecked-places](stores-show-passed-unchecked-places.md) | `stores show` passed places that it had not checked |
 | [stranded-file-reads-at-bank](stranded-file-reads-at-bank.md) | A file that never left read `at_bank` |
 | [stranger-fills-node-log](stranger-fills-node-log.md) | A stranger could fill a node's disk through its log |
 | [stray-receipt-takes-a-second-bond](stray-receipt-takes-a-second-bond.md) | A receipt for an unreserved window took a second bond once that window was sealed |
 | [streamed-answer-with-charset-unreadable](streamed-answer-with-charset-unreadable.md) | A bank's streamed answer was unreadable if it named a charset |
+| [stripe-claw-backs-pass-the-rate-limit](stripe-claw-backs-pass-the-rate-limit.md) | Claw-backs sent Stripe nearly twice its rate limit |
 | [stripe-limits-were-overrun](stripe-limits-were-overrun.md) | The Stripe adapter overran Stripe's limits, and misread its errors |
 | [stripe-reversal-lost-after-a-month](stripe-reversal-lost-after-a-month.md) | A Stripe reversal was lost if no gateway ran for 30 days |
 | [stripe-reversal-of-another-transfer](stripe-reversal-of-another-transfer.md) | The reversal of another Stripe transfer returned a payout |
@@ -427,13 +499,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [totals-leave-out-the-first-release](totals-leave-out-the-first-release.md) | Totals silently left out the decisions of release 0.1.0 |
 | [true-receipt-called-forged](true-receipt-called-forged.md) | A true receipt was called forged after a change of keys |
 | [turned-away-copy-pays-twice](turned-away-copy-pays-twice.md) | A proxy's copy that the bank turned away made a receipt pay twice |
+| [twins-in-one-table-are-both-paid](twins-in-one-table-are-both-paid.md) | An id and its twin in one table were both paid |
 | [two-banks-one-directory-wrong-payer](two-banks-one-directory-wrong-payer.md) | Transfers left from another bank's funding account |
 | [two-folders-pass-as-two-stores](two-folders-pass-as-two-stores.md) | Two folders of one bucket passed as two stores |
 | [two-histories-of-020](two-histories-of-020.md) | A replica could join its group with another history, if release 0.2.0 wrote both |
+| [two-payee-banks-share-an-account](two-payee-banks-share-an-account.md) | One account number at two payee banks counted as one account |
 | [two-rails-share-a-mark-pay-twice](two-rails-share-a-mark-pay-twice.md) | Two rails with one mark paid a receipt twice |
 | [two-shards-grant-one-slot](two-shards-grant-one-slot.md) | Two shards granted one slot |
 | [two-stray-quotes-swallow-rows](two-stray-quotes-swallow-rows.md) | Two stray quotation marks dropped the rows between them |
+| [two-tokens-get-one-name](two-tokens-get-one-name.md) | Two tokens got one name |
 | [unclear-row-or-lone-page-passes](unclear-row-or-lone-page-passes.md) | `reconcile` passed one page of a camt, and debits that looked like a balance or a total |
+| [undated-row-counted-as-booked](undated-row-counted-as-booked.md) | A row with no date counted as booked |
 | [undo-of-020-stays-returned](undo-of-020-stays-returned.md) | A return that was undone under 0.2.0 stayed in the book |
 | [undocumented-look-up-reasons](undocumented-look-up-reasons.md) | `/v1/payouts` gave two reasons that no page named |
 | [undone-part-reads-returned](undone-part-reads-returned.md) | A part that had been undone was told again while the ledger was silent |
@@ -455,6 +531,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [verify-passes-statement-without-conviction](verify-passes-statement-without-conviction.md) | A conviction could be dropped from a saved statement |
 | [watch-pass-exhausts-log-heap](watch-pass-exhausts-log-heap.md) | A watch's pass lifted the limits on its connection |
 | [watch-write-waits-behind-the-public](watch-write-waits-behind-the-public.md) | A watch's write to the board waited among the public's, once it was relayed |
+| [watches-drop-their-search](watches-drop-their-search.md) | The watches gave up searching a false root |
 | [whole-statement-called-incomplete](whole-statement-called-incomplete.md) | Whole statements were called incomplete |
 | [windows-1252-return-matched-as-paid](windows-1252-return-matched-as-paid.md) | A return in a Windows-1252 statement was matched as paid |
 | [woken-leader-grants-after-rollback](woken-leader-grants-after-rollback.md) | A frozen leader woke among replicas on old disks, and granted at once |

@@ -76,6 +76,29 @@ class RollbackTest {
     }
   }
 
+  /** Expected to fail: only the shard keeps the payment side's orders. */
+  @Test
+  void anAuditFeedThatHasLostAnOrderIsNotCalledComplete() throws Exception {
+    try (var cluster = Cluster.up("--replicas", "1", "--gateways", "1")) {
+      Shell.Output wage = cluster.payroll().decide(List.of("wage"));
+      cluster.payroll().pay(wage);
+      save(cluster, Role.LEDGER);
+      cluster.run("returned", Payroll.field(wage, "reference").getFirst()).expect(0);
+      putBack(cluster, Role.LEDGER);
+      cluster.run("up");
+      cluster.run("doubts", "resume", "0").expect(0);
+      cluster.payroll().pay(cluster.payroll().decide(List.of("later")));
+
+      Web.until(
+          "the bug shows",
+          () -> {
+            String feed =
+                Web.get(cluster.url(Role.LOG), "/v1/audit-events", cluster.token(Token.LOG)).body();
+            return feed.contains("\"complete\":true") && !feed.contains("record_return");
+          });
+    }
+  }
+
   @Test
   void aPaymentThatWasRuledOnIsMissedFromItsBanksStatement() throws Exception {
     try (var cluster = Cluster.up()) {

@@ -3,6 +3,7 @@ package org.tallyway.log;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,8 @@ import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.state.Command;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -73,6 +76,20 @@ class AmountsOnDiskTest {
     }
     assertThat(amounts).hasSize(3).doesNotHaveDuplicates();
     assertThat(amounts).map(Bytes::length).containsOnly(amounts.getFirst().length());
+  }
+
+  /** Expected to fail: the ledger's facts are stored as they come. */
+  @Test
+  void noDiskShowsThePartThatCameBack() {
+    engine.pay(Rig.decision("wage", 1, 2 * AMOUNT));
+    rig.run(3);
+    rig.gateway.recordReturn(
+        rig.gateway.paidSlots.iterator().next(), PaymentReport.of(PaymentOutcome.PAID, AMOUNT, ""));
+    rig.run(3);
+    String part = text(new Encoder().number(AMOUNT).toArray());
+    long showing = storedBy(rig.node(1)).stream().filter(each -> text(each).contains(part)).count();
+
+    assertThatThrownBy(() -> assertThat(showing).isZero()).isInstanceOf(AssertionError.class);
   }
 
   private List<byte[]> storedBy(RigNode node) {

@@ -1,0 +1,42 @@
+# The bugs of 0.3.0, and where each stands
+
+Each fix has [an entry](bugs/README.md) with its test and its cost. The [README](../README.md#known-issues) names the tests of the open ones.
+
+| Kind | Fixed | Open |
+| --- | --- | --- |
+| Halts | Long payouts, lists and texts; settings that pile up; older watches | Tokens and freezes are refused once each kind fills 4 MiB. |
+| Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | Not reached: a shard's rollback loses orders from the audit feed. |
+| An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and four ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. In part: damaged counts of 0.2.1. A replica that fetches its objects still casts ballots. |
+| Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | In part: ids in other letter case. Several holds on one payment can exceed it together. |
+| Hidden decisions | Idle accounts, dropped searches, roots after a loss, and `slash` | [Designed, and the design was broken](pace-of-the-audit.md): starved watches. Receipts of an unknown lane or a retired key wait for the same new level of the board. |
+| `reconcile` | Bookings, accounts, gaps, `--record` and `--settle` | Three cases, in the README. |
+| Access | Revoked tokens, names, retired certificates, amounts on disk, dropped rows | Part returns on disk. Passbooks across payee banks. A log node without the first signing key refuses to start, where it should still seal. |
+| Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check` | A payee named like a duplicate. |
+| Stalls | See the entries on gateways, instant rejections and callbacks | Not reached: a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). A lost tile needs a new form of block. |
+| Mixed releases | | Not reached: a new log beside older gateways. |
+
+## Failures with no known cause
+
+| Where | Seen |
+| --- | --- |
+| `FloodedRoutesTest` | Once, on four cores shared with another run, the log was still paused at the end. By reading, a `pause` or `shutdown/begin` waits for its audit record, and can then overtake a later order. |
+| `AddedShardsTest`, `OutsideToolsTest`, `ObjectStoresTest`, the `payday` plan | Once each under 0.3.0. All passed in a run of CI on a machine with a load average of over 200. |
+| The plans `ageless`, and `far-apart:ledger,strand:gateway,overdue:bank` with seed 296829 | Payouts at healthy banks were `too_old`. Neither has run since ages were mended. |
+| `DamageTest`, with entries cut short | "No sound record", under a trial change that made the lane owe a tenure. |
+
+## Leads
+
+Each was seen once or only read, and has no test.
+
+- A claw-back that fits gets `retry` for as long as one that no longer fits waits in an unapproved batch. An undo after a refund that was resumed under 0.3.0 is not listed. A hold that is paid to another account still shows as held.
+- `batch cancel` counts doubts as `already_left`, though some then end cancelled. Under a rollback's bar, look-ups and search disagree on uncleared and cancelled payouts.
+- A freeze or cancellation in a pause does not wait for its tenure, and `pause` does not check that a watch has the journal or reaches the board. Cursors do not name their history. The test of restores lists its commands, so a new kind is not forced into it.
+- `slash` compares a receipt with a void or another account's leaf only through a server, and one statement that does not verify keeps all other files from the board.
+- A missed demand for a future ordinal makes that entry free under every later bond. A free missed range is left out of an account's convictions. `watch clear` gives up windows in all lanes at once.
+- After all seven seats have moved, a new watch from the founding trust file mirrored nothing in 10 s, and `verify --report` names the founding parties.
+- The Java client retries a revoked token's `unknown`, and then fails the whole call with 401.
+- `--check` reads `125⁺`, `E125UR` and `125𝟏` as amounts.
+
+## Promises that no record has checked
+
+No checker under load judges scopes, revocation, the audit feed, the sliding hour or export. Nobody has tried a backup or restore under load with several lanes, a finished withdrawal, or two runs of `reconcile` at once.

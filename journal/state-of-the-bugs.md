@@ -30,6 +30,7 @@ Each was seen once or only read, and has no test.
 
 - A claw-back that fits gets `retry` for as long as one that no longer fits waits in an unapproved batch. An undo after a refund that was resumed under 0.3.0 is not listed. A hold that is paid to another account still shows as held.
 - `batch cancel` counts doubts as `already_left`, though some then end cancelled. Under a rollback's bar, look-ups and search disagree on uncleared and cancelled payouts.
+- While a restored lane waits for a watch, `token revoke` exits 3 and has no effect, though no named token works then. A lane that ran out of windows under a silent board answers without a tenure.
 - A freeze or cancellation in a pause does not wait for its tenure, and `pause` does not check that a watch has the journal or reaches the board. Cursors do not name their history. The test of restores lists its commands, so a new kind is not forced into it.
 - `slash` compares a receipt with a void or another account's leaf only through a server, and one statement that does not verify keeps all other files from the board.
 - A missed demand for a future ordinal makes that entry free under every later bond. A free missed range is left out of an account's convictions. `watch clear` gives up windows in all lanes at once.

@@ -6,14 +6,19 @@ import static org.tallyway.log.RigHttp.OPERATOR;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.node.ObjectStoreRoutes;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.testkit.MemoryFolders;
 
 /** What a lane has told its callers holds while it is on old disks, and once it has caught up. */
 class RestoredLaneTest {
@@ -65,6 +70,30 @@ class RestoredLaneTest {
     backups.restore(old);
 
     assertThat(status("GET", "/v1/payouts?id=unknown", OPERATOR, "")).isEqualTo(404);
+  }
+
+  @Test
+  void aLaneThatIsBehindReportsOnNoPlaceOfItsObjects() {
+    List<RigNode> old = backUpAndPause(false);
+    rig.run(2);
+    rig.watch.running = false;
+    backups.restore(old);
+    RigNode node = rig.node(0);
+    var objects =
+        new StoredObjects(LocalFolder.withoutSyncs(MemoryFolders.create()), node.loop, node.loop);
+    var stores = new RigHttp(rig);
+    var storeRoutes = ObjectStoreRoutes.start(node.core.lane(), node.loop, objects);
+    stores.moreRoutes = routes -> storeRoutes.addTo(routes, node.core.acts());
+    Supplier<List<?>> places =
+        () ->
+            Json.parse(stores.call(node, "GET", ObjectStoreRoutes.PATH, OPERATOR, "").body())
+                .get("places")
+                .list();
+
+    assertThat(places.get()).isEmpty();
+    rig.watch.running = true;
+    rig.run(5);
+    assertThat(places.get()).hasSize(1);
   }
 
   @Test

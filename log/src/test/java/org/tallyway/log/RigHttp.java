@@ -5,17 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.tallyway.log.node.LogRoutes;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
 import org.tallyway.testkit.SimulatedHttp;
 import org.tallyway.testkit.SimulatedNetwork;
 
 /** Calls the routes of a rig's nodes, even of one that is cut off from the others. */
 final class RigHttp {
   static final String OPERATOR = "from-the-file";
+
+  Consumer<Routes> moreRoutes = _ -> {};
 
   private final Rig rig;
   private final SimulatedHttp http;
@@ -29,8 +33,9 @@ final class RigHttp {
 
   /** The JSON may have single quotes. */
   Response call(RigNode node, String method, String path, String token, String json) {
-    LogRoutes.addTo(
-        node.core.controls().addTo(http.listen(node.name, node.loop)), node.core, node.operator);
+    Routes routes = node.core.controls().addTo(http.listen(node.name, node.loop));
+    LogRoutes.addTo(routes, node.core, node.operator);
+    moreRoutes.accept(routes);
     var request =
         new Request(
             method,

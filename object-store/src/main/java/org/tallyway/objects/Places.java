@@ -78,9 +78,11 @@ final class Places {
                     peer.name(), _ -> new Remote(peer, world.loop(), PEER_PIECES_AHEAD)));
   }
 
+  /** It leaves a store that is failing to the upkeep, or each object would wait for that again. */
   CompletableFuture<Boolean> isInAStore(ObjectId id) {
     return anyHolds(
         stores.stream()
+            .filter(store -> store.remote().failure().isEmpty())
             .map(store -> store.probe(id).thenApply(ObjectRead.Found.class::isInstance))
             .toList());
   }
@@ -128,7 +130,13 @@ final class Places {
 
   /** An unfinished file that holds the first sound copy. The caller must close it. */
   CompletableFuture<Optional<ObjectWriter>> download(ObjectId id) {
-    return supplyAsync(() -> sourcesOf(id).iterator(), world.loop())
+    return supplyAsync(
+            () ->
+                sourcesOf(id).stream()
+                    .sorted(Comparator.comparing(source -> source.failure().isPresent()))
+                    .toList()
+                    .iterator(),
+            world.loop())
         .thenComposeAsync(sources -> download(id, sources), world.workers());
   }
 

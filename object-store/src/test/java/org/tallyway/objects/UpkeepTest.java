@@ -205,6 +205,20 @@ class UpkeepTest {
   }
 
   @Test
+  void gatheringWaitsForSilentStoresOnceAndNotForEachObject() {
+    a.set(Condition.SILENT);
+    b.set(Condition.SILENT);
+    listAtPeer(200);
+    objects.follow(DROP);
+
+    CompletableFuture<Void> gathered = objects.gather();
+    clock.runFor(Duration.ofMinutes(2));
+
+    assertThat(gathered).isCompleted();
+    assertThat(ids).allMatch(this::isLocal);
+  }
+
+  @Test
   void aCheckFindsALossThatNoWalkHasMet() {
     add(20);
     run(DROP);

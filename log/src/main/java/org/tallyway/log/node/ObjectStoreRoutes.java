@@ -120,7 +120,7 @@ public final class ObjectStoreRoutes {
   }
 
   private boolean isCurrent() {
-    return lane.replica().serving() && lane.replica().inTouch();
+    return lane.replica().serving() && lane.replica().inTouch() && lane.isWhole();
   }
 
   private void respond(Exchange exchange, List<PlaceReport> places) {

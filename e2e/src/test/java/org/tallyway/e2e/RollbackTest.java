@@ -80,8 +80,7 @@ class RollbackTest {
   @Test
   void anAuditFeedThatHasLostAnOrderIsNotCalledComplete() throws Exception {
     try (var cluster = Cluster.up("--replicas", "1", "--gateways", "1")) {
-      Shell.Output wage = cluster.payroll().decide(List.of("wage"));
-      cluster.payroll().pay(wage);
+      Shell.Output wage = cluster.payroll().pay(cluster.payroll().decide(List.of("wage")));
       save(cluster, Role.LEDGER);
       cluster.run("returned", Payroll.field(wage, "reference").getFirst()).expect(0);
       putBack(cluster, Role.LEDGER);

@@ -8,4 +8,4 @@
 
 **Cost.** `--settle` leaves a payment to a person if its line has no routing number.
 
-**Test.** `StoriesTest.anAmericanAccountIsOneAccountInEachSpelling` and `onlyAnAccountWithItsRoutingNumberSettles`. They fail at e795ae19.
+**Test.** `StoriesTest.anAmericanAccountIsOneAccountInEachSpelling` and `onlyAnAccountWithItsRoutingNumberSettles`. They fail at e795ae19. The four original scripts now pass.

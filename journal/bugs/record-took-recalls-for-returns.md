@@ -9,4 +9,4 @@ It finds the undo in its list of changes. A new mark would have changed how stor
 
 **Cost.** More returns go to a person. The ledger's return has a new tag, and each such return scans its lane's list of changes.
 
-**Test.** `StoriesTest.onlyAProvenReturnIsRecorded` and `aCutReferenceRecordsNothingForThePaymentThatItSeemsToName`. They fail at e795ae19. `ReturnsTest.aStatementNeverOverrulesAnUndoAndAPersonMay` covers the ledger.
+**Test.** `StoriesTest.onlyAProvenReturnIsRecorded` and `aCutReferenceRecordsNothingForThePaymentThatItSeemsToName`. They fail at e795ae19. `ReturnsTest.aStatementNeverOverrulesAnUndoAndAPersonMay` covers the ledger. The five original stories now pass on a real cluster.

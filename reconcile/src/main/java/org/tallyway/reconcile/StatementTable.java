@@ -36,18 +36,21 @@ final class StatementTable {
   private final TableLayout layout;
   private final Set<String> otherBanks;
   private final BalanceRows balances;
-  private final Fingerprint content = new Fingerprint();
+  private final long fileId;
   private final Map<String, Fingerprint> byAccount = new HashMap<>();
-  private boolean hasDates;
+  private final boolean hasDates;
 
   /** That of a payment's row. Another row with more cells has had them slip. */
   private final int width;
 
-  private StatementTable(TableLayout layout, Set<String> otherBanks, List<String> firstPayment) {
+  private StatementTable(TableLayout layout, Set<String> otherBanks, TableFile file) {
+    List<String> firstPayment = file.firstPayment();
+    fileId = file.id();
     this.layout = layout;
     this.otherBanks = otherBanks;
     var usual = new TableRow(layout, 0, firstPayment);
     balances = new BalanceRows(usual);
+    hasDates = usual.places(Role.DATE::equals).anyMatch(file::isFilled);
     width = usual.isAligned() ? firstPayment.size() : layout.columns().size();
   }
 
@@ -58,8 +61,7 @@ final class StatementTable {
   static List<Statement> read(
       TableFile file, TableLayout layout, Set<String> otherBanks, Consumer<Booking> bookings)
       throws IOException {
-    var table = new StatementTable(layout, otherBanks, file.firstPayment());
-    file.forEach(table::survey);
+    var table = new StatementTable(layout, otherBanks, file);
     file.forEach(
         cells -> {
           table.read(cells).ifPresent(bookings);
@@ -86,22 +88,12 @@ final class StatementTable {
     return statements;
   }
 
-  private boolean survey(CsvTable cells) {
-    var row = new TableRow(layout, cells.line(), cells.cells());
-    content.add(String.join("\n", row.cells()));
-    hasDates =
-        hasDates
-            || (row.dayIn(row.first(Role.DATE)).isPresent()
-                && row.labels(List.of()).stream().allMatch(label -> row.labelled(label).isEmpty()));
-    return true;
-  }
-
   private Fingerprint fingerprintOf(String account) {
     return byAccount.computeIfAbsent(
         account,
         _ -> {
           var its = new Fingerprint();
-          its.add(content.id() + " " + account);
+          its.add(fileId + " " + account);
           return its;
         });
   }

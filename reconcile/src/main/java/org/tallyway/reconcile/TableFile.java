@@ -3,6 +3,7 @@ package org.tallyway.reconcile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -18,6 +19,8 @@ final class TableFile {
   private final Path file;
   private final Columns columns;
   private final List<String> header;
+  private final Fingerprint content = new Fingerprint();
+  private final BitSet filled = new BitSet();
   private final List<String> firstPayment = new ArrayList<>();
 
   /**
@@ -29,10 +32,40 @@ final class TableFile {
     try (CsvTable table = CsvTable.open(file, columns)) {
       header = IntStream.range(0, table.width()).mapToObj(table::headingAt).toList();
     }
-    forEach(
-        row ->
-            row.cells().stream().noneMatch(StatementColumns::holdsReference)
-                || !firstPayment.addAll(row.cells()));
+    forEach(this::survey);
+  }
+
+  private boolean survey(CsvTable row) {
+    List<String> cells = row.cells();
+    content.add(String.join("\n", cells));
+    if (firstPayment.isEmpty() && cells.stream().anyMatch(StatementColumns::holdsReference)) {
+      firstPayment.addAll(cells);
+    }
+    int[] more =
+        IntStream.range(0, cells.size())
+            .filter(at -> !filled.get(at) && !cells.get(at).isBlank())
+            .toArray();
+    if (more.length > 0 && isTransfer(row)) {
+      IntStream.of(more).forEach(filled::set);
+    }
+    return true;
+  }
+
+  private static boolean isTransfer(CsvTable row) {
+    String text = String.join(Booking.NEXT_FIELD, row.cells());
+    return StatementColumns.holdsReference(text)
+        || ((row.isAligned() || row.differsByLastSeparator())
+            && BankWords.likelyLabel(text).isEmpty());
+  }
+
+  /** The same for any file with these rows. */
+  long id() {
+    return content.id();
+  }
+
+  /** Whether any transfer has something in a column. */
+  boolean isFilled(int place) {
+    return filled.get(place);
   }
 
   List<String> header() {

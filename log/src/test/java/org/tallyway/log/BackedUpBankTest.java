@@ -1,12 +1,14 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +65,28 @@ class BackedUpBankTest {
     rig.run(4);
     assertThat(rig.gateway.paidSlots).hasSameSizeAs(file);
     assertThat(rig.gateway.presented).as("no storm of retries").isLessThan(5 * file.size());
+  }
+
+  /** Expected to fail: {@code bank_down} does not say whether the bank or one payment waits. */
+  @Test
+  void rowsThatWaitForTheirOwnReasonHoldUpNoLaterFile() {
+    var engine = new RigEngine(rig, rig.node(2));
+    rig.gateway.script =
+        receipt -> {
+          boolean sound = receipt.open().id().startsWith("sound");
+          var why = sound ? PaymentResult.Delay.OVERLOADED : PaymentResult.Delay.BANK_DOWN;
+          return sound && joinsLine(25)
+              ? Optional.empty()
+              : Optional.of(new PaymentReply(new PaymentResult.Retry(why, "", 500)));
+        };
+    engine.send(RigEngine.decisions(Rig.BANK, 10_000));
+    rig.run(5);
+    engine.send(IntStream.range(0, 300).mapToObj(i -> Rig.decision("sound" + i)).toList());
+    rig.run(30);
+
+    assertThat(rig.gateway.paidSlots).isNotEmpty();
+    assertThatThrownBy(() -> assertThat(rig.gateway.paidSlots).hasSize(300))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -446,6 +446,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [signed-leaf-hides-the-sealed-one](signed-leaf-hides-the-sealed-one.md) | A range demand ended without its malformed leaf, if the operator had reported a receipt for that slot |
 | [silent-first-node-stalls-commands](silent-first-node-stalls-commands.md) | One frozen node stalled a cancellation for 30 s |
 | [silent-lane-counts-as-upgraded](silent-lane-counts-as-upgraded.md) | `amend submit` counted a log node that it could not reach as upgraded |
+| [silent-stores-keep-a-replica-out](silent-stores-keep-a-replica-out.md) | Silent stores kept an emptied replica out of its quorum |
 | [slash-misses-what-statements-prove](slash-misses-what-statements-prove.md) | `slash` said that true evidence proved no offence |
 | [sleeping-gateway-sends-after-ruling](sleeping-gateway-sends-after-ruling.md) | A gateway whose machine had slept could send after a ruling |
 | [slow-backlog-moves-the-lead](slow-backlog-moves-the-lead.md) | A group whose disks were all behind changed its leader for nothing |
@@ -482,6 +483,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stolen-certificate-works-until-it-expires](stolen-certificate-works-until-it-expires.md) | A stolen certificate, and a removed gateway, worked for up to two years |
 | [stopped-lane-counted-as-back](stopped-lane-counted-as-back.md) | After a full stop, a lane that had stopped again counted as back |
 | [stores-show-passed-unchecked-places](stores-show-passed-unchecked-places.md) | `stores show` passed places that it had not checked |
+| [stores-show-passes-a-lane-that-is-behind](stores-show-passes-a-lane-that-is-behind.md) | `stores show` passed a restored lane that had not caught up |
 | [stranded-file-reads-at-bank](stranded-file-reads-at-bank.md) | A file that never left read `at_bank` |
 | [stranger-fills-node-log](stranger-fills-node-log.md) | A stranger could fill a node's disk through its log |
 | [stray-receipt-takes-a-second-bond](stray-receipt-takes-a-second-bond.md) | A receipt for an unreserved window took a second bond once that window was sealed |

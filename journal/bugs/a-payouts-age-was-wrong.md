@@ -24,3 +24,5 @@ A payout can overstay by the time that its bank takes to give a transfer back. A
 **Tests.** These fail without the fixes: the four new tests of `LongQueueTest` on progress and on a late doubt; `BatchesTest.rowsThatWereLoggedOverSomeTimeAllAgeFromTheApproval` and `theTimeForWhichAnApprovedBatchStoodIsPartOfItsAge`;
 and `NeedsPersonTest.oneBanksFreezeKeepsOnlyItsOwnRowsOfABatchYoung` and `aYoungPayThatWasStoppedGoesOnceItsRivalForAHoldIsCancelled`.
 `BatchesTest.aBatchAgesOnlyWhileItStandsStill` had required payment after two standstills of 40 s, under a limit of 60 s. It now requires a stop there, and payment if the second pause is 22 s, which counts as moving.
+
+**On real processes,** five of the six scripts show no bug. The one for a late doubt still reports one. Its transfer was sent seven times in 17 s and then no more, but its fault lasts 22 s under an age limit of 20 s. So the stop may be right, and that is not settled.

@@ -7,3 +7,5 @@
 **Fix.** It uses the one method that builds the class's other orders.
 
 **Test.** `PayoutQueriesTest.everyResumptionGivesItsReason`.
+
+Both scripts that showed it are outdated: they resume with the token that sent the payout, which now gets `own_payout`.

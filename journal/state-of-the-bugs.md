@@ -15,6 +15,15 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Stalls | See the entries on gateways, instant rejections and callbacks | Not reached: rows that wait hold up their bank's others, a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). A lost tile needs a new form of block. |
 | Mixed releases | | Not reached: a new log beside older gateways. |
 
+## What the fixes cost
+
+`tallyway bench --rate 6000 --warmup 10 --seconds 120` ran on a new local cluster, on 32 cores, three times for each build in turn. Each run checked 780,000 payouts, with none wrong, refused or unfinished. No cost shows on this path. Tables, restores and `reconcile` were not timed.
+
+| Build | p99, ms | Longest, ms | Processor time, s |
+| --- | --- | --- | --- |
+| 0.3.0 | 27.6, 25.5, 23.0 | 103, 67, 47 | 978, 983, 918 |
+| `fd88892f` | 23.1, 22.1, 23.1 | 56, 73, 45 | 912, 895, 919 |
+
 ## Failures with no known cause
 
 | Where | Seen |

@@ -174,6 +174,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [full-bucket-slashes-honest-operator](full-bucket-slashes-honest-operator.md) | 513 chosen accounts cost an honest operator every bond |
 | [full-holds-halt-the-lane](full-holds-halt-the-lane.md) | A list of 34 releases halted a lane |
 | [future-certificate-is-taken-up](future-certificate-is-taken-up.md) | Nodes took up a certificate that was not valid yet |
+| [fuzzer-reached-a-fork-by-luck](fuzzer-reached-a-fork-by-luck.md) | The fuzzer reached the end of a fork only by luck |
 | [gap-between-statements-passes](gap-between-statements-passes.md) | Money vanished between two statements, and `reconcile` exited 0 |
 | [gap-broke-no-run-of-days](gap-broke-no-run-of-days.md) | A return was recorded across a gap |
 | [gateway-keeps-wrong-key-of-added-bank](gateway-keeps-wrong-key-of-added-bank.md) | A gateway kept the wrong key of an added bank |

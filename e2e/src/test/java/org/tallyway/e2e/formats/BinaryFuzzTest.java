@@ -40,6 +40,7 @@ import org.tallyway.log.state.Command.TakeNotes;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.amendment.SignedAmendment;
+import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -127,9 +128,11 @@ class BinaryFuzzTest {
             .toList();
     int accepted = 0;
 
-    for (int i = 0; i < INPUTS; i++) {
+    for (int i = 0; i <= INPUTS; i++) {
       byte[] input;
-      if (i < seeds.size()) {
+      if (i == INPUTS) {
+        input = twoCertificates(vectors);
+      } else if (i < seeds.size()) {
         input = seeds.get(i);
       } else if (i % 4 == 0) {
         // A value that nests in a published one starts somewhere in its bytes.
@@ -211,6 +214,18 @@ class BinaryFuzzTest {
         .map(match -> Base64.getDecoder().decode(match.group(1)))
         .forEach(bytes -> vectors.add(Arrays.copyOfRange(bytes, 1, bytes.length)));
     return vectors;
+  }
+
+  /** A fork, which no vector holds, and which mutation reaches only by luck. */
+  private static byte[] twoCertificates(List<byte[]> vectors) {
+    byte[] vector =
+        vectors.stream()
+            .filter(
+                each -> Trial.run(bytes -> Certificate.decode(new Decoder(bytes)), each).isEmpty())
+            .findFirst()
+            .orElseThrow();
+    Certificate certificate = Certificate.decode(new Decoder(vector));
+    return new Encoder().put(certificate).put(certificate).toArray();
   }
 
   private static Stream<byte[]> records() {

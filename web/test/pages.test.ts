@@ -848,6 +848,7 @@ test("while the ledger is silent, the list is whole and no total is claimed", ()
 
 test("a receipt under a newer key than the page knows is not called forged", async () => {
   const older = await openComplete();
+  const [underFirstKey = ""] = await cluster.decide("UNROTATED", [{}]);
   await cluster.run("key", "rotate");
   const bare = await open(new URL(link).origin);
   const { genesis } = readTrust(JSON.parse(readFileSync(cluster.trustFile, "utf8")));
@@ -865,7 +866,8 @@ test("a receipt under a newer key than the page knows is not called forged", asy
     await shows(page, "#checked", "Signed, but not yet proven");
   }
   const offline = await openOffline(cluster.trustFile);
-  assert.deepEqual(await check(offline, receipt), ["warn: This receipt is not checked yet"]);
+  for (const each of [receipt, underFirstKey])
+    assert.deepEqual(await check(offline, each), ["warn: This receipt is not checked yet"]);
 });
 
 // This one ends a watch, so it comes last.

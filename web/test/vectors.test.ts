@@ -23,7 +23,7 @@ import {
 import { checkLeaves, LaneHistory, parsePage, readProvenLeaves } from "../src/verify/history.ts";
 import { Holds } from "../src/verify/holds.ts";
 import { leafHash, rootFromPath, voidSubtree, WINDOW_SIZE } from "../src/verify/merkle.ts";
-import { checkReceipt, readPublicPart } from "../src/verify/receipt.ts";
+import { checkReceipt, readPublicPart, Stray } from "../src/verify/receipt.ts";
 import { encoded } from "../src/verify/saved.ts";
 import { readTrust } from "../src/verify/trust.ts";
 import { type Bytes, fromBase64, Invalid, parse, Reader } from "../src/verify/wire.ts";
@@ -85,6 +85,13 @@ test("receipts open to their decisions and prove", () => {
     checkProof(vector.proven_leaves);
   }
   checkProof(vectors.void_proof);
+});
+
+test("a receipt in a lane that does not exist, or in a later key's window, is not signed", () => {
+  const later = { key: new Uint8Array(32), firstWindows: status.lanes.map(() => 0) };
+  for (const { receipt } of vectors.receipts)
+    for (const changed of [{ lanes: [] }, { keys: [...status.keys, later] }])
+      assert.throws(() => checkReceipt(receipt, genesis, { ...status, ...changed }), Stray);
 });
 
 test("a demand that names a seal is read as being about its account", () => {

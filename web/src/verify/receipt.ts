@@ -127,6 +127,13 @@ export class NotSigned extends Invalid {
   }
 }
 
+/** A key of the operator signed it, but for another key's window or a lane that does not exist. */
+export class Stray extends NotSigned {
+  constructor(readonly receipt: PublicReceipt) {
+    super(receipt.part);
+  }
+}
+
 const FORM = "a receipt is three parts with dots between, and starts with tw1";
 
 /** Shows that the operator signed a receipt's leaf, with or without its private part. */
@@ -136,8 +143,12 @@ export function checkPublicPart(text: string, genesis: Genesis, status?: Status)
   const part = parse(fromBase64(publicText, base64urlnopad), readPublicPart);
   const signed = tagged("batch", logId(genesis, part.lane), part.header.raw);
   const key = signingKeyFor(genesis, status, part.lane, part.header.window);
-  if (!verifies(key, signed, part.signature)) throw new NotSigned(part);
-  return { part, leaf: leafAt(part.leaf, part.slot) };
+  const opened = () => ({ part, leaf: leafAt(part.leaf, part.slot) });
+  const laneMayExist = !status || part.lane < status.lanes.length;
+  if (laneMayExist && verifies(key, signed, part.signature)) return opened();
+  throw status?.keys.some((term) => verifies(term.key, signed, part.signature))
+    ? new Stray(opened())
+    : new NotSigned(part);
 }
 
 /** Shows that the operator signed this decision. That it was sealed is a separate question. */

@@ -8,8 +8,10 @@ import {
   checkPublicPart,
   checkReceipt,
   NotSigned,
+  type PublicPart,
   type PublicReceipt,
   type Receipt,
+  Stray,
 } from "../verify/receipt.ts";
 import { findReceipt, type Statement } from "../verify/statement.ts";
 import { button, type Child, card, element, fill } from "../view/dom.ts";
@@ -173,33 +175,54 @@ function summary(places: HTMLElement[]): HTMLElement {
 
 function receiptPlace(text: string, checking: Checking): HTMLElement {
   const place = element("div", "");
+  const askBoard = (...why: string[]) => {
+    fill(place, card("warn", "This receipt is not checked yet", ...why, ASKING_THE_BOARD));
+    checking.currentStatus().then((current) => current && draw(current, true));
+  };
   const draw = (status: Status | undefined, isCurrent: boolean) => {
+    const isSettled = (part: PublicPart) => isCurrent || showsSealed(status, part);
     try {
       const check = text.split(".").length === 2 ? checkPublicPart : checkReceipt;
-      showReceipt(check(text, checking.genesis, status), checking, place);
+      const receipt = check(text, checking.genesis, status);
+      if (isSettled(receipt.part)) showReceipt(receipt, checking, place);
+      else
+        askBoard(
+          `It says: ${contentOf(receipt)}.`,
+          "Its signature is true, but its key may have been retired, or its lane may not exist.",
+        );
     } catch (error) {
-      if (isCurrent || !mayHaveNewerKey(error, status)) return fill(place, failureCard(error));
-      fill(
-        place,
-        card(
-          "warn",
-          "This receipt is not checked yet",
-          "It may be signed with a newer key than this page knows, so the board must be asked. If this stays, try again later.",
-        ),
-      );
-      checking.currentStatus().then((current) => current && draw(current, true));
+      if (error instanceof NotSigned && !isSettled(error.part))
+        askBoard("It may be signed with a newer key than this page knows.");
+      else if (error instanceof Stray) showStray(error.receipt, checking, place);
+      else fill(place, failureCard(error));
     }
   };
   draw(checking.statement && latestStatus(checking.statement), false);
   return place;
 }
 
+const ASKING_THE_BOARD = "So the board must be asked. If this stays, try again later.";
+
 /** A status settles which key signs a window once it shows that window as sealed. */
-function mayHaveNewerKey(error: unknown, status: Status | undefined): boolean {
-  return (
-    error instanceof NotSigned &&
-    error.part.header.window >= (status?.lanes[error.part.lane]?.records.size ?? 0)
+function showsSealed(status: Status | undefined, part: PublicPart): boolean {
+  return part.header.window < (status?.lanes[part.lane]?.records.size ?? 0);
+}
+
+function contentOf(receipt: Receipt | PublicReceipt, sealed?: Entry): string {
+  const decision = "decision" in receipt ? receipt.decision : sealed?.opened?.decision;
+  return decision ? describe(decision) : "A decision whose details are not in this receipt";
+}
+
+function showStray(receipt: PublicReceipt, checking: Checking, place: HTMLElement): void {
+  const demand = element("div", "");
+  fill(demand, checking.offerDemand(receipt, demand));
+  const found = card(
+    "bad",
+    "This receipt is false",
+    "One of the operator's keys made it, for a place in the log where that key has no say. Nobody will pay it.",
+    "Demand proof at once. That can cost the operator its bond.",
   );
+  fill(place, found, demand);
 }
 
 function showReceipt(
@@ -211,8 +234,7 @@ function showReceipt(
   const { statement } = checking;
   const reference = referenceOf(checking.genesis, part.lane, part.slot);
   const { sealed, expected, broken } = statement ? findReceipt(statement, receipt) : {};
-  const decision = "decision" in receipt ? receipt.decision : sealed?.opened?.decision;
-  const what = decision ? describe(decision) : "A decision whose details are not in this receipt";
+  const what = contentOf(receipt, sealed);
   // A demand shows only that it is sealed, so it has a place of its own beside the outcome.
   const [result, demand] = [element("div", ""), element("div", "")];
   fill(demand, checking.offerDemand(receipt, demand));

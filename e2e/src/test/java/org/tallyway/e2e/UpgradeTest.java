@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.tallyway.client.engine.Endpoints;
+import org.tallyway.protocol.wire.Level;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.sandbox.cluster.LocalNode;
@@ -116,7 +117,8 @@ class UpgradeTest {
       oneAtATime(cluster.nodes(Role.BOARD), load);
       Web.until(
           "the board has left Raft",
-          () -> Web.metric(cluster.url(Role.BOARD), "tallyway_board_level") == 4);
+          () ->
+              Web.metric(cluster.url(Role.BOARD), "tallyway_board_level") == Level.NEWEST_OF_BOARD);
       oneAtATime(cluster.nodes(Role.WATCH), load);
       Files.copy(
           cluster.node("gateway-0").files().token(Token.GATEWAY),

@@ -47,11 +47,16 @@ public final class ReceiptPrinter {
 
   /** A receipt for a slot of window 0. */
   public String print(Decision decision, long slot) {
+    return print(decision, 0, slot);
+  }
+
+  /** The same in any lane, whether or not it exists. */
+  public String print(Decision decision, int lane, long slot) {
     Hash anyHash = genesis.fingerprint();
     Passbook passbook = new BankKey(anyHash).passbook(decision.account());
     KeyedBody body = passbook.encrypt(decision);
     var leaf = new Leaf(slot, passbook.tag(), 1, body.published().commitment());
-    var header = new BatchHeader(0, 0, anyHash, slot, 1, leaf.hash());
+    var header = new BatchHeader(lane, 0, anyHash, slot, 1, leaf.hash());
     var tree = new MemoryTree().add(leaf.hash());
     return new Receipt(
             PublicPart.of(Signed.sign(header, genesis, operator), 0, leaf.bytes(), tree), body)

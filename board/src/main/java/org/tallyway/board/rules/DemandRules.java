@@ -29,7 +29,7 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
     Demand demand = filing.demand();
     Hash id = demand.id();
     Precedents precedents = new Precedents(state);
-    Optional<Evidence> stray = precedents.strayReceiptIn(demand);
+    Optional<Evidence> stray = new StrayReceipts(state, genesis).provenBy(demand);
     if (stray.isPresent()
         ? precedents.convictionOf(stray.get()).isPresent()
         : precedents.docketOf(demand).isPresent()) {

@@ -77,7 +77,7 @@ record EvidenceRules(BoardState state, Genesis genesis) {
   }
 
   BoardFacts factsFor(Evidence evidence) {
-    return new RetiredKeys(state, genesis).factsFor(evidence);
+    return new StrayReceipts(state, genesis).factsFor(evidence);
   }
 
   private Conviction judge(Evidence evidence) {

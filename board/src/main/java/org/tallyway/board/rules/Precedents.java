@@ -2,6 +2,7 @@ package org.tallyway.board.rules;
 
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.tallyway.board.state.BoardState;
 import org.tallyway.board.state.Docket;
 import org.tallyway.protocol.crypto.Hash;
@@ -9,7 +10,6 @@ import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Charge;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
-import org.tallyway.protocol.evidence.Judge;
 import org.tallyway.protocol.evidence.Misdeeds;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -28,7 +28,7 @@ public record Precedents(BoardState state) {
     if (evidence instanceof Evidence.MissedDemand(Hash id) && state.openDemand(id).isPresent()) {
       return Optional.empty();
     }
-    return Misdeeds.idsOf(evidence).stream()
+    return Stream.concat(Misdeeds.idsOf(evidence).stream(), Misdeeds.ofSignature(evidence).stream())
         .flatMap(id -> state.convictionOf(id).stream())
         .findFirst()
         // The first level kept every conviction under its case id alone.
@@ -37,19 +37,6 @@ public record Precedents(BoardState state) {
                 state
                     .convictionOf(evidence.caseId())
                     .filter(index -> holds(index, old -> old.covers(evidence))));
-  }
-
-  /**
-   * What an inclusion demand proves if its receipt is outside its window. Such a demand is taken as
-   * that evidence and has no docket, since it may share its id with a true receipt's demand.
-   */
-  public Optional<Evidence> strayReceiptIn(Demand demand) {
-    return state.level() >= Level.SECOND
-            && demand instanceof Demand.Inclusion(PublicPart part)
-            && part.lane() < state.laneCount()
-            && Judge.isOutside(part, state.window(part.lane(), part.window()))
-        ? Optional.of(new Evidence.ReceiptOutsideWindow(part))
-        : Optional.empty();
   }
 
   /** The docket that this demand joins. Without one, the demand is filed. */
@@ -107,7 +94,8 @@ public record Precedents(BoardState state) {
    * bond. No gateway pays such a receipt, so it is one misdeed, whatever is sealed there later.
    */
   boolean chargesStrayAgain(Conviction conviction) {
-    return Misdeeds.ofStrayBatches(conviction.evidence(), conviction.facts()).stream()
+    return Misdeeds.strayPartsOf(conviction).stream()
+        .flatMap(part -> Stream.of(part.header(), part.batch()).map(Misdeeds::ofStray))
         .flatMap(id -> bondChargedFor(id).stream())
         .anyMatch(bond -> bond < conviction.charge().bond());
   }
@@ -132,7 +120,9 @@ public record Precedents(BoardState state) {
   }
 
   private boolean givesWay(Docket docket) {
-    if (docket.conviction().isPresent() && strayReceiptIn(docket.demand().demand()).isPresent()) {
+    if (docket.conviction().isPresent()
+        && docket.demand().demand() instanceof Demand.Inclusion(PublicPart part)
+        && state.liesOutsideItsWindow(part)) {
       return true;
     }
     if (docket.answer().isPresent()

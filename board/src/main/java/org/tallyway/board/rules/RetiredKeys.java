@@ -8,13 +8,8 @@ import java.util.stream.Stream;
 import org.tallyway.board.state.BoardState;
 import org.tallyway.board.state.RetiredKey;
 import org.tallyway.protocol.board.KeySchedule;
-import org.tallyway.protocol.demand.BoardFacts;
-import org.tallyway.protocol.evidence.CitedFacts;
-import org.tallyway.protocol.evidence.Evidence;
-import org.tallyway.protocol.evidence.Judge;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
-import org.tallyway.protocol.window.WindowState;
 import org.tallyway.protocol.wire.Level;
 
 /**
@@ -22,31 +17,26 @@ import org.tallyway.protocol.wire.Level;
  * that a retired key signed outside its windows is judged as it would have been before the
  * rotation. So it costs the bond that stood then, and a stolen key can take no later one.
  */
-public record RetiredKeys(BoardState state, Genesis genesis) {
+record RetiredKeys(BoardState state, Genesis genesis) {
   /** Each costs a signature check for every piece of such evidence. */
   private static final int MAX_LIABLE = 8;
 
-  /** The state that the evidence is judged by. */
-  public BoardFacts factsFor(Evidence evidence) {
-    if (!(evidence instanceof Evidence.ReceiptOutsideWindow(PublicPart part))) {
-      return state;
-    }
-    List<RetiredKey> liable = liable();
-    if (liable.isEmpty() || !Judge.isOutside(part, state.window(part.lane(), part.window()))) {
-      return state;
-    }
+  /** The liable key that signed the part, if its window was not reserved by that key's end. */
+  Optional<RetiredKey> liableFor(PublicPart part) {
     List<KeySchedule.Term> terms = state.keys().terms();
-    for (RetiredKey retired : liable) {
-      var key = terms.get(retired.term()).key();
-      List<Long> unreserved = terms.get(retired.term() + 1).firstWindows();
-      if ((part.lane() >= unreserved.size() || part.window() >= unreserved.get(part.lane()))
-          && part.isSignedBy(key, genesis)) {
-        var then = new WindowState.Unreserved(part.lane(), part.window(), key);
-        return new CitedFacts(
-            state.timeMs(), state.height(), retired.bond(), List.of(then), Optional.empty());
-      }
+    // A good signature is remembered and a bad one is not, so a true receipt is tried first.
+    if (terms.size() == 1 || state.keys().signed(part, genesis)) {
+      return Optional.empty();
     }
-    return state;
+    return liable().stream()
+        .filter(
+            retired -> {
+              List<Long> unreserved = terms.get(retired.term() + 1).firstWindows();
+              return (part.lane() >= unreserved.size()
+                      || part.window() >= unreserved.get(part.lane()))
+                  && part.isSignedBy(terms.get(retired.term()).key(), genesis);
+            })
+        .findFirst();
   }
 
   /** What a rotation must do before it names the next key. Refuses one too many. */

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tallyway.board.rules.Precedents;
-import org.tallyway.board.rules.RetiredKeys;
+import org.tallyway.board.rules.StrayReceipts;
 import org.tallyway.board.state.BoardState;
 import org.tallyway.board.state.Docket;
 import org.tallyway.client.board.Progress;
@@ -44,7 +44,7 @@ final class Lookups {
       return Optional.of(new Progress.Overloaded());
     }
     Hash id = filing.demand().id();
-    Optional<Evidence> stray = precedents.strayReceiptIn(filing.demand());
+    Optional<Evidence> stray = new StrayReceipts(state, genesis).provenBy(filing.demand());
     if (stray.isPresent()) {
       return evidence(stray.get());
     }
@@ -91,7 +91,7 @@ final class Lookups {
                         evidence,
                         proven.item().evidence(),
                         () ->
-                            new Judge(new RetiredKeys(state, genesis).factsFor(evidence), genesis)
+                            new Judge(new StrayReceipts(state, genesis).factsFor(evidence), genesis)
                                 .judge(evidence))
                     .orElseGet(() -> new Progress.Convicted(proven)));
   }

@@ -23,9 +23,11 @@ import org.tallyway.protocol.demand.BoardFacts;
 import org.tallyway.protocol.demand.Notice;
 import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.evidence.Judge;
 import org.tallyway.protocol.evidence.Misdeeds;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Frontier;
+import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.WindowState;
@@ -126,6 +128,11 @@ public final class BoardState implements BoardFacts {
     return lanes.size();
   }
 
+  /** Whether the part matches no reservation, in a lane that exists. */
+  public boolean liesOutsideItsWindow(PublicPart part) {
+    return part.lane() < laneCount() && Judge.isOutside(part, window(part.lane(), part.window()));
+  }
+
   public boolean allSealed() {
     return lanes.stream().allMatch(lane -> lane.openWindows() == 0);
   }
@@ -180,7 +187,11 @@ public final class BoardState implements BoardFacts {
         level < Level.SECOND
             ? List.of(conviction.evidence().caseId())
             : Misdeeds.settledBy(conviction);
-    ids.forEach(id -> settle(id, index));
+    Misdeeds.ofSignature(conviction.evidence())
+        .filter(_ -> level >= Level.FIFTH)
+        .map(List::of)
+        .orElse(ids)
+        .forEach(id -> settle(id, index));
     if (level >= Level.THIRD) {
       notePaidFor(conviction, index);
     }
@@ -189,7 +200,8 @@ public final class BoardState implements BoardFacts {
 
   /** Notes what no later bond answers for. It undoes no note of a later conviction. */
   public void notePaidFor(Conviction conviction, long index) {
-    Misdeeds.ofStrayBatches(conviction.evidence(), conviction.facts()).stream()
+    Misdeeds.strayPartsOf(conviction).stream()
+        .map(part -> Misdeeds.ofStray(level < Level.FIFTH ? part.header() : part.batch()))
         .filter(id -> convictionOf(id).isEmpty())
         .forEach(id -> settle(id, index));
     if (conviction.forfeited() > 0) {

@@ -1,7 +1,6 @@
 package org.tallyway.board.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.OptionalLong;
@@ -84,32 +83,6 @@ class ThirdLevelTest {
     assertThat(chain.convictions())
         .extracting(Conviction::forfeited)
         .containsExactly(Cast.BOND, 0L);
-  }
-
-  /** Expected to fail: the board refuses the lane before it looks at the receipt. */
-  @Test
-  void aReceiptForALaneThatDoesNotExistConvicts() {
-    chain.at(Level.NEWEST_OF_BOARD);
-    var madeUp = new ReservedWindow(7, 0, Hash.ZERO, cast.signing.publicKey(), 1, 0, 0);
-    chain.report(new Evidence.ReceiptOutsideWindow(cast.fill(madeUp, 1).receipt(0)));
-
-    assertThatThrownBy(() -> assertThat(chain.convictions()).hasSize(1))
-        .isInstanceOf(AssertionError.class);
-  }
-
-  /** Expected to fail: with the true block hash, the receipt does not count as outside. */
-  @Test
-  void aRetiredKeysReceiptInTheNewKeysWindowConvicts() {
-    chain.at(Level.NEWEST_OF_BOARD);
-    var next = cast.newKey();
-    assertThat(chain.order(new AccountOrder.RotateKey(next.publicKey()))).isEmpty();
-    var asked = new Reservation(0, 0, chain.status().timeMs() + 1000);
-    assertThat(chain.reserve(Signed.sign(asked, cast.genesis, next))).isEmpty();
-    ReservedWindow window = chain.status().lane(0).openWindow(0).orElseThrow();
-    chain.report(new Evidence.ReceiptOutsideWindow(cast.fill(window, 1).receipt(0)));
-
-    assertThatThrownBy(() -> assertThat(chain.convictions()).hasSize(1))
-        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.tallyway.cli.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.tallyway.protocol.wire.InvalidException.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -26,7 +27,6 @@ import org.tallyway.client.statement.StatementFile;
 import org.tallyway.client.statement.Witnesses;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
-import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -171,13 +171,9 @@ public final class SlashCommand extends Subcommand {
         for (String field : List.of("receipt", "second_receipt")) {
           if (item.has(field)) {
             PublicPart part = Receipt.publicPartOf(SavedJson.text(item, field));
-            List<PublicKey> keys = status.keys().keysUpTo(part.lane(), part.window());
-            part.checkSignature(
-                keys.stream()
-                    .filter(key -> part.isSignedBy(key, genesis))
-                    .findFirst()
-                    .orElse(keys.getFirst()),
-                genesis);
+            require(
+                status.keys().anySigned(part, genesis),
+                "the receipt is not signed by this deployment's operator");
             cases.add(part);
           }
         }

@@ -74,12 +74,11 @@ public final class VerifyCommand extends Subcommand {
   private final List<String> statementVerdict = new ArrayList<>();
   private @Nullable PrintableReport page;
   private Exit exit = Exit.DONE;
+  private boolean knowsCurrentKeys;
 
   @Override
   protected Exit run() throws IOException {
-    if (!offline) {
-      var _ = target.canvass();
-    }
+    knowsCurrentKeys = !offline && target.canvass().height().isPresent();
     Genesis genesis = target.trust().genesis();
     var verifier = new ItemVerifier(target.trust().charter(), target.trust().signingKeys());
     try (var input = new Input(file);
@@ -174,7 +173,10 @@ public final class VerifyCommand extends Subcommand {
               receipt(part, decision, genesis)
                   + (isPayout
                       ? " (no proof that it is sealed, nor of its outcome, status or reason)"
-                      : " (no proof that it is sealed)"));
+                      : " (no proof that it is sealed)")
+                  + (knowsCurrentKeys
+                      ? ""
+                      : "; the board was not heard, so its key may have been retired"));
       case Verified.SealedReceipt(var part, var decision, var window) ->
           passed(
               line,

@@ -19,6 +19,8 @@ import org.tallyway.cli.shell.Failure;
 import org.tallyway.client.saved.ItemVerifier;
 import org.tallyway.client.saved.Verified;
 import org.tallyway.csv.SpreadsheetText;
+import org.tallyway.protocol.amendment.Charter;
+import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.receipt.Receipt;
@@ -35,8 +37,12 @@ class WorkerFilesTest {
   private final ReceiptPrinter printer = new ReceiptPrinter(1);
 
   private List<Verified> verify(String content) throws IOException {
+    return verify(content, KeySchedule.initial(printer.genesis()));
+  }
+
+  private List<Verified> verify(String content, KeySchedule keys) throws IOException {
     List<Verified> verified = new ArrayList<>();
-    var verifier = new ItemVerifier(printer.genesis());
+    var verifier = new ItemVerifier(Charter.of(printer.genesis()), keys);
     try (var input = new Input(Files.writeString(directory.resolve("file"), content).toString())) {
       input.forEach((item, _) -> verified.add(verifier.verify(item)));
     }
@@ -109,6 +115,25 @@ class WorkerFilesTest {
     }
     assertThrows(
         InvalidException.class, () -> verify(line.replaceFirst("executed|refused", "proven")));
+  }
+
+  @Test
+  void aReceiptIsSignedOnlyOnceItsLaneExists() throws IOException {
+    String receipt = printer.print(DECISION, 1, 5);
+    assertTrue(
+        assertThrows(InvalidException.class, () -> verify(receipt)).toString().contains("lane 1"));
+    assertEquals(1, verify(receipt, KeySchedule.initial(printer.genesis()).withLanes(2)).size());
+  }
+
+  @Test
+  void aRetiredKeysReceiptInALaterWindowIsSentToSlash() {
+    KeySchedule rotated =
+        KeySchedule.initial(printer.genesis())
+            .rotated(new ReceiptPrinter(2).genesis().operator().signingKey(), List.of(0L));
+    assertTrue(
+        assertThrows(InvalidException.class, () -> verify(printer.print(DECISION, 5), rotated))
+            .toString()
+            .contains("tallyway slash"));
   }
 
   @Test

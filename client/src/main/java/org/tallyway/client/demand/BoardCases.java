@@ -95,6 +95,9 @@ public final class BoardCases {
   }
 
   private WindowState stateOf(int lane, long window, Status status) {
+    if (lane >= status.lanes().size()) {
+      return new WindowState.Unreserved(lane, window, status.keys().newest());
+    }
     if (window < status.lane(lane).sealedWindows()) {
       return board.windows(lane, window, 1).join().value().getFirst().item();
     }

@@ -48,7 +48,7 @@ public final class ItemVerifier {
   /** {@code keys} matter only for bare receipts: every other item carries its own. */
   public ItemVerifier(Charter charter, KeySchedule keys) {
     // A lane that the keys do not name yet began under the newest of them, or a later one.
-    this.keys = keys.withLanes(Genesis.MAX_LANES);
+    this.keys = keys.withLanes(Math.max(keys.lanes(), charter.lanes()));
     this.charter = charter;
     genesis = charter.genesis();
   }
@@ -122,11 +122,21 @@ public final class ItemVerifier {
 
   private Verified receipt(JsonNode item) {
     PublicPart part = partOf(item);
-    require(
-        part.isSignedBy(keys.keyFor(part.lane(), part.window()), genesis),
-        "it is not signed by the operator's key in the trust file; if the operator has changed keys, run `tallyway key fetch` where the board can be reached, and try again");
+    if (!keys.signed(part, genesis)) {
+      throw new InvalidException(whyNotSigned(part));
+    }
     SavedJson.requireAgrees(item, out -> out.writeStringField("status", DecisionResultJson.ISSUED));
     return new Verified.SignedReceipt(part, decision(item, part));
+  }
+
+  private String whyNotSigned(PublicPart part) {
+    if (!keys.anySigned(part, genesis)) {
+      return "it is not signed by the operator's key in the trust file; if the operator has changed keys, run `tallyway key fetch` where the board can be reached, and try again";
+    }
+    return part.lane() < keys.lanes()
+        ? "the operator's key that signed it is not the one for its window, so nobody will pay or seal it; give it to `tallyway slash` at once"
+        : "no lane %s is known; if the board was not asked, run `tallyway key fetch` where it can be reached, and try again; otherwise give the receipt to `tallyway slash`"
+            .formatted(part.lane());
   }
 
   /** The decision, if the receipt has its private part. It also checks the fields beside it. */

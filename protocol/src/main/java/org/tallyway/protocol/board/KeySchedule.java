@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -71,10 +72,20 @@ public record KeySchedule(List<Term> terms) implements Wire {
             .toList());
   }
 
-  /** The key for a window, and then those before it, which could have signed for it unreserved. */
-  public List<PublicKey> keysUpTo(int lane, long window) {
-    PublicKey own = keyFor(lane, window);
-    return terms.reversed().stream().map(Term::key).dropWhile(key -> !key.equals(own)).toList();
+  /** Whether any key that the operator has had signed the part, rightly or not. */
+  public boolean anySigned(PublicPart part, Genesis genesis) {
+    return signed(part, genesis)
+        || terms.reversed().stream().anyMatch(term -> part.isSignedBy(term.key(), genesis));
+  }
+
+  /** How many lanes there were when this schedule was current. */
+  public int lanes() {
+    return terms.getLast().firstWindows().size();
+  }
+
+  /** Whether the part's lane exists, and the key for its window signed it. */
+  public boolean signed(PublicPart part, Genesis genesis) {
+    return part.lane() < lanes() && part.isSignedBy(keyFor(part.lane(), part.window()), genesis);
   }
 
   public PublicKey newest() {

@@ -6,13 +6,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.demand.BoardFacts;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
 
 /**
  * Says when two pieces of evidence show one misdeed. Their case ids must be equal, but for three
@@ -54,10 +54,25 @@ public final class Misdeeds {
     return Domain.CASE.hash(new Encoder().u8(0xfb).number(asked.lane()).put(asked.tag()).toArray());
   }
 
-  /** One id for each batch that the evidence rests on, and that lies in no reservation. */
-  public static List<Hash> ofStrayBatches(Evidence evidence, BoardFacts board) {
+  /**
+   * From the fifth level, what a receipt outside every window settles in place of its case id. That
+   * leaves out the signature, so a retired key could sign the same batch and be convicted for free.
+   */
+  public static Optional<Hash> ofSignature(Evidence evidence) {
+    return evidence instanceof Evidence.ReceiptOutsideWindow(PublicPart part)
+        ? Optional.of(Domain.CASE.hash(new Encoder().u8(0xf9).put(part.batch()).toArray()))
+        : Optional.empty();
+  }
+
+  /** The id of a stray batch: of its header, and from the fifth level of its signature too. */
+  public static Hash ofStray(Wire batch) {
+    return Domain.CASE.hash(new Encoder().u8(0xfa).put(batch).toArray());
+  }
+
+  /** The receipts that the conviction rests on, and that lie in no reservation. */
+  public static List<PublicPart> strayPartsOf(Conviction conviction) {
     Stream<PublicPart> parts =
-        switch (evidence) {
+        switch (conviction.evidence()) {
           case Evidence.MissedSeal _, Evidence.MissedDemand _ -> Stream.empty();
           case Evidence.DoubleReceipt(var first, var second) -> Stream.of(first, second);
           case Evidence.ReceiptContradictsSeal(var part, _) -> Stream.of(part);
@@ -68,8 +83,8 @@ public final class Misdeeds {
           case Evidence.CountTooLow(_, var higher) -> signed(higher);
         };
     return parts
-        .filter(part -> Judge.isOutside(part, board.window(part.lane(), part.window())))
-        .map(part -> Domain.CASE.hash(new Encoder().u8(0xfa).put(part.header()).toArray()))
+        .filter(
+            part -> Judge.isOutside(part, conviction.facts().window(part.lane(), part.window())))
         .toList();
   }
 

@@ -200,6 +200,26 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/payouts/spellings:
+    post:
+      operationId: findRespeltIds
+      tags: [engine, log]
+      summary: Which of these ids an earlier table had, for the same worker, in another letter case
+      description: The log remembers each other spelling that has `keep`. That refuses no decision. It needs the scope `pay`, and answers 503 until a watch has copied what it keeps.
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [rows]
+              properties:
+                rows: {type: array, maxItems: 10000, items: {type: object, required: [id, worker, keep], properties: {id: {type: string}, worker: {type: string}, keep: {type: boolean}}}}
+            example: {rows: [{id: payRun-7, worker: w-48211, keep: true}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/events:
     get:
       operationId: getEvents

@@ -34,6 +34,7 @@ public final class Amounts {
   private static final Pattern MINUS =
       Pattern.compile("[-\u2212\u2013](.*)|(.*)[-\u2212\u2013]|\\((.*)\\)");
   private static final Pattern SIGNS = Pattern.compile("[-+()\u2212\u2013\\p{Sc}]");
+  private static final Pattern UNIT = Pattern.compile("[^-+() \u2212\u2013]");
   private static final Map<DecimalMark, Pattern> FORMS =
       Map.of(
           DecimalMark.POINT, form(DecimalMark.POINT), DecimalMark.COMMA, form(DecimalMark.COMMA));
@@ -180,8 +181,11 @@ public final class Amounts {
             .formatted(mark.other().sign, mark.sign));
   }
 
+  /** A currency stands on one side. Halves of one are kept apart, so that they make none. */
   private static String around(Matcher parts) {
-    return (parts.group(1) + parts.group(3)).replace(" ", "");
+    boolean onBothSides =
+        parts.group(1).chars().anyMatch(Character::isLetter) && UNIT.matcher(parts.group(3)).find();
+    return (parts.group(1) + (onBothSides ? "…" : "") + parts.group(3)).replace(" ", "");
   }
 
   private static boolean isUnitOf(String unit, String currency) {

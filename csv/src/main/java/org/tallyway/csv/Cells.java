@@ -17,11 +17,12 @@ public final class Cells {
   private static final Pattern KEPT_AS_TEXT = Pattern.compile("'(.*)|=\"(.*)\"");
 
   /**
-   * The marks are what NFKC would take for digits or letters: raised, circled, Roman and the like.
+   * The marks are what NFKC would take for digits, signs or letters: raised, circled, bold, Roman
+   * and the like.
    */
   private static final Pattern BETWEEN_MARKS =
       Pattern.compile(
-          "[[^\\p{No}\\p{Nl}\\p{So}\\p{Lm}\\p{InMathematicalAlphanumericSymbols}]№\\p{InHalfwidthAndFullwidthForms}]+");
+          "[[^\\p{No}\\p{Nl}\\p{So}\\p{Lm}\\p{InSuperscriptsAndSubscripts}\\x{10000}-\\x{10FFFF}]№\\p{InHalfwidthAndFullwidthForms}]+");
 
   private static final Set<String> CURRENCIES =
       Currency.getAvailableCurrencies().stream()

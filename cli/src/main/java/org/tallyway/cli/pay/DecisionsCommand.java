@@ -181,7 +181,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       } else {
         ids.require();
       }
-      return new ResavedRows(table, logged, conflicts);
+      return new ResavedRows(table, logged, rows -> queries().respeltAmong(rows), conflicts);
     }
 
     /** JSON lines seldom need a look-up, so the connection is made at the first. */

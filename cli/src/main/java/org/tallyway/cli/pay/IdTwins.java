@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -17,13 +16,6 @@ final class IdTwins {
   /** The usual id, which is no number or date, and has no marks and no letter to recode. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]*+");
 
-  private static final int WORDS_RECASED_ALONE = 3;
-
-  /** A UUID counts as one. */
-  private static final Pattern WORD =
-      Pattern.compile("\\p{XDigit}{8}(-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12}|\\p{L}+");
-
-  private static final Pattern FIRST_LETTER = Pattern.compile("(?<!\\p{L})\\p{L}");
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=.)");
 
@@ -51,7 +43,8 @@ final class IdTwins {
   /** Such ids were logged before {@link FragileIds} barred them, or by another way than a table. */
   static Stream<String> of(String id) {
     if (NAME.matcher(id).matches()) {
-      return Stream.concat(Stream.concat(wrapped(id), Stream.of("#" + id)), recased(id));
+      return Stream.concat(
+          Stream.concat(wrapped(id), Stream.of("#" + id)), LetterCases.guessedFrom(id));
     }
     return Stream.of(
             wrapped(id),
@@ -60,7 +53,7 @@ final class IdTwins {
             withExponent(id),
             ungrouped(id),
             redated(id),
-            recased(id),
+            LetterCases.guessedFrom(id),
             recoded(id))
         .flatMap(twins -> twins)
         .filter(twin -> !twin.isEmpty() && !twin.equals(id));
@@ -72,31 +65,6 @@ final class IdTwins {
         ? Stream.empty()
         : Stream.concat(unmarked(id), ungrouped(id).limit(1))
             .filter(twin -> !twin.isEmpty() && !twin.equals(id));
-  }
-
-  /**
-   * With each word small, in capitals or with a first capital. Words beyond the third change
-   * together.
-   */
-  private static Stream<String> recased(String id) {
-    List<String> forms = List.of("");
-    Matcher words = WORD.matcher(id);
-    int end = 0;
-    for (int count = 0; words.find(end); count++) {
-      int start = end;
-      end = count < WORDS_RECASED_ALONE ? words.end() : id.length();
-      List<String> cases = casesOf(id.substring(start, end));
-      forms = forms.stream().flatMap(head -> cases.stream().map(head::concat)).toList();
-    }
-    String rest = id.substring(end);
-    return forms.stream().map(head -> head + rest).filter(twin -> !twin.equals(id));
-  }
-
-  private static List<String> casesOf(String text) {
-    String small = text.toLowerCase(Locale.ROOT);
-    String titled =
-        FIRST_LETTER.matcher(small).replaceAll(letter -> letter.group().toUpperCase(Locale.ROOT));
-    return Stream.of(text, small, text.toUpperCase(Locale.ROOT), titled).distinct().toList();
   }
 
   /** Forms that nobody means as another id. Releases up to 0.2.0 logged them as they stood. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ final class LoggedIds {
   /** It blocks. The answer is whole only while there is no {@link #silence}. */
   Set<String> among(Stream<String> ids) {
     return ids.gather(Gatherers.windowFixed(ListRequest.MAX_ITEMS))
-        .flatMap(some -> askOnce(some).stream())
+        .flatMap(some -> ask(() -> lookUp.apply(some)).stream())
         .collect(Collectors.toSet());
   }
 
@@ -41,11 +42,12 @@ final class LoggedIds {
     return Optional.ofNullable(silence);
   }
 
-  private Set<String> askOnce(List<String> ids) {
+  /** Any question that the log answers with ids, on the same terms as {@link #among}. */
+  Set<String> ask(Supplier<Set<String>> question) {
     long deadline = System.nanoTime() + patience.toNanos();
     while (silence == null) {
       try {
-        return lookUp.apply(ids);
+        return question.get();
       } catch (Problem problem) {
         if (problem.status() < 500 && problem.status() != 429) {
           throw problem;

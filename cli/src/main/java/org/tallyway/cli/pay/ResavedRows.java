@@ -8,13 +8,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.tallyway.client.payout.Spelling;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
 
 /**
- * A table's rows, less those that may be in the log under one of their {@link IdTwins}, or have one
- * in the table.
+ * A table's rows, less those that may be in the log under one of their {@link IdTwins} or in
+ * another letter case, or have a twin in the table.
  */
 final class ResavedRows implements Rows<Decision> {
   private static final int ROWS_AT_ONCE = 2000;
@@ -22,18 +25,30 @@ final class ResavedRows implements Rows<Decision> {
   /** The log is asked about this many pages while the rows of earlier ones are sent. */
   private static final int PAGES_AHEAD = 4;
 
-  /** {@code own} are the logged ids among those that have a twin. No rows mark the end. */
-  private record Page(List<Row<Decision>> rows, Set<String> twins, Set<String> own) {}
+  /**
+   * No rows mark the end.
+   *
+   * @param respelt the ids that an earlier table had in another letter case
+   * @param own the logged ids among those that have a twin
+   */
+  private record Page(
+      List<Row<Decision>> rows, Set<String> twins, Set<String> respelt, Set<String> own) {}
 
   private final Queue<CompletableFuture<Page>> ahead = new ArrayDeque<>();
   private CompletableFuture<List<Row<Decision>>> lastRead =
       CompletableFuture.completedFuture(List.of());
   private final DecisionTable table;
   private final LoggedIds log;
+  private final Function<List<Spelling>, Set<String>> respeltAmong;
   private final Conflicts conflicts;
   private final Queue<Row<Decision>> ready = new ArrayDeque<>();
 
-  ResavedRows(DecisionTable table, LoggedIds log, Conflicts conflicts) {
+  ResavedRows(
+      DecisionTable table,
+      LoggedIds log,
+      Function<List<Spelling>, Set<String>> respeltAmong,
+      Conflicts conflicts) {
+    this.respeltAmong = respeltAmong;
     this.table = table;
     this.log = log;
     this.conflicts = conflicts;
@@ -44,8 +59,7 @@ final class ResavedRows implements Rows<Decision> {
     if (ready.isEmpty()) {
       Page page = nextPage();
       for (Row<Decision> row : page.rows()) {
-        ready.add(
-            row instanceof Row.Send<Decision> send ? sifted(send, page.twins(), page.own()) : row);
+        ready.add(row instanceof Row.Send<Decision> send ? sifted(send, page) : row);
       }
     }
     return Optional.ofNullable(ready.poll());
@@ -80,29 +94,46 @@ final class ResavedRows implements Rows<Decision> {
                 row -> row instanceof Row.Send<Decision> send ? Stream.of(send) : Stream.empty())
             .toList();
     Set<String> twins = log.among(sound.stream().flatMap(row -> IdTwins.of(row.item().id())));
+    Predicate<Row.Send<Decision>> hasTwin =
+        row ->
+            table.twins().refusalOf(row).isPresent()
+                || (!twins.isEmpty() && IdTwins.of(row.item().id()).anyMatch(twins::contains));
+    List<Spelling> spellings =
+        sound.stream()
+            .filter(hasTwin.negate())
+            .map(Row.Send::item)
+            .map(its -> new Spelling(its.id(), its.worker(), !LetterCases.isPlain(its.id())))
+            .toList();
+    Set<String> respelt =
+        spellings.isEmpty() ? Set.of() : log.ask(() -> respeltAmong.apply(spellings));
     // An id that has a receipt of its own keeps it.
     Set<String> own =
         log.among(
             sound.stream()
-                .filter(
-                    row ->
-                        table.twins().refusalOf(row).isPresent()
-                            || (!twins.isEmpty()
-                                && IdTwins.of(row.item().id()).anyMatch(twins::contains)))
+                .filter(hasTwin.or(row -> respelt.contains(row.item().id())))
                 .map(row -> row.item().id()));
-    return new Page(rows, twins, own);
+    return new Page(rows, twins, respelt, own);
   }
 
-  private Row<Decision> sifted(Row.Send<Decision> row, Set<String> twins, Set<String> own) {
+  private Row<Decision> sifted(Row.Send<Decision> row, Page page) {
     // Once a row is held back, so is every later one, which might have the same id.
     Optional<Problem> silence = log.silence();
     if (silence.isPresent()) {
       return new Row.Settled<>(ResultLine.notSent(row, silence.get().detail()));
     }
     String id = row.item().id();
-    if (own.contains(id)) {
+    if (page.own().contains(id)) {
       return row;
     }
+    if (page.respelt().contains(id)) {
+      return new Row.Settled<>(
+          conflicts.refusal(
+              row.line(),
+              id,
+              id,
+              "An earlier table had this worker's id in another letter case, so it may be paid. Run that table, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line."));
+    }
+    Set<String> twins = page.twins();
     return (twins.isEmpty() ? Stream.<String>empty() : IdTwins.of(id))
         .filter(twins::contains)
         .findFirst()

@@ -279,7 +279,16 @@ class DecisionTableTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"¹", "₂", "①", "⒈", "½", "㎡", "ᵃ", "Ⅱ", "𝟏", "™"})
+  @ValueSource(strings = {"E125UR", "EU 125 R", "+E125UR", "⁺125", "⁽125⁾"})
+  void anUnclearAmountIsRefusedByName(String amount) throws IOException {
+    assertThat(refusals(row(amount, "EUR", "A1")))
+        .singleElement()
+        .asString()
+        .contains("amount " + amount, "beside it");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"¹", "₂", "①", "⒈", "½", "㎡", "ᵃ", "Ⅱ", "𝟏", "™", "⁺", "⁻", "₊", "🯱"})
   void aFootnoteMarkIsNoPartOfAnAmountOrAccount(String mark) throws IOException {
     assertThat(refusals(row("125" + mark, "EUR", "A1")))
         .singleElement()

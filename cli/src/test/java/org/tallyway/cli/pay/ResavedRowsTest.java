@@ -10,9 +10,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.client.payout.Spelling;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
 
@@ -28,6 +32,7 @@ import org.tallyway.runtime.http.Problem;
 class ResavedRowsTest {
   @TempDir Path directory;
   private final CompletableFuture<Void> firstRowRead = new CompletableFuture<>();
+  private final Map<String, String> kept = new ConcurrentHashMap<>();
   private final List<String> lookedUp = new ArrayList<>();
 
   @Test
@@ -77,6 +82,9 @@ class ResavedRowsTest {
         "000779|#779",
         "wk01-7|Wk01-7",
         "pay-2027-W01-17|PAY-2027-W01-17",
+        "payRun-7|PAYRUN-7",
+        "PayRun-W01-7|payrun-w01-7",
+        "eu-weeklyPayRun7|Eu-Weeklypayrun7",
         "Wage-Jan-18|wage-jan-18",
         "0b1e7c52-9d3a-4f60-8a11-5c2e9f7d4b30|0B1E7C52-9D3A-4F60-8A11-5C2E9F7D4B30",
         "pay-0B1E7C52-9D3A-4F60-8A11-5C2E9F7D4B30|pay-0b1e7c52-9d3a-4f60-8a11-5c2e9f7d4b30",
@@ -125,10 +133,28 @@ class ResavedRowsTest {
     }
   }
 
-  /** Expected to fail: the log knows ids only by their hashes, and this spelling is not guessed. */
+  @ParameterizedTest
+  @CsvSource({
+    "payRun-7,PAYRUN-7",
+    "po_1Nv0FGq9RKhgCVdK,po_1nv0fgq9rkhgcvdk",
+    "a-b-c-d-E-f,A-B-C-D-E-F",
+    "straße-7,STRASSE-7"
+  })
+  void aTablesIdIsNotSentAgainInAnyOtherLetterCase(String paid, String id) throws IOException {
+    assertThat(read(List.of(paid, "wk-1", "WK-2", "Wk-3"), logOf(), Duration.ZERO))
+        .allMatch(row -> row.startsWith("sent"));
+    assertThat(kept.values()).containsExactly(paid);
+
+    assertThat(read(List.of(id), logOf(paid), Duration.ZERO).getFirst()).contains("id_conflict");
+    assertThat(read(List.of(paid), logOf(paid), Duration.ZERO)).containsExactly("sent " + paid);
+    assertThat(read(List.of(id), logOf(paid, id), Duration.ZERO)).containsExactly("sent " + id);
+  }
+
+  /** Expected to fail: no table has had the log keep this spelling, and it cannot be guessed. */
   @Test
-  void aPaidIdWithACapitalInsideAWordIsNotSentInCapitals() throws IOException {
-    String row = read(List.of("PAYRUN-7"), logOf("payRun-7"), Duration.ZERO).getFirst();
+  void aRandomIdThatNoTableSentIsNotSentInCapitals() throws IOException {
+    String row =
+        read(List.of("PO_1NV0FGQ9RKHG"), logOf("po_1Nv0FGq9RKhg"), Duration.ZERO).getFirst();
 
     assertThatThrownBy(() -> assertThat(row).contains("id_conflict"))
         .isInstanceOf(AssertionError.class);
@@ -219,6 +245,16 @@ class ResavedRowsTest {
     return ids -> ids.stream().filter(Set.of(logged)::contains).collect(Collectors.toSet());
   }
 
+  private Set<String> respeltAmong(List<Spelling> rows) {
+    rows.stream()
+        .filter(Spelling::keep)
+        .forEach(row -> kept.putIfAbsent(row.id().toUpperCase(Locale.ROOT), row.id()));
+    return rows.stream()
+        .map(Spelling::id)
+        .filter(id -> !kept.getOrDefault(id.toUpperCase(Locale.ROOT), id).equals(id))
+        .collect(Collectors.toSet());
+  }
+
   private List<String> read(
       List<String> ids, Function<List<String>, Set<String>> log, Duration patience)
       throws IOException {
@@ -237,7 +273,8 @@ class ResavedRowsTest {
             });
     List<String> seen = new ArrayList<>();
     try (var table = new DecisionTable(file, Optional.empty())) {
-      var rows = new ResavedRows(table, new LoggedIds(log, patience), conflicts);
+      var rows =
+          new ResavedRows(table, new LoggedIds(log, patience), this::respeltAmong, conflicts);
       for (var row = rows.next(); row.isPresent(); row = rows.next()) {
         firstRowRead.complete(null);
         seen.add(

@@ -67,6 +67,21 @@ public final class PayoutQueries {
             .list("ids", JsonValue::text));
   }
 
+  /** Those of up to 10,000 ids that the log keeps in another letter case. */
+  public Set<String> respeltAmong(List<Spelling> rows) {
+    byte[] body = Json.list("rows", rows, Spelling::write);
+    try {
+      return Set.copyOf(
+          ask(log -> Request.post(log, "/v1/payouts/spellings", body, TIMEOUT))
+              .list("ids", JsonValue::text));
+    } catch (Problem problem) {
+      if (problem.status() == 404) {
+        return Set.of(); // A log that is not upgraded yet keeps none.
+      }
+      throw problem;
+    }
+  }
+
   public PayoutPage list(PayoutFilter filter, Optional<String> after) {
     return PayoutPage.read(
         get(

@@ -21,6 +21,7 @@ import org.tallyway.client.payout.PayoutJson;
 import org.tallyway.client.payout.PayoutQueries;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.client.payout.Spelling;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.callers.Acts;
 import org.tallyway.log.issue.WarmUp;
@@ -119,6 +120,7 @@ public final class PayoutRoutes {
         .get(PATH, Routes.Access.READ, this::look);
     routes.post(PATH + "/resume", Routes.Access.APPROVE, this::resume);
     routes.post(PATH + "/logged", Routes.Access.CALLER, this::logged);
+    routes.post(PATH + "/spellings", Routes.Access.PAY, this::spellings);
     routes.taking(Act.REASON).post("/v1/cancellations", Routes.Access.CANCEL, this::cancel);
     routes.taking("after", "wait_ms").get("/v1/events", Routes.Access.READ, this::events);
   }
@@ -201,11 +203,19 @@ public final class PayoutRoutes {
     List<String> ids = idsIn(Json.parse(call.body()).only(Set.of("ids")));
     call.after(
         payouts.loggedAmong(ids),
-        found -> {
-          List<String> logged = ids.stream().filter(found::contains).toList();
-          call.respond(
-              Response.json(out -> Json.writeList(out, "ids", logged, JsonGenerator::writeString)));
-        });
+        found -> respondWith(call, ids.stream().filter(found::contains).toList()));
+  }
+
+  private void spellings(Exchange call) {
+    List<Spelling> rows = Json.parse(call.body()).only(Set.of("rows")).list("rows", Spelling::read);
+    if (rows.size() > ListRequest.MAX_ITEMS) {
+      throw Problem.badRequest("Give at most " + ListRequest.MAX_ITEMS + " rows.");
+    }
+    call.after(payouts.respeltAmong(rows), ids -> respondWith(call, ids));
+  }
+
+  private static void respondWith(Exchange call, List<String> ids) {
+    call.respond(Response.json(out -> Json.writeList(out, "ids", ids, JsonGenerator::writeString)));
   }
 
   private static List<String> idsIn(JsonValue body) {

@@ -16,6 +16,7 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.client.payout.Spelling;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.brakes.CurrentClearing;
 import org.tallyway.log.issue.Decisions;
@@ -404,6 +405,11 @@ public final class Payouts {
   /** Those of the ids that have slots, just as they are written. Any thread may ask. */
   public CompletableFuture<Set<String>> loggedAmong(List<String> ids) {
     return questions.search().exactly(ids).thenApply(found -> found.payouts().keySet());
+  }
+
+  /** See {@link KeptSpellings#respeltAmong}. Any thread may ask. */
+  public CompletableFuture<List<String>> respeltAmong(List<Spelling> rows) {
+    return new KeptSpellings(questions.search()).respeltAmong(rows);
   }
 
   /** Puts the rule for a {@code ref} before a way to the lanes. */

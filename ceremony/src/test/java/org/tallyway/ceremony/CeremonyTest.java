@@ -192,15 +192,13 @@ class CeremonyTest {
   }
 
   @Test
-  void aLogNodeRefusesToStartWithoutTheFirstSigningKey(@TempDir Path aside) throws IOException {
+  void aLogNodeStartsWithoutTheFirstSigningKey(@TempDir Path aside) throws IOException {
     var config = config("log-0-a");
     String name = trust.genesis().operator().signingKey().point().hex() + ".key";
     Path first = config.files().signingKeys().resolve(name);
     Files.move(first, aside.resolve(name));
     try {
-      assertThatThrownBy(config::signingKeys)
-          .isInstanceOf(ConfigException.class)
-          .hasMessageContaining(name);
+      assertThat(config.signingKeys()).isEmpty();
     } finally {
       Files.move(aside.resolve(name), first);
     }

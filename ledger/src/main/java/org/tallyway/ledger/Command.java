@@ -3,6 +3,7 @@ package org.tallyway.ledger;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.protocol.decision.RecordCipher;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -66,7 +67,9 @@ record Command(Type type, byte[] body) implements Wire {
     /** The leader's own, before it resumes. */
     DOUBT_FREEZES,
     /** The leader's own: the map after an amendment. */
-    TAKE_MAP
+    TAKE_MAP,
+    /** Holds another command. See {@link #withAmountsHidden}. */
+    ENCRYPTED
   }
 
   static Command beginEra(RandomGenerator random) {
@@ -101,6 +104,18 @@ record Command(Type type, byte[] body) implements Wire {
 
   static List<Command> split(byte[] entry) {
     return Decoder.parse(entry, in -> in.list(entry.length, Command::decode));
+  }
+
+  /** The command as a disk may have it. */
+  Command withAmountsHidden(RecordCipher cipher) {
+    return type == Type.RETURN || type == Type.RECORD_ACT
+        ? new Command(Type.ENCRYPTED, cipher.encrypt(0, RecordCipher.padded(toBytes())))
+        : this;
+  }
+
+  /** The command inside an encrypted one. Every replica has the same key, and so reads it alike. */
+  Command decrypted(RecordCipher cipher) {
+    return Decoder.parse(RecordCipher.unpadded(cipher.decrypt(0, body)), Command::decode);
   }
 
   int size() {

@@ -38,7 +38,9 @@ import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.ledgerapi.Witness;
 import org.tallyway.protocol.amendment.ShardMap;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.decision.RecordCipher;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.replication.Batcher;
@@ -83,15 +85,22 @@ public final class Ledger implements AutoCloseable {
    *
    * @param heard the map as this node has heard it, which its group follows only through its log
    */
-  public record Shard(int number, Supplier<ShardMap> heard) {
+  public record Shard(int number, Supplier<ShardMap> heard, RecordCipher cipher) {
+    /** One whose amounts are made up, so that its key need be no secret. */
+    public Shard(int number, Supplier<ShardMap> heard) {
+      this(number, heard, new RecordCipher(Hash.ZERO));
+    }
+
     /** One of so many, in a ledger that never grows. */
     public Shard(int number, int count) {
       this(number, () -> ShardMap.of(count));
     }
 
-    public static Shard of(int number, Supplier<Trust> trust) {
+    public static Shard of(int number, Supplier<Trust> trust, Hash secret) {
       return new Shard(
-          number, () -> ShardMap.of(trust.get().genesis(), trust.get().charter().summary()));
+          number,
+          () -> ShardMap.of(trust.get().genesis(), trust.get().charter().summary()),
+          new RecordCipher(secret).forKind("amounts"));
     }
   }
 
@@ -1039,7 +1048,7 @@ public final class Ledger implements AutoCloseable {
       if (machine != null && !machine.store().facts().haveBegun()) {
         commands.add(Command.closeFacts(world.loop().utcMillis()));
       }
-      calls.forEach(call -> commands.add(call.command()));
+      calls.forEach(call -> commands.add(call.command().withAmountsHidden(shard.cipher())));
       return Command.join(commands);
     }
 

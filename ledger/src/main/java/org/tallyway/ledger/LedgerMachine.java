@@ -20,6 +20,7 @@ import org.tallyway.ledger.rules.Sourcing;
 import org.tallyway.ledger.rules.Spending;
 import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.EncryptedAmounts;
 import org.tallyway.ledger.store.Origin;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledger.store.Roster;
@@ -37,6 +38,7 @@ import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.Sharing;
 import org.tallyway.protocol.amendment.ShardMap;
+import org.tallyway.protocol.decision.RecordCipher;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
@@ -54,6 +56,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   static final String STORE = "claims";
 
   private final int shard;
+  private final RecordCipher cipher;
   private final ShardMap foundingMap;
   private final KeyValue files;
   private final Executor background;
@@ -74,8 +77,9 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   LedgerMachine(
       Ledger.Shard shard, KeyValue files, Loop loop, Executor background, LongPredicate witnessed) {
     this.shard = shard.number();
+    cipher = shard.cipher();
     foundingMap = ShardMap.of(shard.heard().get().founded());
-    this.files = new WriteBehind(files, background);
+    this.files = new WriteBehind(new EncryptedAmounts(files, cipher), background);
     this.background = background;
     store = new ClaimStore(this.files, loop::nanoTime);
     openClaims = new OpenClaims(store, loop::nanoTime);
@@ -146,6 +150,9 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     try {
       return Optional.of(
           switch (command.type()) {
+            case ENCRYPTED ->
+                read(command.decrypted(cipher))
+                    .orElseThrow(() -> new InvalidException("the command inside is malformed"));
             case PRESENT -> present(LedgerWire.BUNDLES.decode(body));
             case SETTLE -> done(this::settle, LedgerWire.SETTLEMENTS.decode(body));
             case SETTLE_DESPITE_BAR ->

@@ -12,11 +12,13 @@ import org.tallyway.ledger.store.SpentDigest;
 import org.tallyway.ledgerapi.AgreedPins;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.Replications;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
 import org.tallyway.runtime.Standby;
+import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
@@ -44,7 +46,7 @@ public final class LedgerNode {
         () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList();
     var ledger =
         new Ledger(
-            Ledger.Shard.of(config.group(), context::trust),
+            Ledger.Shard.of(config.group(), context::trust, sharedSecret(config)),
             new Ledger.World(
                 config.name(),
                 context.loop(),
@@ -77,6 +79,23 @@ public final class LedgerNode {
     context.serveHttp(
         Token.ADMIN, ledger::health, new ShardRoutes(ledger, () -> context.trust().lanes())::addTo);
     return ledger::close;
+  }
+
+  /** The payment side's account key. The genesis names it, so every replica has the same. */
+  private static Hash sharedSecret(NodeConfig config) {
+    SigningKey key = config.accountKey();
+    if (config
+        .trust()
+        .genesis()
+        .account(config.trust().paymentSide())
+        .filter(account -> account.key().equals(key.publicKey()))
+        .isEmpty()) {
+      throw new ConfigException(
+          config.files().accountKey(),
+          "it is not the payment side's key, under which the ledger encrypts amounts",
+          "Copy it from the payment side's directory.");
+    }
+    return key.seed();
   }
 
   /** No peer has these files, so what is still readable of a damaged one is kept. */

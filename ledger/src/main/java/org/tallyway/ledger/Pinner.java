@@ -1,8 +1,6 @@
 package org.tallyway.ledger;
 
-import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Predicate;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.protocol.crypto.PublicKey;
@@ -11,8 +9,6 @@ import org.tallyway.protocol.statement.Pinning;
 import org.tallyway.protocol.statement.WatchWord;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.Node;
-import org.tallyway.runtime.config.NodeConfig;
-import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcRequest;
 
 /** Gives each pinned watch the {@link Pinning} by which a worker can tell that it is one. */
@@ -21,19 +17,8 @@ record Pinner(NodeContext node, SigningKey accountKey, Predicate<PublicKey> pinn
   private static final Duration LIFE = Duration.ofMinutes(2);
 
   static void serve(NodeContext node, Predicate<PublicKey> pinned) {
-    NodeConfig config = node.config();
-    if (Files.exists(config.files().accountKey())) {
-      var pinner = new Pinner(node, config.accountKey(), pinned);
-      node.rpc().serve(LedgerMethods.PINNING, node.loop(), pinner::answer);
-    } else if (config.trust().nodes(Role.WATCH).stream()
-        .filter(watch -> !watch.party().equals(config.self().party()))
-        .map(Node::publicKey)
-        .anyMatch(config.pinnedWatches()::contains)) {
-      node.reportConcerns(
-          () ->
-              List.of(
-                  "The ledger has no keys/account.key, so workers take no outcomes from other parties' pinned watches. Copy the payment side's to each ledger node, and restart it."));
-    }
+    var pinner = new Pinner(node, node.config().accountKey(), pinned);
+    node.rpc().serve(LedgerMethods.PINNING, node.loop(), pinner::answer);
   }
 
   static Pinning pinning(PublicKey watch, long nowUtcMs) {

@@ -3,7 +3,6 @@ package org.tallyway.log;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -78,18 +77,26 @@ class AmountsOnDiskTest {
     assertThat(amounts).map(Bytes::length).containsOnly(amounts.getFirst().length());
   }
 
-  /** Expected to fail: the ledger's facts are stored as they come. */
   @Test
   void noDiskShowsThePartThatCameBack() {
     engine.pay(Rig.decision("wage", 1, 2 * AMOUNT));
     rig.run(3);
     rig.gateway.recordReturn(
         rig.gateway.paidSlots.iterator().next(), PaymentReport.of(PaymentOutcome.PAID, AMOUNT, ""));
-    rig.run(3);
-    String part = text(new Encoder().number(AMOUNT).toArray());
-    long showing = storedBy(rig.node(1)).stream().filter(each -> text(each).contains(part)).count();
+    rig.run(30);
+    rig.nodes.forEach(RigNode::persist);
 
-    assertThatThrownBy(() -> assertThat(showing).isZero()).isInstanceOf(AssertionError.class);
+    String part = text(new Encoder().number(AMOUNT).toArray());
+    assertThat(storedBy(rig.node(1)).stream().filter(each -> text(each).contains(part)).count())
+        .isZero();
+
+    rig.node(1).crash();
+    rig.node(1).restart();
+    rig.node(1).lead();
+    rig.run(3);
+    var later = new RigEngine(rig, rig.node(1));
+    assertThat(later.lookUp("wage").remarks().returnedMinor()).isEqualTo(AMOUNT);
+    assertThat(later.events().getLast().remarks().returnedMinor()).isEqualTo(AMOUNT);
   }
 
   private List<byte[]> storedBy(RigNode node) {

@@ -43,7 +43,7 @@ final class RigNode {
 
   final String name;
   final int lane;
-  final Operator operator;
+  Operator operator;
   final Metrics metrics = new Metrics();
   boolean reachesBoard = true;
   boolean reachesWatch;

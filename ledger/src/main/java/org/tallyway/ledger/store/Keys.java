@@ -82,6 +82,10 @@ enum Keys {
     return of(run.lane(), run.number());
   }
 
+  boolean has(byte[] key) {
+    return key[0] == letter;
+  }
+
   byte[] first() {
     return of(0, 0);
   }

@@ -64,6 +64,7 @@ public final class Book {
   }
 
   private final KeyValue store;
+  private final PartRecords parts;
   private final StoredBook stored;
   private final Groups groups;
   private final ActList acts;
@@ -86,9 +87,15 @@ public final class Book {
   private long uncheckedFrom;
   private long reservingFrom;
 
+  /** A book of a lane that has no key for amounts. */
   public Book(KeyValue store) {
+    this(store, new AmountKeys());
+  }
+
+  public Book(KeyValue store, AmountKeys keys) {
     this.store = store;
-    stored = new StoredBook(store);
+    parts = new PartRecords(keys);
+    stored = new StoredBook(store, keys);
     groups = new Groups(store);
     acts = new ActList(store, Keys.ACTS.prefix());
     Position position = stored.position();
@@ -549,7 +556,8 @@ public final class Book {
 
   private void endRecord() {
     events += announced.size();
-    unwritten.put(Keys.CHANGES.of(events), announced.toBytes(timeUtcMs));
+    unwritten.put(
+        Keys.CHANGES.of(events), parts.toStore(announced.toBytes(timeUtcMs), announced.hasPart()));
     announcedPages.forEach(page -> unwritten.put(Keys.CHANGES_OF_PAGE.of(page, events), NOTHING));
     announcedPages.clear();
     announced = new Events();
@@ -559,7 +567,8 @@ public final class Book {
     long number = open.page().number();
     var now = new Open(open.page());
     Map<Group, Share> shares = now.stored();
-    unwritten.put(Keys.PAGE.of(number), open.page().toBytes());
+    unwritten.put(
+        Keys.PAGE.of(number), parts.toStore(open.page().toBytes(), open.page().hasPart()));
     byte[] listing = now.listing();
     if (listing == null && open.listing() != null) {
       unwritten.delete(Keys.UNFINISHED.of(number));

@@ -27,6 +27,11 @@ public record Change(long slot, PaymentOutcome outcome, Remarks remarks) {
     return new Change(slot, outcome, remarks.with(reason));
   }
 
+  /** Whether it tells of a part that came back. */
+  public boolean hasPart() {
+    return remarks.returnedMinor() > 0;
+  }
+
   boolean isExecution() {
     return outcome == PaymentOutcome.UNKNOWN;
   }

@@ -83,6 +83,11 @@ final class Events {
     }
   }
 
+  /** Whether any tells of a part that came back. */
+  boolean hasPart() {
+    return groups.stream().anyMatch(each -> each.remarks.returnedMinor() > 0);
+  }
+
   byte[] toBytes(long utcMs) {
     Wire record = out -> out.u8(GROUPED).list(groups).number(utcMs);
     return record.toBytes();

@@ -415,6 +415,12 @@ final class Page implements Wire {
     return Optional.ofNullable(early.remove(index(slot)));
   }
 
+  /** Whether it tells of a part that came back. */
+  boolean hasPart() {
+    return remarks.values().stream().anyMatch(each -> each.returnedMinor() > 0)
+        || early.values().stream().anyMatch(Change::hasPart);
+  }
+
   LongStream returned() {
     return IntStream.range(0, used)
         .filter(at -> outcome(at) == PaymentOutcome.RETURNED)

@@ -35,9 +35,11 @@ public final class StoredBook {
   public record Found(List<Tracked> items, OptionalLong next) {}
 
   private final KeyValue store;
+  private final PartRecords parts;
 
-  public StoredBook(KeyValue store) {
+  public StoredBook(KeyValue store, AmountKeys keys) {
     this.store = store;
+    parts = new PartRecords(keys);
   }
 
   public List<Optional<Tracked>> get(List<Long> slots) {
@@ -144,7 +146,7 @@ public final class StoredBook {
         store,
         seen + 1,
         (key, value) -> {
-          List<DatedChange> stored = Events.parse(value);
+          List<DatedChange> stored = Events.parse(parts.read(value));
           long skipped = Math.max(0, seen - (Keys.numberIn(key) - stored.size()));
           stored.stream().skip(skipped).limit(limit - found.size()).forEach(found::add);
           return found.size() < limit;
@@ -197,7 +199,7 @@ public final class StoredBook {
     Set<Long> wanted = new HashSet<>(slots);
     for (long record : records) {
       for (DatedChange each :
-          Events.parse(Objects.requireNonNull(store.get(Keys.CHANGES.of(record))))) {
+          Events.parse(parts.read(Objects.requireNonNull(store.get(Keys.CHANGES.of(record)))))) {
         if (each.utcMs() != Page.UNDATED && wanted.contains(each.change().slot())) {
           visitor.accept(each);
         }
@@ -272,7 +274,7 @@ public final class StoredBook {
     byte[] stored = store.get(Keys.PAGE.of(number));
     return stored == null
         ? new Page(number)
-        : Decoder.parse(stored, in -> Page.decode(number, in))
+        : Decoder.parse(parts.read(stored), in -> Page.decode(number, in))
             .withCancelled(name -> batches().is(name, BatchStanding.Phase.CANCELLED));
   }
 }

@@ -92,7 +92,11 @@ public record LimitShares(CurrentClearing clearing, WorkingLanes working, Leader
   }
 
   private CompletableFuture<Boolean> raiseTo(Counts counts) {
-    return clearing.submit(ClearingCommand.Result.of(counts, clearing.lane().amountCipher()));
+    return clearing
+        .lane()
+        .amountCipher()
+        .map(cipher -> clearing.submit(ClearingCommand.Result.of(counts, cipher)))
+        .orElse(completedFuture(false));
   }
 
   /** Its own review makes the room, as soon as it hears of the added lane. */

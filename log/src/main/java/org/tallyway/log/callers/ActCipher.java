@@ -7,6 +7,7 @@ import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.store.Act;
 
 /**
@@ -18,7 +19,10 @@ record ActCipher(Operator operator) {
       Act.of(0, "", "", "", out -> out.writeBooleanField("key_missing", true)).details();
 
   Act encrypt(Act act) {
-    SigningKey key = operator.firstKey();
+    SigningKey key =
+        operator.signingKeys().stream()
+            .findFirst()
+            .orElseThrow(() -> Problem.unavailable("This log node has no signing key."));
     byte[] text = secretOf(key).encrypt(0, act.details().array());
     return act.with(Bytes.wrap(new Encoder().put(key.publicKey()).raw(text).toArray()));
   }

@@ -1,6 +1,7 @@
 package org.tallyway.log.clearing;
 
 import java.util.List;
+import org.tallyway.log.book.AmountCipher;
 import org.tallyway.log.book.Figures.Form;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Decoder;

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -14,6 +15,8 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.brakes.Limits;
+import org.tallyway.log.book.AmountCipher;
+import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.BatchRecord;
 import org.tallyway.log.book.BatchStanding;
 import org.tallyway.log.book.Figures;
@@ -70,16 +73,16 @@ public final class Clearing {
       Figures sums =
           figures(
               out -> {
-                if (form == Form.ENCRYPTED) {
+                if (form() == Form.ENCRYPTED) {
                   out.text(name).number(count);
                 }
-                out.list(each, (to, sum) -> sum.encode(to, form));
+                out.list(each, (to, sum) -> sum.encode(to, form()));
               });
       return new BatchRecord(name, standing, count, sums, List.copyOf(senders));
     }
   }
 
-  private final AmountCipher cipher;
+  private final AmountKeys keys;
   private final Consumer<Result> results;
   private final HourlySpend spend = new HourlySpend();
   private final Map<String, Tally> live = new ConcurrentSkipListMap<>();
@@ -90,18 +93,19 @@ public final class Clearing {
   private long releases;
 
   /**
-   * How it writes figures. It is plain until the first encrypted ones come, so that a replica that
-   * applies an older release's command writes the same journal as one that applied it then.
+   * It writes figures under the key of the last that it read. They are plain until the first
+   * encrypted ones come, so that a replica that applies an older release's command writes the same
+   * journal as one that applied it then.
    */
-  private volatile Form form = Form.PLAIN;
+  private volatile Optional<AmountCipher> cipher = Optional.empty();
 
   /**
    * @param saved what {@link #save} gave, or {@link #NEW}
    * @param foundingLanes how many the deployment was founded with, or 0 in a lane that was added
    * @param results enters each in the journal and the book
    */
-  public Clearing(Bytes saved, int foundingLanes, AmountCipher cipher, Consumer<Result> results) {
-    this.cipher = cipher;
+  public Clearing(Bytes saved, int foundingLanes, AmountKeys keys, Consumer<Result> results) {
+    this.keys = keys;
     this.results = results;
     spend.raiseTo(new HourlySpend.Counts(foundingLanes, List.of()));
     if (!saved.equals(NEW)) {
@@ -161,7 +165,7 @@ public final class Clearing {
   /** Any thread. */
   public BatchSums sumsOf(BatchRecord batch) {
     List<Amount> sums =
-        cipher.read(
+        keys.read(
             batch.sums(),
             (in, stored) -> {
               if (stored == Form.ENCRYPTED) {
@@ -196,7 +200,7 @@ public final class Clearing {
   /** Whether a new decision may have a slot now. */
   public boolean admits(Handling handling, Amount amount) {
     String batch = handling.origin().batch();
-    return batch.isEmpty() ? canJudge(amount) : isOpen(batch);
+    return batch.isEmpty() ? canJudge(amount) : isOpen(batch) && !amount.equals(Amount.UNSTATED);
   }
 
   /**
@@ -319,7 +323,7 @@ public final class Clearing {
             turns,
             releases,
             batches,
-            figures(out -> spend.takeChanges().encode(out, form)),
+            figures(out -> spend.takeChanges().encode(out, form())),
             new Verdicts(sinceUtcMs, List.copyOf(verdicts))));
     verdicts.clear();
   }
@@ -327,7 +331,7 @@ public final class Clearing {
   private Clearing load(Decoder in) {
     turns = in.number();
     releases = in.number();
-    spend.load(in, form);
+    spend.load(in, form());
     for (int left = in.number(in.remaining()); left > 0; left--) {
       var tally = new Tally(BatchRecord.decode(in));
       tally.changed = in.bool();
@@ -339,13 +343,17 @@ public final class Clearing {
   /** Reads the figures of a command that is being applied. */
   public <T> T read(Figures figures, BiFunction<Decoder, Form, T> reader) {
     if (figures.form() == Form.ENCRYPTED) {
-      form = Form.ENCRYPTED;
+      cipher = Optional.of(keys.of(figures));
     }
-    return cipher.read(figures, reader);
+    return keys.read(figures, reader);
+  }
+
+  private Form form() {
+    return cipher.isPresent() ? Form.ENCRYPTED : Form.PLAIN;
   }
 
   private Figures figures(Wire content) {
-    return form == Form.PLAIN ? Figures.plain(content) : cipher.encrypt(content);
+    return cipher.map(key -> key.encrypt(content)).orElseGet(() -> Figures.plain(content));
   }
 
   /** The whole state. */
@@ -356,7 +364,7 @@ public final class Clearing {
   private void encode(Encoder out) {
     out.number(turns)
         .number(releases)
-        .put(to -> spend.encode(to, form))
+        .put(to -> spend.encode(to, form()))
         .list(
             List.copyOf(live.values()),
             (to, tally) -> to.put(tally.toRecord()).bool(tally.changed));

@@ -1,6 +1,7 @@
 package org.tallyway.log.clearing;
 
 import java.util.List;
+import org.tallyway.log.book.AmountCipher;
 import org.tallyway.log.book.BatchRecord;
 import org.tallyway.log.book.BatchStanding;
 import org.tallyway.log.book.Figures;

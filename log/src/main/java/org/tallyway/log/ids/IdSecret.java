@@ -1,7 +1,6 @@
 package org.tallyway.log.ids;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -11,9 +10,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.tallyway.log.ids.prints.Fingerprints;
 import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.decision.BodyCipher;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.decision.RecordCipher;
 import org.tallyway.runtime.Halt;
 
 /**
@@ -21,18 +18,18 @@ import org.tallyway.runtime.Halt;
  * need an object store, and a store could tell which ids exist. Any thread may use it.
  */
 public final class IdSecret {
-  private final Hash secret;
+  private final RecordCipher records;
   private final SecretKeySpec printKey;
   private final Queue<Cipher> idle = new ConcurrentLinkedQueue<>();
 
   public IdSecret(Hash secret) {
-    this.secret = secret;
+    records = new RecordCipher(secret);
     printKey = new SecretKeySpec(Domain.ID.hmac(secret, new byte[0]).raw(), "AES");
   }
 
   /** A key of its own for another kind of object. */
   public IdSecret forKind(String kind) {
-    return new IdSecret(Domain.JOURNAL.hmac(secret, kind.getBytes(StandardCharsets.US_ASCII)));
+    return new IdSecret(records.forKind(kind).secret());
   }
 
   /** An id is one block of AES, so a whole batch takes one call. */
@@ -50,20 +47,14 @@ public final class IdSecret {
     return prints;
   }
 
-  /** Every replica makes the same bytes. The key follows from the text, so none is used twice. */
+  /** See {@link RecordCipher}. */
   public byte[] encrypt(long block, byte[] text) {
-    Hash salt = Domain.SALT.hmac(secret, text);
-    return new Encoder().put(salt).raw(BodyCipher.encrypt(keyOf(block, salt), text)).toArray();
+    return records.encrypt(block, text);
   }
 
   /** Refuses bytes that were changed, or were made for another block or lane. */
   public byte[] decrypt(long block, byte[] stored) {
-    var in = new Decoder(stored);
-    return BodyCipher.decrypt(keyOf(block, Hash.decode(in)), in.raw(in.remaining()));
-  }
-
-  private Hash keyOf(long block, Hash salt) {
-    return Domain.KEY.hmac(secret, new Encoder().i64(block).put(salt).toArray());
+    return records.decrypt(block, stored);
   }
 
   @SuppressWarnings("InsecureCryptoUsage") // Equal ids must have equal fingerprints.

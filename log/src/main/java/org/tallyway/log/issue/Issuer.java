@@ -429,9 +429,12 @@ public final class Issuer {
       // A replica without a machine does not lead, so its command goes nowhere.
       long usableFrom =
           lane.machine().map(machine -> keeper.usableFrom(machine.schedule())).orElse(0L);
+      // The machine gives no slot to a row whose amount it needs and lacks.
       Figures amounts =
           needsAmounts
-              ? Command.IssueTracked.encryptAmounts(parts, lane.amountCipher())
+              ? lane.amountCipher()
+                  .map(cipher -> Command.IssueTracked.encryptAmounts(parts, cipher))
+                  .orElse(Figures.NONE)
               : Figures.NONE;
       return Command.IssueTracked.join(
           usableFrom, absentBelow, Stamp.now(rules.clock()), parts, amounts);

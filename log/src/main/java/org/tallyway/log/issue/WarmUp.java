@@ -12,10 +12,10 @@ import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.AmountCipher;
 import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.Stamp;
-import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.LeafBatch;
@@ -53,7 +53,7 @@ public final class WarmUp {
     this.commands = commands;
     SigningKey key = SigningKey.generate(random);
     operator = new Operator(genesis, List.of(key), Map.of());
-    cipher = new AmountCipher(key);
+    cipher = new AmountCipher(key.seed());
     window = new ReservedWindow(0, 0, Hash.ZERO, key.publicKey(), 1, 0, 0);
   }
 

@@ -24,6 +24,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.runtime.store.Settings;
 
 /**
  * Gets what any one log node knows of the banks into the {@link Terms} of every lane. A node tells
@@ -141,7 +142,10 @@ public final class TermsExchange {
 
   private Terms withNews(Terms terms, Banks banks) {
     boolean allHaveOffered = lane.number() == FIRST_LANE && periodsAsLeader > PERIODS_FOR_OFFERS;
-    Terms news = terms.with(operator.firstSettings());
+    Terms news =
+        terms
+            .with(operator.firstSettings())
+            .with(lane.machine().map(LaneMachine::openAmountKeys).orElse(Settings.NONE));
     for (String bank : banks.names()) {
       boolean hasNoForm =
           allHaveOffered

@@ -101,7 +101,12 @@ public final class LogNode {
 
   public static RunningNode start(NodeContext context, Parts parts) {
     NodeConfig config = context.config();
-    var operator = new Operator(config.trust().genesis(), config.signingKeys(), config.bankKeys());
+    var operator =
+        new Operator(
+            config.trust().genesis(),
+            config.signingKeys(),
+            config.bankKeys(),
+            config.trust().foundingBankNames());
     long reserveBytes = config.limit(Limit.DISK_RESERVE_BYTES, FreeDisk.USUAL_RESERVE_BYTES);
     KeyReloader.start(context, operator);
 

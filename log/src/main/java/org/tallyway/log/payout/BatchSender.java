@@ -135,17 +135,14 @@ final class BatchSender {
 
   /** Completes once there is room for the next step. */
   private CompletableFuture<?> release(BatchRounds.Due batch, List<Row> rows, Before before) {
-    if (rows.isEmpty()) {
+    var cipher = clearing.lane().amountCipher();
+    if (rows.isEmpty() || cipher.isEmpty()) {
       return completedFuture(true);
     }
     long since = ageFrom(batch);
     List<Long> slots = rows.stream().map(row -> row.release.slot()).toList();
     var release =
-        Release.of(
-            before.steps,
-            since,
-            rows.stream().map(Row::release).toList(),
-            clearing.lane().amountCipher());
+        Release.of(before.steps, since, rows.stream().map(Row::release).toList(), cipher.get());
     // What a limit stops is dated by the book's time, which stands still on a quiet lane.
     return notes
         .advanceTime(0)

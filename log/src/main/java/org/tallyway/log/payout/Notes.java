@@ -97,7 +97,17 @@ final class Notes {
   }
 
   private CompletableFuture<Boolean> submit(Command.ForBook news, long leastUtcMs) {
-    byte[] bytes = new Command.Dated(Math.max(leastUtcMs, clock.reachedMillis()), news).toBytes();
+    var dated = new Command.Dated(Math.max(leastUtcMs, clock.reachedMillis()), news);
+    if (!dated.hasPart()) {
+      return replicate(dated);
+    }
+    return lane.amountCipher()
+        .map(cipher -> replicate(Command.Encrypted.of(dated, cipher)))
+        .orElse(CompletableFuture.completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> replicate(Command command) {
+    byte[] bytes = command.toBytes();
     return CompletableFuture.supplyAsync(() -> lane.submit(bytes), replicaLoop)
         .thenCompose(ending -> ending)
         .thenApply(outcome -> outcome instanceof Outcome.Applied);

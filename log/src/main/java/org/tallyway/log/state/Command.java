@@ -2,6 +2,8 @@ package org.tallyway.log.state;
 
 import java.util.Collections;
 import java.util.List;
+import org.tallyway.log.book.AmountCipher;
+import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Ask;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Change;
@@ -14,7 +16,6 @@ import org.tallyway.log.book.OlderSlots;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.book.StoredReservations;
 import org.tallyway.log.clearing.Amount;
-import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.clearing.ClearingCommand;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.board.LaneStatus;
@@ -62,6 +63,7 @@ public sealed interface Command extends Wire {
               in.text(Integer.MAX_VALUE),
               in.text(Integer.MAX_VALUE),
               in.list(Integer.MAX_VALUE, Fact::decode));
+      case Encrypted.KIND -> new Encrypted(new Figures(Form.ENCRYPTED, in.bytes(in.remaining())));
       case Dated.KIND -> Dated.decode(in);
 
       case Reserve.KIND -> new Reserve(in.list(in.remaining(), StoredReservations::decode));
@@ -88,6 +90,29 @@ public sealed interface Command extends Wire {
     /** Whether money rests on it, so that a lane must not be restored from before it unnoticed. */
     default boolean mustOutlastBackups() {
       return false;
+    }
+
+    /** Whether it tells of a part that came back, and so must be {@link Encrypted}. */
+    default boolean hasPart() {
+      return false;
+    }
+  }
+
+  /** News for the book that no disk may show. The journal keeps it in this form. */
+  record Encrypted(Figures news) implements Command {
+    private static final int KIND = 57;
+
+    public static Encrypted of(ForBook news, AmountCipher cipher) {
+      return new Encrypted(cipher.encryptPadded(news.toBytes()));
+    }
+
+    ForBook open(AmountKeys keys) {
+      return (ForBook) Decoder.parse(keys.readPadded(news), Command::decode);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).bytes(news.bytes());
     }
   }
 
@@ -344,6 +369,11 @@ public sealed interface Command extends Wire {
     }
 
     @Override
+    public boolean hasPart() {
+      return news.hasPart();
+    }
+
+    @Override
     public void encode(Encoder out) {
       out.u8(KIND).number(utcMs).put(news);
     }
@@ -428,6 +458,11 @@ public sealed interface Command extends Wire {
     }
 
     @Override
+    public boolean hasPart() {
+      return notes.stream().anyMatch(note -> note.remarks().returnedMinor() > 0);
+    }
+
+    @Override
     public void encode(Encoder out) {
       Note.encodeAll(out.u8(KIND).number(utcMs), notes);
     }
@@ -440,6 +475,11 @@ public sealed interface Command extends Wire {
     @Override
     public void enter(Book book, long index) {
       book.takeFacts(index, from, to, facts);
+    }
+
+    @Override
+    public boolean hasPart() {
+      return facts.stream().anyMatch(fact -> fact.detail().returnedMinor() > 0);
     }
 
     @Override
@@ -478,6 +518,11 @@ public sealed interface Command extends Wire {
     }
 
     @Override
+    public boolean hasPart() {
+      return standings.stream().anyMatch(Change::hasPart);
+    }
+
+    @Override
     public void encode(Encoder out) {
       Change.encodeAll(out.u8(KIND), standings);
     }
@@ -490,6 +535,11 @@ public sealed interface Command extends Wire {
     @Override
     public void enter(Book book, long index) {
       book.relist(index, listings);
+    }
+
+    @Override
+    public boolean hasPart() {
+      return listings.stream().map(Listing::seen).anyMatch(Change::hasPart);
     }
 
     @Override
@@ -535,6 +585,11 @@ public sealed interface Command extends Wire {
     @Override
     public void enter(Book book, long index) {
       book.takeReturns(index, from, to, changes);
+    }
+
+    @Override
+    public boolean hasPart() {
+      return changes.stream().anyMatch(Change::hasPart);
     }
 
     @Override

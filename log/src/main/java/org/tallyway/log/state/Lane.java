@@ -12,9 +12,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.pack.ColdRead;
+import org.tallyway.log.book.AmountCipher;
+import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.StoredBook;
-import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
@@ -38,7 +39,7 @@ public final class Lane {
 
   private final int number;
   private final Loop loop;
-  private final AmountCipher cipher;
+
   private final Replica<List<Fate>> replica;
   private volatile @Nullable LaneMachine newest;
   private volatile Cession formerCession = Cession.NONE;
@@ -55,7 +56,7 @@ public final class Lane {
       int recentIds) {
     this.number = number;
     this.loop = loop;
-    cipher = new AmountCipher(operator.firstKey());
+
     int foundingLanes = operator.genesis().lanes();
     replica =
         replication.open(
@@ -65,7 +66,10 @@ public final class Lane {
                   () -> loop.execute(() -> onSeal.run()), this::reportDamage, this::reportFlaw);
               var machine =
                   new LaneMachine(
-                      store, recentIds, number < foundingLanes ? foundingLanes : 0, cipher);
+                      store,
+                      recentIds,
+                      number < foundingLanes ? foundingLanes : 0,
+                      operator::secrets);
               formerCession = cession();
               newest = machine;
               loop.execute(() -> reportOpening(store));
@@ -93,8 +97,9 @@ public final class Lane {
     return number;
   }
 
-  public AmountCipher amountCipher() {
-    return cipher;
+  /** See {@link AmountKeys#shared}. Any thread. */
+  public Optional<AmountCipher> amountCipher() {
+    return machine().flatMap(machine -> machine.store().amountKeys().shared());
   }
 
   public Replica<List<Fate>> replica() {

@@ -8,12 +8,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.clearing.Amount;
-import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.clearing.Clearing;
 import org.tallyway.log.clearing.ClearingCommand;
 import org.tallyway.log.ids.IdIndex;
@@ -34,6 +35,7 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Level;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.replication.StateMachine;
+import org.tallyway.runtime.store.Settings;
 
 /**
  * Gives each new id the next slot and its account's next ordinal. Hashing, signing, writing and
@@ -117,6 +119,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private record Parsed(byte[] bytes, Command command) {}
 
   private final LaneStore store;
+  private final Supplier<List<Hash>> secrets;
   private final IdIndex ids;
   private final Clearing clearing;
   private final AtomicLong bookEntries = new AtomicLong();
@@ -133,8 +136,9 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private long tenureAfterTerms;
   private @Nullable Parsed lastParsed;
 
-  LaneMachine(LaneStore store, int recentIds, int foundingLanes, AmountCipher cipher) {
+  LaneMachine(LaneStore store, int recentIds, int foundingLanes, Supplier<List<Hash>> secrets) {
     this.store = store;
+    this.secrets = secrets;
     Marker marker =
         store
             .marker()
@@ -151,7 +155,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     tenureAfterChanges = marker.tenureAfterChanges();
     nextSlot = store.archive().nextSlot();
     ids = new IdIndex(store.ids(), recentIds, marker.recent().orElse(RecentIds.none(nextSlot)));
-    clearing = new Clearing(marker.clearing(), foundingLanes, cipher, this::enter);
+    var _ = openAmountKeys();
+    clearing = new Clearing(marker.clearing(), foundingLanes, store.amountKeys(), this::enter);
     clearing.follow(terms);
     store.requireBarrings(barrings);
   }
@@ -224,6 +229,11 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     return bookEntries.get();
   }
 
+  /** Gives what the terms lack of them. See {@link AmountKeys#follow}. Any thread. */
+  public Settings openAmountKeys() {
+    return store.amountKeys().follow(secrets.get(), terms.settings());
+  }
+
   public Clearing clearing() {
     return clearing;
   }
@@ -273,14 +283,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         return issue(tracked);
       }
       case Command.Clear(var command) -> clearing.apply(command, schedule.inHand());
-      case Command.ForBook news -> {
-        noteChange();
-        bookEntries.incrementAndGet();
-        store.enter(new Event.Booked(index, Bytes.wrap(bytes)), book -> news.enter(book, index));
-        if (news.mustOutlastBackups()) {
-          oweTenureIfAtRest();
-        }
-      }
+      case Command.ForBook news -> enter(news, bytes);
+      case Command.Encrypted news -> enter(news.open(store.amountKeys()), bytes);
       case Command.Restore(var runs) -> runs.forEach(this::restore);
       case Command.Steer steer -> {
         steer.confirmed().forEach(window -> schedule = schedule.taking(window));
@@ -296,6 +300,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           tenureAfterTerms = tenureAfterChanges;
         }
         terms = terms.with(news);
+        var _ = openAmountKeys();
         clearing.follow(terms);
         store.record(new Event.Agreed(Bytes.wrap(bytes)));
       }
@@ -317,11 +322,17 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   private void enter(ClearingCommand.Result result) {
     var news = new Command.Clear(result);
+    enter(news, news.toBytes());
+  }
+
+  private void enter(Command.ForBook news, byte[] journalled) {
     long index = appliedIndex;
     noteChange();
     bookEntries.incrementAndGet();
-    store.enter(
-        new Event.Booked(index, Bytes.wrap(news.toBytes())), book -> news.enter(book, index));
+    store.enter(new Event.Booked(index, Bytes.wrap(journalled)), book -> news.enter(book, index));
+    if (news.mustOutlastBackups()) {
+      oweTenureIfAtRest();
+    }
   }
 
   private void bar(List<IdKey> absent, long absentBelow) {
@@ -382,9 +393,14 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   /** See {@link LaneStore#rebuildIndex}. */
   Optional<CompletableFuture<Boolean>> rebuildIndex() {
     return store.rebuildIndex(
-        (event, book) ->
-            ((Command.ForBook) Decoder.parse(event.command().array(), Command::decode))
-                .enter(book, event.index()));
+        (event, book) -> {
+          Command command = Decoder.parse(event.command().array(), Command::decode);
+          Command.ForBook news =
+              command instanceof Command.Encrypted encrypted
+                  ? encrypted.open(store.amountKeys())
+                  : (Command.ForBook) command;
+          news.enter(book, event.index());
+        });
   }
 
   private List<Fate> issue(Command.IssueTracked tracked) {

@@ -2,11 +2,16 @@ package org.tallyway.log.state;
 
 import static java.util.stream.Collectors.toUnmodifiableMap;
 
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.tallyway.protocol.crypto.Domain;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.BankKey;
@@ -18,24 +23,52 @@ import org.tallyway.runtime.store.Settings;
 /** The operator's secrets, as this node has them. Any thread may use it. */
 public final class Operator {
   private final Genesis genesis;
-  private final Optional<SigningKey> firstKey;
+  private final List<String> foundingBanks;
   private final Set<PublicKey> missed = ConcurrentHashMap.newKeySet();
   private volatile Map<PublicKey, SigningKey> signingKeys = Map.of();
   private volatile Settings firstSettings = Settings.NONE;
   private volatile Banks banks = new Banks(Map.of(), Map.of());
 
+  /** Of a deployment that was founded with these banks. */
   public Operator(Genesis genesis, List<SigningKey> signingKeys, Map<String, BankKey> bankKeys) {
+    this(genesis, signingKeys, bankKeys, bankKeys.keySet());
+  }
+
+  public Operator(
+      Genesis genesis,
+      List<SigningKey> signingKeys,
+      Map<String, BankKey> bankKeys,
+      Collection<String> foundingBanks) {
     this.genesis = genesis;
+    this.foundingBanks = foundingBanks.stream().sorted().toList();
     update(signingKeys, bankKeys);
-    firstKey = signingKey(genesis.operator().signingKey());
+  }
+
+  /** The founding one comes first, since it is the only one that a rotation never makes new. */
+  public List<SigningKey> signingKeys() {
+    PublicKey founding = genesis.operator().signingKey();
+    return signingKeys.values().stream()
+        .sorted(
+            Comparator.comparing((SigningKey key) -> !key.publicKey().equals(founding))
+                .thenComparing(key -> key.publicKey().base64()))
+        .toList();
   }
 
   /**
-   * The signing key that the genesis names: the one secret that every log node is sure to share.
-   * None starts without it, and it is kept here even if its file goes.
+   * Each opens the lane's keys for amounts: any signing key, or all the founding banks' keys
+   * together, whose holder can read those banks' decisions anyway.
    */
-  public SigningKey firstKey() {
-    return firstKey.orElseThrow();
+  public List<Hash> secrets() {
+    List<Hash> ofBanks =
+        foundingBanks.stream()
+            .flatMap(bank -> bankKey(bank).stream())
+            .map(BankKey::secret)
+            .toList();
+    Optional<Hash> joined =
+        ofBanks.stream()
+            .reduce((all, next) -> Domain.KEY.hmac(all, next.raw()))
+            .filter(_ -> ofBanks.size() == foundingBanks.size());
+    return Stream.concat(signingKeys().stream().map(SigningKey::seed), joined.stream()).toList();
   }
 
   /** Takes in a rotation. Old signing keys are needed to repeat old receipts. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.StoredIds;
@@ -33,6 +34,7 @@ record IndexRebuild(
     Journal journal,
     Journal.Mark end,
     StoredIds lost,
+    AmountKeys keys,
     BiConsumer<Event.Booked, Book> news,
     BooleanSupplier wanted) {
   private static final long UNFINISHED = -1;
@@ -134,7 +136,7 @@ record IndexRebuild(
       this.lastingIds = lastingIds;
       this.index = index;
       this.ids = ids;
-      book = new Book(index);
+      book = new Book(index, keys);
       ids.open(StoredIds.countIn(index));
       ids.noteDurable(lastingIds);
       exported = Math.max(0, ids.writeOut()) - Math.max(0, from.ids());

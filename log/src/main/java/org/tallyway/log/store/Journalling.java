@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import org.tallyway.archive.Salvage;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
+import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.journal.Event;
@@ -191,11 +192,12 @@ final class Journalling implements Stored {
 
   /** See {@link LaneStore#rebuildIndex}. */
   Optional<CompletableFuture<Boolean>> rebuild(
-      Salvage.IndexPlace place, BiConsumer<Event.Booked, Book> news) {
+      Salvage.IndexPlace place, AmountKeys keys, BiConsumer<Event.Booked, Book> news) {
     return alone(
         () -> {
           var rebuild =
-              new IndexRebuild(export, journal, durable.journal(), ids, news, pipeline::isWanted);
+              new IndexRebuild(
+                  export, journal, durable.journal(), ids, keys, news, pipeline::isWanted);
           LOG.log(
               Level.WARNING,
               "No replica has a sound index of ids, so this one rebuilds it from its journal");

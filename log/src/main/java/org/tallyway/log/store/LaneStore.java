@@ -24,6 +24,7 @@ import org.tallyway.archive.Salvage;
 import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
+import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.HandlingPacker;
 import org.tallyway.log.book.PackedHandlings;
@@ -90,6 +91,7 @@ public final class LaneStore {
   private final Journalling journalling;
   private final Bytes openingMarker;
   private final Bookkeeper bookkeeper;
+  private final AmountKeys amountKeys = new AmountKeys();
   private final Pipeline pipeline;
   private final Executor fetchers;
   private final StoredIds ids;
@@ -144,7 +146,7 @@ public final class LaneStore {
             () -> {
               requireIndexAsNewAsArchive();
               ids.open(saved.index().ids());
-              return new Book(index);
+              return new Book(index, amountKeys);
             });
     inherited =
         orCondemnIndex(() -> new InheritedIds(index)).orElseGet(() -> InheritedIds.lost(index));
@@ -255,7 +257,12 @@ public final class LaneStore {
    * @return whether it was replaced; nothing if a rebuild is under way
    */
   public Optional<CompletableFuture<Boolean>> rebuildIndex(BiConsumer<Event.Booked, Book> news) {
-    return journalling.rebuild(indexPlace, news);
+    return journalling.rebuild(indexPlace, amountKeys, news);
+  }
+
+  /** Those of the lane, once its machine has opened them. */
+  public AmountKeys amountKeys() {
+    return amountKeys;
   }
 
   /** Read it inside {@link #read}. */
@@ -447,7 +454,7 @@ public final class LaneStore {
     var answer = new CompletableFuture<Optional<T>>();
     Runnable ask =
         () -> {
-          Optional<T> found = read(() -> query.apply(new StoredBook(index)));
+          Optional<T> found = read(() -> query.apply(new StoredBook(index, amountKeys)));
           // By now the book may name slots that the archive has yet to take.
           pipeline.barrier(this::writeOutBook, sound -> answer.complete(found.filter(_ -> sound)));
         };

@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.clearing.Amount;
-import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
@@ -25,7 +25,7 @@ import org.tallyway.protocol.wire.InvalidException;
 
 class DraftsTest {
   private final SplittableRandom random = new SplittableRandom(3);
-  private final AmountCipher cipher = new AmountCipher(SigningKey.generate(random));
+  private final AmountKeys keys = AgreedKeys.of(SigningKey.generate(random));
   private final List<Draft> drafts = new ArrayList<>();
   private final List<Handling> handlings = new ArrayList<>();
   private final List<Amount> amounts = new ArrayList<>();
@@ -60,14 +60,14 @@ class DraftsTest {
   @Test
   void aJoinedCommandHasTheStoredFormAndIsReadInPlace() {
     List<Command.IssueTracked.Part> parts = List.of(part(1), part(300), part(40));
-    Figures encrypted = Command.IssueTracked.encryptAmounts(parts, cipher);
+    Figures encrypted = Command.IssueTracked.encryptAmounts(parts, keys.shared().orElseThrow());
     byte[] joined = Command.IssueTracked.join(5, 6, Stamp.at(7), parts, encrypted);
 
     var whole =
         new Command.IssueTracked(
             new Command.Issue(5, 6, drafts), Stamp.at(7), handlings, encrypted);
     assertThat(joined).isEqualTo(whole.toBytes());
-    assertThat(cipher.read(encrypted, whole::readAmounts)).isEqualTo(amounts);
+    assertThat(keys.read(encrypted, whole::readAmounts)).isEqualTo(amounts);
     Drafts read =
         Drafts.of(((Command.IssueTracked) Decoder.parse(joined, Command::decode)).issue().drafts());
     assertThat(

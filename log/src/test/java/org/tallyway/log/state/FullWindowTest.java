@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.Salvage;
-import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.ids.IdWorld;
@@ -131,8 +130,7 @@ class FullWindowTest {
             Bookkeeper::of,
             new LaneStore.Writers(
                 Runnable::run, Runnable::run, Runnable::run, Runnable::run, Runnable::run));
-    return new LaneMachine(
-        store, COMMAND, 1, new AmountCipher(SigningKey.generate(new SplittableRandom(1))));
+    return new LaneMachine(store, COMMAND, 1, List::of);
   }
 
   private List<Fate> issue(LaneMachine machine, List<Draft> fresh) {

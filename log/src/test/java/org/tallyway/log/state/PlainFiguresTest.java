@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.brakes.BatchSums;
+import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.clearing.Amount;
-import org.tallyway.log.clearing.AmountCipher;
 import org.tallyway.log.clearing.Clearing;
 import org.tallyway.log.clearing.ClearingCommand;
 import org.tallyway.log.clearing.HourlySpend;
@@ -29,7 +29,7 @@ class PlainFiguresTest {
   private static final String EUR = "455552";
 
   private final SigningKey key = SigningKey.generate(new SplittableRandom(1));
-  private final AmountCipher cipher = new AmountCipher(key);
+  private final AmountKeys keys = AgreedKeys.of(key);
   private final ReservedWindow window =
       new ReservedWindow(0, 0, Hash.ZERO, key.publicKey(), 1, 0, 0);
   private final List<byte[]> journal = new ArrayList<>();
@@ -76,7 +76,9 @@ class PlainFiguresTest {
     assertThat(HexFormat.of().formatHex(saved.array())).contains(EUR);
 
     clearing.apply(
-        ClearingCommand.Result.of(new HourlySpend.Counts(1, List.of()), cipher), List.of());
+        ClearingCommand.Result.of(
+            new HourlySpend.Counts(1, List.of()), keys.shared().orElseThrow()),
+        List.of());
     Clearing restarted = open(clearing.save());
 
     assertThat(HexFormat.of().formatHex(restarted.save().array())).doesNotContain(EUR);
@@ -84,8 +86,7 @@ class PlainFiguresTest {
   }
 
   private Clearing open(Bytes saved) {
-    return new Clearing(
-        saved, 1, cipher, result -> journal.add(new Command.Clear(result).toBytes()));
+    return new Clearing(saved, 1, keys, result -> journal.add(new Command.Clear(result).toBytes()));
   }
 
   private static List<byte[]> stored(String kind) throws IOException {

@@ -123,17 +123,9 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
     return KeyFiles.signingKey(files.accountKey());
   }
 
-  /** Every signing key that the operator has had. The first must be among them. */
+  /** The operator's signing keys, as far as this node has them. */
   public List<SigningKey> signingKeys() {
-    List<SigningKey> keys = KeyFiles.signingKeys(files);
-    var first = trust.genesis().operator().signingKey();
-    if (keys.stream().map(SigningKey::publicKey).noneMatch(first::equals)) {
-      throw new ConfigException(
-          files.signingKeys(),
-          "it lacks the operator's first signing key, under which the log encrypts amounts",
-          "Copy " + first.point().hex() + ".key from the party's directory or its backup.");
-    }
-    return keys;
+    return KeyFiles.signingKeys(files);
   }
 
   /** By bank name: a gateway's for the banks that it serves, and the log's for all. */

@@ -5,11 +5,14 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -252,6 +255,21 @@ public record Trust(
   /** Every bank, the retired ones too: their decisions are still paid and proved. */
   public List<String> bankNames() {
     return banks.stream().map(KnownBank::name).toList();
+  }
+
+  /** The banks that the deployment began with. No amendment changes this list. */
+  public List<String> foundingBankNames() {
+    Set<String> retired = new HashSet<>();
+    List<String> founding = new ArrayList<>(bankNames());
+    for (var each : charter.amendments()) {
+      if (each.change() instanceof Change.RetireBank(String bank)) {
+        retired.add(bank);
+      } else if (each.change() instanceof Change.AddBank(String bank, _)
+          && !retired.contains(bank)) {
+        founding.remove(bank);
+      }
+    }
+    return founding;
   }
 
   /** The banks that a new decision may name. */

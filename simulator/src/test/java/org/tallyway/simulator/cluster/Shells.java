@@ -69,6 +69,7 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.objects.ObjectRoute;
 import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.replication.machine.StateDirectories;
@@ -245,7 +246,7 @@ final class Shells {
   static void ledger(Life life) {
     var ledger =
         new Ledger(
-            Ledger.Shard.of(life.host.node().group(), life.host::heard),
+            Ledger.Shard.of(life.host.node().group(), life.host::heard, Hash.ZERO),
             new Ledger.World(
                 life.host.name(),
                 life.loop,

@@ -139,6 +139,11 @@ public final class MemoryGroup {
     loop.execute(() -> List.copyOf(seats.values()).forEach(Seat::catchUp));
   }
 
+  /** All that the group has committed. */
+  public List<byte[]> commands() {
+    return List.copyOf(log);
+  }
+
   /** Leaves the group without a leader. */
   public void depose() {
     leader = null;

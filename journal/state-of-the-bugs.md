@@ -10,7 +10,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | In part: ids in other letter case. A queue's pause of up to 45 minutes does not count as age, and a first try does not ask `PayoutRules.isBarred`. Several holds on one payment can exceed it together. |
 | Hidden decisions | Idle accounts, dropped searches, roots after a loss, and `slash` | [Designed, and the design was broken](pace-of-the-audit.md): starved watches. Receipts of an unknown lane or a retired key wait for the same new level of the board. |
 | `reconcile` | Bookings, accounts, gaps, `--record` and `--settle` | Three cases, in the README. |
-| Access | Revoked tokens, names, retired certificates, amounts on disk, dropped rows | Part returns on disk. Passbooks across payee banks. A log node without the first signing key refuses to start, where it should still seal. |
+| Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows | Passbooks across payee banks. |
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check` | A payee named like a duplicate. |
 | Stalls | See the entries on gateways, instant rejections and callbacks | Not reached: rows that wait hold up their bank's others, a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). A lost tile needs a new form of block. |
 | Mixed releases | | Not reached: a new log beside older gateways. |

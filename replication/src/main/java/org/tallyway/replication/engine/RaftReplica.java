@@ -110,7 +110,8 @@ public final class RaftReplica<R> implements Replica<R> {
             world,
             links,
             restartRollCall,
-            () -> applier.complete() && !stopping,
+            applier::complete,
+            () -> stopping,
             this::settle);
     mending = new Mending(seat, log, voter, restartRollCall, links);
     follower = new Follower(log, voter, restartRollCall, applier, links);

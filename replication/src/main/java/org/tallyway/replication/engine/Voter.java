@@ -26,7 +26,8 @@ final class Voter {
   private final World world;
   private final Outbox outbox;
   private final RestartRollCall restartRollCall;
-  private final BooleanSupplier fitToLead;
+  private final BooleanSupplier complete;
+  private final BooleanSupplier stopping;
   private final Runnable changed;
   private final BidDelay bidDelay;
   private final ElectionBackoff electionBackoff;
@@ -40,14 +41,16 @@ final class Voter {
       World world,
       Outbox outbox,
       RestartRollCall restartRollCall,
-      BooleanSupplier fitToLead,
+      BooleanSupplier complete,
+      BooleanSupplier stopping,
       Runnable changed) {
     this.self = self;
     this.log = log;
     this.world = world;
     this.outbox = outbox;
     this.restartRollCall = restartRollCall;
-    this.fitToLead = fitToLead;
+    this.complete = complete;
+    this.stopping = stopping;
     this.changed = changed;
     slowVotes = new SlowVotes(this::toOtherVoters, world.tuning().tick());
     bidDelay = new BidDelay(self);
@@ -178,7 +181,7 @@ final class Voter {
 
   private boolean allows(Message.Election message) {
     return switch (message) {
-      case Message.AskVote ask -> restartRollCall.mayVoteFor(ask);
+      case Message.AskVote ask -> complete.getAsBoolean() && restartRollCall.mayVoteFor(ask);
       case Message.Vote vote ->
           mayStand() && !(vote.trial() && bidDelay.yields(log.ballot().term()));
       case Message.TakeOver _ -> mayStand();
@@ -187,7 +190,8 @@ final class Voter {
 
   private boolean mayStand() {
     return restartRollCall.caughtUp()
-        && fitToLead.getAsBoolean()
+        && complete.getAsBoolean()
+        && !stopping.getAsBoolean()
         && log.outline().members().voters().contains(self);
   }
 

@@ -103,6 +103,29 @@ class LostDiskTest {
   }
 
   @Test
+  void anEmptiedNodeCastsNoBallotUntilItHasWhatLiesOutsideItsState() {
+    Rig rig = Rig.running(3, 3);
+    rig.commit(50);
+    String leader = rig.awaitLeader().name;
+    String emptied = rig.followers().getFirst();
+    rig.kill(emptied);
+    rig.wipe(emptied);
+    rig.rest = new CompletableFuture<>();
+    Life fetching = rig.start(emptied);
+    rig.clock.runFor(Duration.ofSeconds(5));
+
+    rig.killProcess(leader);
+    for (int i = 0; i < 200; i++) {
+      rig.clock.runFor(Duration.ofMillis(25));
+      assertThat(fetching.replica.leader().orElse(leader)).isEqualTo(leader);
+    }
+
+    rig.rest.complete(null);
+    rig.commit(5);
+    assertThat(fetching.replica.serving()).isTrue();
+  }
+
+  @Test
   void anEmptiedFollowerRejoinsUnderTheSameLeader() {
     Rig rig = Rig.running(3, 3);
     rig.commit(50);

@@ -6,10 +6,10 @@
 
 **Cause.** Sums were made only while a sound journal was converted.
 
-**Fix.** Such a replica counts its own entries again in the background, and takes that count's sums if its root is the sealed one. Until then it packs nothing, so every entry that a link needs is on its own disk.
+**Fix.** Such a replica counts its own entries again in the background, and takes that count's sums. At first that needed the sealed root, which a count lacks if an account's newest entry is lost. Now such an account's borrowed link is added to the sums, if it leads into lost entries. Until then it packs nothing, so every entry that a link needs is on its own disk.
 
 **Cost.** One read of all history, which a restart begins again.
 
-**What remains.** A replica that release 0.3.0 converted has already packed, so it can wait for a store until its recount ends. One that has lost an account's newest entry for good gets no sums until it restarts after that account's next entry.
+**What remains.** A replica that release 0.3.0 converted has already packed, so it can wait for a store until its recount ends. Where among the lost bytes a link leads is a lender's word.
 
-**Test.** `OldCountsTest.countsThatWereBorrowedForADamagedJournalAreSummedBeforeAnythingIsPacked`.
+**Test.** `OldCountsTest.countsThatWereBorrowedForADamagedJournalAreSummedBeforeAnythingIsPacked` and `countsThatWereBorrowedAreSummedThoughAnAccountsNewestEntryIsLost`.

@@ -11,7 +11,6 @@
 **Not taken.** Giving up after some time. Until the window is packed, a backup can still put the entry back, and only a person knows whether one exists.
 Leaving the window out and packing it later would lose nothing, but the tables of blocks are append-only and alike on every node.
 
-**What remains.** If the entry's tile is lost too, the window's root cannot be made, and the packing still stops. `PackingTest.packingPassesAnEntryThatIsGivenUpThoughItsTileIsLostToo` shows it.
-Leaving the whole tile out would destroy its 31 readable entries. A fix needs a kind of block that holds entries with no proof, and a way to take tiles from a watch before any is given up.
+An entry whose tile is lost too needed [another fix](lost-tile-stops-packing.md).
 
 **Test.** `PackingTest.packingPassesAnEntryThatIsGivenUpAndKeepsEveryOther`.

@@ -29,6 +29,11 @@ final class CountsFiles {
     public boolean isAcceptedWithoutSums(long link, Hash tag, long ordinal) {
       return windows.accepts(link, tag, ordinal);
     }
+
+    @Override
+    public boolean leadsIntoLoss(long link) {
+      return windows.leadsIntoLoss(link);
+    }
   }
 
   private CountsFiles() {}

@@ -204,9 +204,8 @@ public final class CountsRepair {
     }
   }
 
-  /** If an account's newest entry is lost, the counts differ. The next opening then tries again. */
   private void takeLinkSums(Recount level) {
-    if (level.giveLinkSumsTo(counts) || level.countedWindows() == counts.sealedWindows()) {
+    if (level.giveLinkSumsTo(counts)) {
       owesLinkSums = false;
       close();
     }

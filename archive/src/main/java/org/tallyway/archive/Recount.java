@@ -153,10 +153,6 @@ final class Recount implements AutoCloseable {
     return leaves.size() + (int) (end - first);
   }
 
-  long countedWindows() {
-    return tally.window();
-  }
-
   /** See {@link CountsMap#adoptLinkSums}. After a success, only close it. */
   boolean giveLinkSumsTo(CountsMap other) {
     return other.adoptLinkSums(counts);

@@ -190,7 +190,6 @@ class OldCountsTest {
     assertThat(lane.archive.packed().added().objects()).isPositive();
   }
 
-  /** Expected to fail: a recount without an account's newest entry has another root. */
   @Test
   void countsThatWereBorrowedAreSummedThoughAnAccountsNewestEntryIsLost() {
     var peer = new OldCountsTest();
@@ -209,9 +208,8 @@ class OldCountsTest {
     archive.persist(MARKER).join();
 
     assertThat(archive.repair().isNeeded()).isFalse();
-    var mark = (CountsMark.Paged) Manifest.load(0, index, directory).counts();
-    assertThatThrownBy(() -> assertThat(mark.hasLinkSums()).isTrue())
-        .isInstanceOf(AssertionError.class);
+    lane.archive = archive;
+    assertSumsProveBorrowedLinks();
   }
 
   private void assertGoesOn() {

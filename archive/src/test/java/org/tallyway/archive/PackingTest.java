@@ -17,10 +17,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.counts.Loan;
@@ -28,6 +30,7 @@ import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.window.SealedWindow;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Entry;
@@ -38,6 +41,7 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
+import org.tallyway.testkit.MemoryAppendFile;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedStore;
@@ -274,9 +278,6 @@ class PackingTest {
         .forEach(tag -> assertThat(lane.verifiedStatement(tag)).hasSameSizeAs(lane.entriesOf(tag)));
   }
 
-  /**
-   * Expected to fail: without the tile, nothing gives the lost entry's hash, which a block needs.
-   */
   @Test
   void packingPassesAnEntryThatIsGivenUpThoughItsTileIsLostToo() {
     lane.fill(300, 30);
@@ -289,8 +290,53 @@ class PackingTest {
     packed.pack();
     packed.pack();
 
-    long windows = lane.archive.packed().saved().windows();
-    assertThatThrownBy(() -> assertThat(windows).isEqualTo(10)).isInstanceOf(AssertionError.class);
+    assertThat(lane.archive.packed().saved().windows()).isEqualTo(10);
+    assertThat(lane.archive.flaws()).isEmpty();
+    assertThat(unreadInFirstWindow()).containsExactly(0L);
+    assertThat(unprovenInFirstWindow()).isEqualTo(LongStream.range(0, 32).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, false", "20, true", "300, false", "300, true"})
+  void packingPassesAWindowThatHasLostAllItsTiles(int entries, boolean andLastEntry) {
+    lane.fill(entries, 30);
+    lane.seal();
+    MemoryAppendFile file = packed.directory.open("entries-0000000000000000.seg");
+    if (andLastEntry) {
+      file.damage(file.size() - 3);
+    }
+    for (long at = 40; at < SealedWindow.tilesBytes(entries); at += 100) {
+      packed.directory.open("tiles-0000000000000000.seg").damage(at);
+    }
+    fillAndPack();
+    assertThat(PackedLane.ids(lane.archive).isEmpty()).isEqualTo(andLastEntry);
+
+    lane.archive = packed.open().giveUpEntriesBefore(1);
+    packed.pack();
+    packed.pack();
+
+    assertThat(PackedLane.ids(lane.archive)).isNotEmpty();
+    assertThat(unreadInFirstWindow()).hasSize(andLastEntry ? 1 : 0);
+    assertThat(unprovenInFirstWindow()).hasSize(andLastEntry ? entries : 0);
+  }
+
+  private List<Long> unreadInFirstWindow() {
+    return lane.entriesIn(0).stream()
+        .filter(
+            entry ->
+                !packed
+                    .prove(_ -> Optional.of(lane.archive.entries(entry.leaf().slot(), 1)))
+                    .equals(Optional.of(List.of(RawEntry.of(entry)))))
+        .map(entry -> entry.leaf().slot())
+        .toList();
+  }
+
+  private List<Long> unprovenInFirstWindow() {
+    return lane.entriesIn(0).stream()
+        .map(Entry::leaf)
+        .filter(leaf -> packed.prove(prover -> prover.confirm(leaf.slot(), leaf.bytes())).isEmpty())
+        .map(Leaf::slot)
+        .toList();
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.tallyway.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +62,38 @@ class GivingUpTest {
   }
 
   @Test
+  void itTakesFromAPeerTheTileOfAnEntryThatAllHaveLost() {
+    rig.decide(Rig.decision("later"));
+    rig.run(3);
+    rig.nodes.forEach(node -> damage(node, IN_FIRST_ENTRY));
+    damageFirstTile(rig.node(0));
+
+    rig.nodes.forEach(this::pack);
+
+    assertPackedAlike();
+  }
+
+  @Test
+  void itTakesFromAWatchAnEntryWhoseTileEveryReplicaHasLostToo() {
+    rig.decide(Rig.decision("later"));
+    rig.run(3);
+    rig.nodes.forEach(GivingUpTest::damageFirstTile);
+
+    rig.nodes.forEach(node -> damage(node, IN_FIRST_ENTRY));
+    rig.watch.lacksEntries = false;
+
+    pack(rig.node(0));
+
+    Archive archive = archiveOf(rig.node(0));
+    long window =
+        LongStream.range(0, archive.packed().saved().windows())
+            .filter(each -> archive.sealed(each).used() > 0)
+            .findFirst()
+            .orElseThrow();
+    assertThat(archive.entries(Windows.firstSlot(window), 20)).hasSize(20);
+  }
+
+  @Test
   void itTakesFromAWatchWhatEveryReplicaHasLost() {
     rig.watch.lacksEntries = false;
     rig.nodes.forEach(node -> damage(node, IN_FIRST_ENTRY));
@@ -86,6 +119,10 @@ class GivingUpTest {
 
   private static void damage(RigNode node, int position) {
     node.files.open("entries-0000000000000000.seg").damage(position);
+  }
+
+  private static void damageFirstTile(RigNode node) {
+    node.files.open("tiles-0000000000000000.seg").damage(40);
   }
 
   private static Archive archiveOf(RigNode node) {

@@ -2,6 +2,7 @@ package org.tallyway.archive.counts;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,8 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
@@ -254,14 +257,61 @@ public final class CountsMap implements Stored {
   /**
    * Takes over the sums of a map that was counted from the entries, and is not used again.
    *
-   * @return false, with nothing changed, unless that map holds the same counts
+   * @return false, with nothing changed, unless both have the same windows, and each account whose
+   *     newest entry that map lacks has a link into lost entries
    */
   public synchronized boolean adoptLinkSums(CountsMap counted) {
-    boolean same = counted.root().equals(root());
-    if (same) {
-      linkSums = counted.linkSums;
+    if (counted.sealedWindows != sealedWindows) {
+      return false;
     }
-    return same;
+    Map<Hash, Latest> lost = new HashMap<>();
+    try {
+      for (Page bucket : noting(() -> bucketsUnlike(counted, Page.ROOT).toList())) {
+        lost.putAll(newestLostIn(bucket, counted));
+      }
+    } catch (MissingPages missing) {
+      if (counted.isIncomplete()) {
+        throw missing;
+      }
+      return false;
+    }
+    lost.forEach(
+        (tag, own) ->
+            counted
+                .linkSums
+                .orElseThrow()
+                .change(Rows.of(Map.of(tag, own)), new long[] {counted.latest(tag).link()}));
+    linkSums = counted.linkSums;
+    return true;
+  }
+
+  private Stream<Page> bucketsUnlike(CountsMap other, Page page) {
+    if (store.tree.hash(page).equals(other.noting(() -> other.store.tree.hash(page)))) {
+      return Stream.empty();
+    }
+    return page.isBucket()
+        ? Stream.of(page)
+        : IntStream.range(0, Tile.WIDTH)
+            .mapToObj(page::child)
+            .flatMap(child -> bucketsUnlike(other, child));
+  }
+
+  private Map<Hash, Latest> newestLostIn(Page bucket, CountsMap counted) {
+    Map<Hash, Latest> lost = new HashMap<>();
+    long[] rows = noting(() -> store.content(bucket));
+    for (int at = 0; at < rows.length; at += Rows.LONGS) {
+      Hash tag = Rows.tag(rows, at);
+      var own = new Latest(rows[at + Rows.COUNT], Links.plain(rows[at + Rows.LINK]));
+      if (own.count() != counted.latest(tag).count()) {
+        if (Links.isUnchecked(rows[at + Rows.LINK])
+            && !links.leadsIntoLoss(own.link())
+            && !links.isAcceptedWithoutSums(own.link(), tag, own.count())) {
+          throw falseLinkIn(List.of(bucket));
+        }
+        lost.put(tag, own);
+      }
+    }
+    return lost;
   }
 
   /** It throws {@link MissingPages} unless every link under a lowest tile is held and right. */

@@ -17,6 +17,11 @@ public interface Links {
     return leadsTo(link, tag, ordinal);
   }
 
+  /** Whether it leads into entries that are lost. It may need an object store. */
+  default boolean leadsIntoLoss(long link) {
+    return false;
+  }
+
   static boolean isUnchecked(long stored) {
     return stored < 0;
   }

@@ -20,6 +20,8 @@ import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.store.DamagedException;
 
 /**
  * Up to 128 neighbouring slots of one window, with the hashes that join them to its root. So one
@@ -38,10 +40,14 @@ public final class Block {
   static final int VERBATIM = 1;
   static final int ORDINARY = 2;
 
+  /** Stands for a hash that was lost with an entry. A slot whose path needs it has no proof. */
+  public static final Hash UNKNOWN = Hash.ZERO;
+
   private final byte[] bytes;
   private final long firstSlot;
   private final int slots;
   private final Tile tileRoots;
+  private final boolean rooted;
   private final List<Hash> path = new ArrayList<>();
 
   /**
@@ -52,7 +58,7 @@ public final class Block {
   private final long[] positions;
   private final Map<Integer, DecodedTile> decoded = new HashMap<>();
 
-  private record DecodedTile(Tile hashes, List<Optional<PlacedEntry>> entries) {}
+  private record DecodedTile(Tile hashes, boolean proven, List<Optional<PlacedEntry>> entries) {}
 
   /** Refuses bytes that are not under this root of a window. */
   Block(byte[] bytes, Hash windowRoot) {
@@ -81,10 +87,25 @@ public final class Block {
     int header = bytes.length - in.remaining();
     Arrays.setAll(offsets, tile -> offsets[tile] + header);
     tileRoots = new Tile(roots, height -> Windows.voidSubtree(Tile.HEIGHT + height));
+    rooted = !roots.contains(UNKNOWN) && !path.contains(UNKNOWN);
     Hash root = tileRoots.hash(HEIGHT - Tile.HEIGHT, 0);
     require(
-        PackedSlot.climb(root, first / SLOTS, path).equals(windowRoot),
+        !rooted || PackedSlot.climb(root, first / SLOTS, path).equals(windowRoot),
         "a block is not under its window's root");
+  }
+
+  /**
+   * Reads all of a block that is about to be stored, and throws {@link DamagedException} if it is
+   * wrong.
+   */
+  public static void check(byte[] bytes, Hash windowRoot) {
+    try {
+      var block = new Block(bytes, windowRoot);
+      var _ = block.slots(block.firstSlot, block.firstSlot + block.slots);
+    } catch (InvalidException wrong) {
+      throw new DamagedException(
+          "The entries of a lost tile are not those that were sealed.", wrong);
+    }
   }
 
   /** Whether the subtree beside an index's own, at a level, holds any used slot. */
@@ -121,6 +142,9 @@ public final class Block {
     require(index >= 0 && index < slots, "a block lacks a slot");
     DecodedTile tile = tile(index / Tile.WIDTH);
     int within = index % Tile.WIDTH;
+    if (!tile.proven()) {
+      return new PackedSlot(firstSlot + index, UNKNOWN, List.of(), tile.entries().get(within));
+    }
     var whole = new ArrayList<Hash>(Windows.BITS);
     for (int level = 0; level < HEIGHT; level++) {
       whole.add(
@@ -159,9 +183,11 @@ public final class Block {
       position += stored.span();
     }
     var hashes = new Tile(leaves, Windows::voidSubtree);
+    boolean known = !leaves.contains(UNKNOWN);
     require(
-        hashes.root().equals(tileRoots.hash(0, tile)), "a block's entries are not under its root");
-    return new DecodedTile(hashes, entries);
+        !known || hashes.root().equals(tileRoots.hash(0, tile)),
+        "a block's entries are not under its root");
+    return new DecodedTile(hashes, rooted && known, entries);
   }
 
   private static StoredEntry ordinary(Decoder in, int ciphertextBytes, long slot, long position) {

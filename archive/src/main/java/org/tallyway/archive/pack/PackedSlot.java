@@ -8,10 +8,14 @@ import org.tallyway.protocol.merkle.Merkle;
 /**
  * One slot out of a block, checked against its window's root. It is all that a proof needs.
  *
- * @param path from the leaf to the window's root, leaf first
+ * @param path from the leaf to the window's root, leaf first. It is empty if a hash on it was lost.
  * @param entry absent if only the leaf's hash is held
  */
 record PackedSlot(long slot, Hash leaf, List<Hash> path, Optional<PlacedEntry> entry) {
+  boolean hasProof() {
+    return !path.isEmpty();
+  }
+
   /** The root of the subtree of this height that holds the leaf. */
   Hash ancestor(int height) {
     return climb(leaf, slot, path.subList(0, height));

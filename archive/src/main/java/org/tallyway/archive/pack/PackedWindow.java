@@ -74,14 +74,19 @@ final class PackedWindow implements WindowSlots, Windows.Filled {
         .orElseGet(
             () ->
                 loadedUnder(level, index)
-                    .orElseGet(() -> slot((int) (index << level)))
+                    .orElseGet(() -> provenSlot((int) (index << level)))
                     .ancestor(level));
   }
 
   private Optional<PackedSlot> loadedUnder(int level, long index) {
     return Optional.ofNullable(loaded.ceilingEntry(index << level))
         .filter(next -> next.getKey() >> level == index)
-        .map(Map.Entry::getValue);
+        .map(Map.Entry::getValue)
+        .filter(PackedSlot::hasProof);
+  }
+
+  private PackedSlot provenSlot(int index) {
+    return Optional.of(slot(index)).filter(PackedSlot::hasProof).orElseThrow(packed::neverComes);
   }
 
   private PackedSlot slot(int index) {

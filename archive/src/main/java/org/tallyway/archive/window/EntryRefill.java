@@ -4,13 +4,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.store.SegmentedFile;
-import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.WindowProof;
 import org.tallyway.protocol.window.WindowRecord;
@@ -58,10 +60,35 @@ public final class EntryRefill {
    * @return whether that mended a flaw
    */
   public boolean take(long firstSlot, List<Bytes> offered) {
+    return take(firstSlot, offered, entries -> areSealed(entries, firstSlot));
+  }
+
+  /**
+   * The same with no need of this archive's tiles.
+   *
+   * @param proven the entries from that slot on, as another's proof has shown them
+   */
+  public boolean takeProven(long firstSlot, List<Bytes> offered, List<RawEntry> proven) {
+    return take(
+        firstSlot,
+        offered.stream().limit(proven.size()).toList(),
+        entries ->
+            entries.stream()
+                .map(StoredEntry::raw)
+                .toList()
+                .equals(proven.subList(0, entries.size())));
+  }
+
+  private boolean take(
+      long firstSlot, List<Bytes> offered, Predicate<List<StoredEntry>> areSealed) {
     long window = Windows.windowOf(firstSlot);
     SealedWindow sealed = store.sealed(window);
     int first = Windows.indexOf(firstSlot);
-    long start = store.lost.leafTile(sealed, first / Tile.WIDTH).start();
+    OptionalLong sureStart = new TileSalvage(store).sureStart(firstSlot);
+    if (sureStart.isEmpty()) {
+      return false;
+    }
+    long start = sureStart.getAsLong();
     requireLinkedEntries(firstSlot, offered);
     var accepted = new LinkedHashMap<Long, StoredEntry>();
     long position = start;
@@ -75,7 +102,7 @@ public final class EntryRefill {
       position += SegmentedFile.span(entry.orElseThrow().toRecord().length);
     }
     List<StoredEntry> entries = List.copyOf(accepted.values());
-    if (entries.isEmpty() || !areSealed(entries, first, sealed, window)) {
+    if (entries.isEmpty() || !areSealed.test(entries)) {
       return false;
     }
     boolean mends = store.entries.flaws().stream().anyMatch(accepted::containsKey);
@@ -95,15 +122,16 @@ public final class EntryRefill {
     var _ = NotFetched.each(positions, position -> store.packed.at(position, _ -> false));
   }
 
-  private boolean areSealed(
-      List<StoredEntry> entries, int first, SealedWindow sealed, long window) {
+  private boolean areSealed(List<StoredEntry> entries, long firstSlot) {
+    long window = Windows.windowOf(firstSlot);
+    int first = Windows.indexOf(firstSlot);
     List<WindowProof.Placed> leaves =
         IntStream.range(0, entries.size())
             .mapToObj(i -> new WindowProof.Placed(first + i, entries.get(i).raw().leaf()))
             .toList();
     var page =
         new EntryPage(
-            store.reader(window, sealed).prove(leaves),
+            store.reader(window).prove(leaves),
             entries.stream().map(entry -> entry.raw().body()).toList());
     Optional<WindowRecord> record = onBoard.apply(window);
     try {

@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.archive.store.Excerpt;
 import org.tallyway.archive.store.Flaw;
 import org.tallyway.archive.tree.Tile;
@@ -17,6 +19,9 @@ import org.tallyway.protocol.window.Windows;
  * Any thread may use it.
  */
 public final class LastResort {
+  /** How many records one {@link #lend} gives at most. */
+  public static final int MOST_LENT = Tile.WIDTH + SealedWindow.TIERS;
+
   private final WindowStore store;
   private final NavigableSet<Long> wanted = new ConcurrentSkipListSet<>();
   private final Set<Long> sought = ConcurrentHashMap.newKeySet();
@@ -48,8 +53,8 @@ public final class LastResort {
   }
 
   /**
-   * Every entry of a tile that can be read here, packed or not. It is empty if the window is not
-   * sealed here yet.
+   * Every entry of a tile that can be read here, packed or not, and the recent tiles over it. It is
+   * empty if the window is not sealed here yet.
    */
   public Optional<List<Excerpt>> lend(long tile) {
     long window = Windows.windowOf(tile);
@@ -60,8 +65,10 @@ public final class LastResort {
     SealedWindow sealed = store.sealed(window);
     if (!isPacked(window)) {
       List<Excerpt> recent =
-          store.lost.readableIn(store.lost.leafTile(sealed, first / Tile.WIDTH), tile).stream()
-              .map(leaf -> excerpt(leaf.position(), store.entries.read(leaf.position())))
+          Stream.concat(
+                  tilesOver(sealed, first),
+                  store.lost.readableIn(new TileSalvage(store).leafTile(tile), tile).stream()
+                      .map(leaf -> excerpt(leaf.position(), store.entries.read(leaf.position()))))
               .toList();
       // Files that were dropped meanwhile would pass for lost entries.
       return Optional.of(recent).filter(_ -> !isPacked(window));
@@ -83,6 +90,15 @@ public final class LastResort {
     }
     wanted.add(tile);
     return false;
+  }
+
+  private Stream<Excerpt> tilesOver(SealedWindow sealed, int index) {
+    return IntStream.range(0, SealedWindow.tiers(sealed.used()))
+        .mapToObj(tier -> sealed.tileAt(tier, index >> ((tier + 1) * Tile.HEIGHT)))
+        .flatMap(
+            at ->
+                store.tiles.soundRecord(at).stream()
+                    .map(record -> new Excerpt(new Flaw(WindowStore.TILES, at), List.of(record))));
   }
 
   private boolean isPacked(long window) {

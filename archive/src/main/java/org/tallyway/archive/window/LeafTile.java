@@ -2,6 +2,8 @@ package org.tallyway.archive.window;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.crypto.Hash;
 
@@ -44,6 +46,15 @@ final class LeafTile {
 
   Hash hash(int slotInTile) {
     return Hash.read(bytes.array(), HEADER_BYTES + slotInTile * Hash.BYTES);
+  }
+
+  /** Only in one that {@link TileSalvage} has rebuilt. */
+  boolean isUnknown(int slotInTile) {
+    return hash(slotInTile).equals(Block.UNKNOWN);
+  }
+
+  boolean lacksHashes() {
+    return IntStream.range(0, size()).anyMatch(this::isUnknown);
   }
 
   long start() {

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.store.Bisection;
 import org.tallyway.archive.store.SegmentedFile;
@@ -14,6 +16,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.store.DamagedException;
 
@@ -99,35 +102,45 @@ public final class LostEntries {
     return leaves;
   }
 
-  /** A bad record's length is not known, so the next sound one is searched for. */
   List<StoredLeaf> readableIn(LeafTile tile, long firstSlot) {
-    if (tile.end() > tile.start() && store.entries.isInOneGap(tile.start(), tile.end() - 1)) {
-      return List.of();
-    }
-    var leaves = new ArrayList<StoredLeaf>();
-    for (long position = tile.start(); position < tile.end(); ) {
-      Optional<byte[]> record = store.entries.soundRecord(position);
-      Optional<Bytes> leaf = record.flatMap(LostEntries::leafIn);
-      for (long slot = firstSlot; leaf.isPresent() && slot < firstSlot + tile.size(); slot++) {
-        if (Leaf.wellFormed(leaf.get(), slot).isPresent()) {
-          leaves.add(new StoredLeaf(slot, leaf.get(), position));
-        }
-      }
-      position += leaf.isPresent() ? SegmentedFile.span(record.orElseThrow().length) : 1;
-    }
-    return leaves;
+    return Stream.iterate(
+            nextReadable(tile.start(), tile.end()),
+            Optional::isPresent,
+            last ->
+                last.map(StoredLeaf::position)
+                    .flatMap(
+                        at ->
+                            nextReadable(
+                                at + SegmentedFile.span(store.entries.read(at).length),
+                                tile.end())))
+        .map(Optional::orElseThrow)
+        .filter(leaf -> leaf.slot() >= firstSlot && leaf.slot() < firstSlot + tile.size())
+        .toList();
   }
 
-  private static Optional<Bytes> leafIn(byte[] record) {
+  /** A bad record's length is not known, so the next sound one is searched for. */
+  Optional<StoredLeaf> nextReadable(long from, long to) {
+    if (to > from && store.entries.isInOneGap(from, to - 1)) {
+      return Optional.empty();
+    }
+    return LongStream.range(from, to)
+        .mapToObj(at -> store.entries.soundRecord(at).flatMap(record -> leafIn(record, at)))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  private static Optional<StoredLeaf> leafIn(byte[] record, long position) {
     try {
-      return Optional.of(StoredEntry.parse(record).raw().leaf());
+      Bytes bytes = StoredEntry.parse(record).raw().leaf();
+      long slot = Decoder.parse(bytes.array(), Leaf::decode).slot();
+      return Leaf.wellFormed(bytes, slot).map(_ -> new StoredLeaf(slot, bytes, position));
     } catch (InvalidException noEntry) {
       return Optional.empty();
     }
   }
 
   /** Whether a position lies at or behind a bad record of its tile, which is noted as a flaw. */
-  private boolean covers(long position) {
+  boolean covers(long position) {
     Optional<Long> slot = position < 0 ? Optional.empty() : tileAround(position);
     if (slot.isEmpty() || store.entries.soundRecord(position).isPresent()) {
       return false;

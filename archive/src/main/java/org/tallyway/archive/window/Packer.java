@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.pack.BlockWriter;
 import org.tallyway.archive.pack.PackedMark;
@@ -67,16 +68,16 @@ public final class Packer {
                 later -> store.sealed(before.windows() + later).tilesAt() >= full);
     long entriesEnd = before.entriesEnd();
     awaitsOthers = false;
+    var salvage = new TileSalvage(store);
     try (PackedWindows.Draft object = store.packed.draft()) {
       for (long window = before.windows(); window < end; window++) {
         SealedWindow sealed = store.sealed(window);
-        Subtrees tree =
-            Windows.withVoids(sealed.used(), store.recent(window, sealed).treeAround(List.of()));
+        Subtrees tree = salvage.tree(window);
         for (int first = 0; first < sealed.used(); first += Block.SLOTS) {
           if (!goesOn.getAsBoolean()) {
             return false;
           }
-          entriesEnd = packBlock(Windows.firstSlot(window) + first, sealed, tree, object);
+          entriesEnd = packBlock(Windows.firstSlot(window) + first, sealed, tree, salvage, object);
         }
       }
       if (awaitsOthers) {
@@ -107,37 +108,45 @@ public final class Packer {
 
   /** Returns where the block's entries end. */
   private long packBlock(
-      long firstSlot, SealedWindow sealed, Subtrees tree, PackedWindows.Draft object) {
-    int first = Windows.indexOf(firstSlot);
-    int lastTile = (Math.min(sealed.used(), first + Block.SLOTS) - 1) / Tile.WIDTH;
-    long tilesEnd = sealed.tileAt(0, lastTile) + SegmentedFile.span(sealed.tileBytes(0, lastTile));
+      long firstSlot,
+      SealedWindow sealed,
+      Subtrees tree,
+      TileSalvage salvage,
+      PackedWindows.Draft object) {
+    long end = firstSlot + Math.min(sealed.used() - Windows.indexOf(firstSlot), Block.SLOTS);
     List<LeafTile> tiles =
-        store.tiles.readAll(sealed.tileAt(0, first / Tile.WIDTH), tilesEnd).stream()
-            .map(LeafTile::new)
+        LongStream.iterate(firstSlot, slot -> slot < end, slot -> slot + Tile.WIDTH)
+            .mapToObj(salvage::leafTile)
             .toList();
     long position = tiles.getFirst().start();
     var block = new BlockWriter(firstSlot, position);
-    recordsOf(Windows.windowOf(firstSlot), position, tiles.getLast().end())
+    recordsOf(position, tiles.getLast().end())
+        .filter(_ -> !salvage.hasRebuiltAny() || tiles.stream().noneMatch(LeafTile::lacksHashes))
         .ifPresentOrElse(
             records -> addAll(tiles, records.iterator(), block),
             () -> addReadable(tiles, firstSlot, block));
-    object.add(firstSlot, position, block.finish(sealed.used(), tree));
+    byte[] bytes = block.finish(sealed.used(), tree);
+    if (salvage.hasRebuiltAny()) {
+      Block.check(bytes, sealed.root());
+    }
+    object.add(firstSlot, position, bytes);
     return tiles.getLast().end();
   }
 
-  /** Empty if some are bad, and may be given up. */
-  private Optional<List<byte[]>> recordsOf(long window, long from, long to) {
+  /** Empty if some are bad. */
+  private Optional<List<byte[]>> recordsOf(long from, long to) {
     try {
       return Optional.of(store.entries.readAll(from, to));
-    } catch (DamagedException damage) {
-      if (!store.lastResort.isAllowedIn(window)) {
-        throw new DamagedException("An entry of window " + window + " cannot be read.", damage);
-      }
+    } catch (DamagedException nowAmongTheFlaws) {
       return Optional.empty();
     }
   }
 
   private void addReadable(List<LeafTile> tiles, long firstSlot, BlockWriter block) {
+    long window = Windows.windowOf(firstSlot);
+    if (!store.lastResort.isAllowedIn(window)) {
+      throw new DamagedException("An entry of window " + window + " cannot be read.");
+    }
     long slot = firstSlot;
     for (LeafTile tile : tiles) {
       Queue<StoredLeaf> readable = new ArrayDeque<>(store.lost.readableIn(tile, slot));

@@ -73,6 +73,7 @@ public final class WindowStore implements Stored {
   }
 
   static final String ENTRIES = "entries";
+  static final String TILES = "tiles";
 
   /** A recent file goes once all of it is packed. This is half a second at the highest load. */
   private static final long ENTRIES_FILE_BYTES = 32 << 20;
@@ -100,7 +101,7 @@ public final class WindowStore implements Stored {
     spareEntries = new SpareTail(directory, entries);
     tiles =
         SegmentedFile.withGaps(
-            directory, "tiles", TILES_FILE_BYTES, mark.packed().tilesEnd(), mark.tilesSize());
+            directory, TILES, TILES_FILE_BYTES, mark.packed().tilesEnd(), mark.tilesSize());
     sealed =
         Table.withGaps(
             directory, "windows", segmentBytes, SealedWindow.BYTES, mark.sealedWindows());
@@ -193,6 +194,12 @@ public final class WindowStore implements Stored {
     } catch (DamagedException inTheTiles) {
       return false;
     }
+  }
+
+  /** Whether a link leads into entries that cannot be read, or that the packing has given up. */
+  public boolean leadsIntoLoss(long link) {
+    long position = StoredEntry.positionOf(link);
+    return packed.isGivenUp(position) || lost.covers(position);
   }
 
   /** Hashes the next window, which must be closed, and writes its tiles. */

@@ -12,9 +12,12 @@ import java.util.function.Function;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.archive.store.Excerpt;
 import org.tallyway.archive.tree.Tile;
+import org.tallyway.archive.window.LastResort;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
@@ -115,7 +118,7 @@ final class EntrySearch {
   }
 
   private static boolean mend(LaneStore store, byte[] reply) {
-    Decoder.parse(reply, in -> in.list(Tile.WIDTH, Excerpt::decode))
+    Decoder.parse(reply, in -> in.list(LastResort.MOST_LENT, Excerpt::decode))
         .forEach(entry -> entry.mend(store.archive().history()));
     return true;
   }
@@ -127,8 +130,31 @@ final class EntrySearch {
             records ->
                 records.isEmpty()
                     ? completedFuture(false)
+                    : take(store, tile, records.get(), watch));
+  }
+
+  /** The watch must prove them, since the lane's own tile may be lost too. */
+  private CompletableFuture<Boolean> take(
+      LaneStore store, long tile, List<Bytes> records, HistoryApi watch) {
+    if (records.isEmpty()) {
+      return completedFuture(true);
+    }
+    int count = Math.min(records.size(), Tile.WIDTH);
+    return helpers
+        .read(store, () -> store.archive().record(Windows.windowOf(tile)))
+        .thenCompose(
+            read ->
+                read.flatMap(window -> window)
+                    .map(window -> watch.entries(window, Windows.indexOf(tile), count))
+                    .orElse(completedFuture(Optional.empty())))
+        .thenCompose(
+            proven ->
+                proven.filter(all -> all.size() == count).isEmpty()
+                    ? completedFuture(false)
                     : helpers
-                        .read(store, () -> store.archive().refill().take(tile, records.get()))
+                        .read(
+                            store,
+                            () -> store.archive().refill().takeProven(tile, records, proven.get()))
                         .thenApply(Optional::isPresent));
   }
 

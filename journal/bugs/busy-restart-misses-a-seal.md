@@ -23,6 +23,17 @@ The rest is the start of a process, and what a safe seal needs.
 The systemd unit also gives a node ten times the usual share of the processors among services. The gain of neither was measured.
 
 **Why that is no fix.** A start needs some processor time, and a machine can always be too busy to give it within 30 s. A replica that survives alone must not seal, since it may lack receipts that the majority gave.
-And the board cannot wait for a slow lane without also waiting for a dishonest one.
+
+**Why the board cannot wait, as it does after a full stop.** There, four board nodes know of their own restart, which no operator can bring about. Here the board has only the lane's silence, or its word.
+Take a lane whose replicas get no processor for 35 s, and one whose operator holds a seal back for 35 s and sends whatever the first sent. The board sees the same from both, and must convict the second at 30 s.
+
+| Way out | What a cheat would gain |
+| --- | --- |
+| Wait for a silent lane, or one that signs "I am starting" | Up to 10 minutes, at will, in which no seal fixes what it has decided. A seal within 30 s would no longer be promised. |
+| The same, once a day or for a fee | The same, at a moment of its choice. |
+| Stop board time meanwhile | That too, and it would hold up every demand and every other lane. |
+| Let a watch or the board seal the window as void | Nothing, but the receipts that were given would then convict the honest operator. |
+
+What is left is the operator's: replicas on separate machines with cores of their own, and a stop by SIGTERM, which seals first.
 
 **Test.** `WindowsTest.aLaneWhoseReplicasStartSlowlyKeepsTheBond` is expected to fail.

@@ -28,8 +28,8 @@ Nodes still compare whole settings several times a second. So a new token or fre
 
 ## Cost
 
-A log can have about 30,000 tokens and 65,000 freezes in its life. Those are sums, and were not reached. On real processes 4,000 tokens were
-made. Each took 20 ms at first and 350 ms at the end, when the cores were also far busier. Exchanging digests would lift both limits. The
+A log could have about 30,000 tokens and 65,000 freezes in its life, until [old ones were forgotten](old-freezes-leave-no-room.md). Those are sums, and were not reached. On real processes 4,000 tokens were
+made. Each took 20 ms at first and 350 ms at the end, when the cores were also far busier. The
 log and the gateways must be upgraded together.
 
 ## Test

@@ -20,7 +20,7 @@ The first fix bid after 1 s in any case. Independent testing showed that one rea
 **Cost.** In a pause, an answer that follows a change waits for a watch's next look and a block or two. If a paused lane cannot reach the board, or any watch that keeps its journal, those answers are 503 or `unknown`, though a revocation takes effect.
 A copy of a paused lane that is asked for new events can take the tenure. The lane's marker has one more number.
 
-**What remains.** A lane that has only run out of windows, because the board is silent, answers without waiting. Its windows are still open, and a lane that is lost with open windows was never promised to catch up.
+Two kinds of answer [were left out at first](answers-at-rest-skip-their-tenure.md).
 
 **Test.** `RestoredLaneTest`. On real processes, the ten payouts are now paid, and the order, the period and the cursor stay.
 The script for the order needed a second caller, since a sender can no longer resume its own payout.

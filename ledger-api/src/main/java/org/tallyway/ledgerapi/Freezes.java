@@ -11,13 +11,13 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Settings;
 
-/** Every freeze that there has been, read from the settings that carry them between groups. */
+/**
+ * The standing freezes and the newest lifted ones, read from the settings that carry them between
+ * groups.
+ */
 public final class Freezes implements Wire {
   public static final String PREFIX = "freeze/";
   public static final Freezes NONE = new Freezes(Settings.NONE);
-
-  private static final long STANDING = 1;
-  private static final long LIFTED = 2;
 
   private final Settings settings;
   private final List<Freeze> oldestFirst;
@@ -34,11 +34,31 @@ public final class Freezes implements Wire {
   }
 
   public static Freezes of(Freeze freeze) {
+    return NONE.newsOf(freeze);
+  }
+
+  /** What adds a freeze to these, or lifts one of them. */
+  public Freezes newsOf(Freeze freeze) {
+    Bytes value = Bytes.wrap(freeze.toBytes());
     return new Freezes(
-        Settings.of(
-            PREFIX + freeze.id(),
-            freeze.stands() ? STANDING : LIFTED,
-            Bytes.wrap(freeze.toBytes())));
+        freeze.stands()
+            ? settings.opening(keyOf(freeze), value).with(sweeping())
+            : settings.ending(keyOf(freeze), value));
+  }
+
+  /** Any node may freeze without asking another, so none knows of every freeze that stands. */
+  private Settings sweeping() {
+    List<String> lifted =
+        oldestFirst.stream()
+            .filter(freeze -> !freeze.stands())
+            .sorted(Comparator.comparingLong(Freeze::liftedAtMs))
+            .map(Freezes::keyOf)
+            .toList();
+    return settings.sweeping(PREFIX, standing.stream().map(Freezes::keyOf).toList(), true, lifted);
+  }
+
+  private static String keyOf(Freeze freeze) {
+    return PREFIX + freeze.id();
   }
 
   public static Freezes decode(Decoder in) {
@@ -66,7 +86,10 @@ public final class Freezes implements Wire {
   }
 
   public Optional<Freeze> find(String id) {
-    return oldestFirst.stream().filter(freeze -> freeze.id().equals(id)).findFirst();
+    return settings
+        .get(PREFIX + id)
+        .filter(_ -> !id.isEmpty())
+        .map(value -> Decoder.parse(value.array(), Freeze::decode));
   }
 
   public List<Freeze> standing() {

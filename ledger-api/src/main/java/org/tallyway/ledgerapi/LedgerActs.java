@@ -2,6 +2,7 @@ package org.tallyway.ledgerapi;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -17,6 +18,9 @@ public record LedgerActs(List<Optional<List<ActList.Placed>>> byShard) implement
 
   public static final String GATEWAY = "payment-side:gateway";
 
+  /** The action of the first act after those that a rollback has taken from a shard. */
+  public static final String RESUME_SHARD = "resume_shard";
+
   public static final LedgerWire.Format<List<ActList.Placed>> PAGE =
       new LedgerWire.Format<>((acts, out) -> out.list(acts), ActList.Placed::decodeAll);
 
@@ -27,6 +31,10 @@ public record LedgerActs(List<Optional<List<ActList.Placed>>> byShard) implement
       throw Problem.badRequest("'after' must be the 'next' of an earlier answer.");
     }
     return each.stream().map(Long::valueOf).toList();
+  }
+
+  public static String cursor(List<Long> places) {
+    return places.stream().map(String::valueOf).collect(Collectors.joining("."));
   }
 
   public static long placeOf(int group, List<Long> places) {

@@ -205,14 +205,7 @@ public final class Ledger implements AutoCloseable {
             LedgerMethods.FREEZES,
             world.loop(),
             request -> admit(request, Rpc.MAX_MESSAGE_BYTES, this::freezes));
-    serveWhileStopped(
-        LedgerMethods.ACTS,
-        request ->
-            read(
-                request,
-                LedgerWire.NUMBER,
-                LedgerActs.PAGE,
-                (state, after) -> state.store().acts().after(after)));
+    serve(LedgerMethods.ACTS, this::acts);
     serve(
         LedgerMethods.RECORD_ACT,
         request -> submit(Command.Type.RECORD_ACT, request, request::reply));
@@ -640,6 +633,18 @@ public final class Ledger implements AutoCloseable {
 
   private void offer(Command own, Runnable ended) {
     riders.add(new Call(own, _ -> ended.run(), ended, ended, ended), own.size(), false);
+  }
+
+  /** A shard that is rolled back, or a deposed leader, would pass a short list for the whole. */
+  private void acts(RpcRequest request) {
+    whenCurrent(
+        request,
+        () ->
+            read(
+                request,
+                LedgerWire.NUMBER,
+                LedgerActs.PAGE,
+                (state, after) -> state.store().acts().after(after)));
   }
 
   private void look(RpcRequest request) {

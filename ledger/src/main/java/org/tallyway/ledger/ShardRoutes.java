@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import org.tallyway.ledger.store.Resumption;
+import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.protocol.genesis.Genesis;
@@ -50,7 +51,7 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
     }
     recordThen(
         call,
-        "resume_shard",
+        LedgerActs.RESUME_SHARD,
         ShardFreezes.Lack.RESUMED,
         () -> ledger.resume(windows, height, done -> confirm(call, done)));
   }

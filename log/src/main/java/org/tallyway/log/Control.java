@@ -1,5 +1,7 @@
 package org.tallyway.log;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -9,6 +11,7 @@ import org.tallyway.client.log.LogState;
 import org.tallyway.client.log.LogState.LaneState;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
+import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
@@ -69,12 +72,20 @@ public final class Control {
   private final Lane lane;
   private final WindowKeeper keeper;
   private final Leaders leaders;
+  private final Recovery recovery;
+  private final OrderQueue queue;
+
+  /** The last check that a watch has the journal, and the windows that were closed by then. */
+  private CompletableFuture<Boolean> copied = completedFuture(false);
+
+  private long copiedBelow;
 
   Control(
       String name,
       WorkingLanes working,
       Lane lane,
       WindowKeeper keeper,
+      Recovery recovery,
       Leaders leaders,
       Loop loop) {
     this.name = name;
@@ -82,6 +93,8 @@ public final class Control {
     this.lane = lane;
     this.keeper = keeper;
     this.leaders = leaders;
+    this.recovery = recovery;
+    queue = new OrderQueue(leaders.loop(), this::give);
     leaders.serve(
         ORDER,
         request -> {
@@ -95,6 +108,12 @@ public final class Control {
   /** Empty if some lane has no leader; the others may have obeyed. Any thread. */
   public CompletableFuture<Optional<LogState>> give(Order order) {
     return giveToAll(order, working.added());
+  }
+
+  /** The same once it is recorded, and after every order that came here earlier. */
+  public CompletableFuture<Optional<LogState>> giveInTurn(
+      Order order, CompletableFuture<?> recorded) {
+    return queue.add(order, recorded);
   }
 
   /** This node may have missed an amendment, so it goes on until no leader knows of more lanes. */
@@ -140,7 +159,7 @@ public final class Control {
         done -> {
           Optional<LaneMachine> machine = lane.machine().filter(_ -> done);
           // An empty reply sends the caller to look for the new leader.
-          request.reply(machine.map(this::describe).orElse(new byte[0]));
+          request.reply(machine.map(ours -> describe(ours, order)).orElse(new byte[0]));
         });
   }
 
@@ -157,7 +176,20 @@ public final class Control {
     return lane.replica().submit(command.toBytes()).thenApply(Outcome.Applied.class::isInstance);
   }
 
-  private byte[] describe(LaneMachine machine) {
+  /**
+   * Only a pause waits for a tenure first, so that a look at a stray copy of the lane takes none.
+   */
+  private boolean isCopied(Schedule sealed, Order order) {
+    if (order == Order.PAUSE || copiedBelow != sealed.closed() || !copied.getNow(true)) {
+      copiedBelow = sealed.closed();
+      copied =
+          (order == Order.PAUSE ? lane.whenLasting() : completedFuture(true))
+              .thenCompose(_ -> recovery.whenAllIsCopied());
+    }
+    return copied.getNow(false);
+  }
+
+  private byte[] describe(LaneMachine machine, Order order) {
     Schedule schedule = machine.schedule();
     OptionalLong countsFrom = OptionalLong.of(machine.store().archive().countsFrom());
     boolean sealed =
@@ -165,7 +197,14 @@ public final class Control {
     String obstacle = keeper.obstacle(schedule).map(Obstacle::detail).orElse("");
     int onBoard = keeper.outlook().map(seen -> seen.status().lanes().size()).orElse(0);
     return new Reply(
-            new LaneState(lane.number(), name, schedule.paused(), sealed, obstacle, countsFrom),
+            new LaneState(
+                lane.number(),
+                name,
+                schedule.paused(),
+                sealed,
+                sealed && isCopied(schedule, order),
+                obstacle,
+                countsFrom),
             Math.max(onBoard, lane.cession().below()))
         .toBytes();
   }

@@ -255,7 +255,7 @@ public final class LogCore {
             Optional.of(plain).filter(_ -> wrapsNothing(wrapper)),
             world.metrics());
 
-    control = new Control(world.name(), working, lane, keeper, leaders, loop);
+    control = new Control(world.name(), working, lane, keeper, recovery, leaders, loop);
     Publishing.start(world, lane, feed);
     recovery.start();
     CountsMending.start(world, lane);

@@ -9,18 +9,24 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.control.Freeze;
+import org.tallyway.client.control.NamedToken;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.log.node.LogRoutes;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Terms;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
@@ -28,6 +34,7 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Settings;
 import org.tallyway.testkit.SimulatedHttp;
 import org.tallyway.testkit.SimulatedNetwork;
 
@@ -325,10 +332,83 @@ class CallersTest {
   }
 
   @Test
-  void aFreezeForWhichThereIsNoRoomIsRefused() {
+  void onlyAFreezeThatWouldStopNothingMoreIsRefusedForRoom() {
     addLiftedFreezes(4);
 
-    assertThat(call(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x'}").status()).isEqualTo(409);
+    ok(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x', 'bank': 'bank-0'}");
+    ok(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x'}");
+    assertThat(call(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'y'}").status()).isEqualTo(409);
+  }
+
+  @Test
+  void theOldestLiftedFreezesAreForgottenAndNoneThatStands() {
+    Settings old = pile(i -> Freezes.of(new Freeze("old-" + i, "other", "", "", 1, i)).settings());
+    agree(old);
+    var unheardOf = new Freeze("unheard-of", "other", "", "", 1, 0);
+    rig.gateway.freezes = rig.gateway.freezes.with(Freezes.of(unheardOf));
+
+    String id = ok(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x'}").text("id");
+    agree(old);
+
+    assertThat(rig.gateway.freezes.standing())
+        .map(Freeze::id)
+        .containsOnly("old-0", "unheard-of", id);
+    assertThat(rig.gateway.freezes.find("old-1")).isEmpty();
+    assertThat(rig.gateway.freezes.find("old-" + 2 * Settings.ENDED_KEPT)).isPresent();
+    assertThat(rig.nodes)
+        .allMatch(node -> node.core.settings().known().get("freeze/old-1").isEmpty());
+    for (String each : List.of("old-0", "unheard-of", id)) {
+      ok(4, "DELETE", "/v1/freezes/" + each, OPERATOR, "");
+    }
+    agree(old);
+    assertThat(rig.gateway.freezes.standing()).isEmpty();
+  }
+
+  @Test
+  void theOldestEndedTokensAreForgottenAndNoOldCopyBringsOneBack() {
+    String kept = create("kept", "'read'");
+    String leaked = create("leaked", "'read'");
+    Settings beforeRevocation = rig.node(0).core.settings().known();
+    ok(0, "DELETE", "/v1/tokens/leaked", OPERATOR, "");
+    long revokedAt =
+        ok(0, "GET", "/v1/tokens", OPERATOR, "").get("tokens").list().stream()
+            .filter(token -> token.has("revoked_at_ms"))
+            .findFirst()
+            .orElseThrow()
+            .number("revoked_at_ms");
+    agree(
+        pile(
+            i -> {
+              Hash hash = Hash.random(rig.random);
+              Wire stored =
+                  out ->
+                      out.put(hash).put(new NamedToken("t" + i, Set.of(), "", 1, revokedAt + 1, 0));
+              return Settings.of("token/" + hash.base64(), 1, Bytes.wrap(stored.toBytes()));
+            }));
+
+    String fresh = create("fresh", "'read'");
+    agree(beforeRevocation);
+
+    assertThat(ok(4, "GET", "/v1/tokens", OPERATOR, "").list("tokens", token -> token.text("name")))
+        .hasSize(Settings.ENDED_KEPT + 2)
+        .doesNotContain("leaked");
+    assertThat(statusesWith(leaked)).containsOnly(401);
+    assertThat(List.of(kept, fresh)).flatMap(this::statusesWith).containsOnly(200);
+    ok(4, "DELETE", "/v1/tokens/kept", OPERATOR, "");
+    ok(4, "DELETE", "/v1/tokens/fresh", OPERATOR, "");
+    assertThat(List.of(kept, fresh)).flatMap(this::statusesWith).containsOnly(401);
+  }
+
+  private static Settings pile(IntFunction<Settings> each) {
+    return IntStream.rangeClosed(0, 2 * Settings.ENDED_KEPT)
+        .mapToObj(each)
+        .reduce(Settings.NONE, Settings::with);
+  }
+
+  /** Gives them to the second lane, from which they spread. */
+  private void agree(Settings settings) {
+    rig.node(3).group.append(new Command.Agree(Terms.NONE.with(settings)).toBytes());
+    rig.run(1.5);
   }
 
   /** One long freeze stands for the 18,000 that fill a megabyte. */

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.log.DecisionJson;
+import org.tallyway.client.log.DecisionResult;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.node.ObjectStoreRoutes;
 import org.tallyway.objects.LocalFolder;
@@ -105,6 +106,109 @@ class RestoredLaneTest {
     rig.watch.running = true;
 
     ok("GET", FEED, "");
+  }
+
+  @Test
+  void aLaneThatIsBehindRevokesEvenATokenThatItHasYetToLearnOf() {
+    String older = create("older");
+    List<RigNode> old = backups.take();
+    String newer = create("newer");
+    String kept = create("kept");
+    rig.pause();
+    rig.run(2);
+    rig.watch.running = false;
+    backups.restore(old);
+
+    assertThat(status("DELETE", "/v1/tokens/older", OPERATOR, "")).isEqualTo(503);
+    assertThat(status("DELETE", "/v1/tokens/newer", OPERATOR, "")).isEqualTo(503);
+    rig.node(1).crash();
+    rig.node(1).restart();
+    rig.watch.running = true;
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(List.of(older, newer)).noneMatch(its -> status("GET", "/v1/keys", its, "") == 200);
+      rig.run(0.05);
+    }
+    assertThat(List.of(older, newer, kept, create("newer")))
+        .map(token -> status("GET", "/v1/keys", token, ""))
+        .containsExactly(401, 401, 200, 200);
+  }
+
+  @Test
+  void aLaneThatRanOutOfWindowsUnderASilentBoardAcknowledgesNothing() {
+    rig.decide(Rig.decision("a"));
+    rig.board.running = false;
+    rig.gateway.bankDown = true;
+    rig.run(20);
+
+    assertThat(payOut("a")).isNotEqualTo("pending");
+    rig.board.running = true;
+    rig.run(3);
+    assertThat(payOut("a")).isEqualTo("pending");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"freeze", "cancel"})
+  void aFreezeOrCancellationInAPauseIsInTheFeedOfALaneThatIsRestoredAtOnce(String action) {
+    rig.gateway.bankDown = true;
+    payOut("a");
+    List<RigNode> old = backUpAndPause(true);
+    rig.run(3);
+    if (action.equals("freeze")) {
+      ok("POST", "/v1/freezes", "{'reason': 'x'}");
+    } else {
+      ok("POST", "/v1/cancellations", "{'ids': ['a']}");
+    }
+
+    backups.restore(old);
+
+    assertThat(ok("GET", "/v1/audit-events", "").list("events", event -> event.text("action")))
+        .contains(action);
+  }
+
+  @Test
+  void aPausedLaneIsCalledCopiedOnlyOnceABackupCouldCatchUp() {
+    List<RigNode> old = backups.take();
+    rig.watch.running = false;
+    rig.decide(Rig.decision("a"));
+    rig.pause();
+    rig.run(10);
+    assertThat(rig.order(rig.node(1), Control.Order.LOOK).copied()).isFalse();
+
+    rig.watch.running = true;
+    for (int tries = 0; !rig.order(rig.node(1), Control.Order.LOOK).copied(); tries++) {
+      assertThat(tries).isLessThan(100);
+      rig.run(0.05);
+    }
+    backups.restore(old);
+    ok("GET", "/v1/payouts?id=a", "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aCursorFromALostHistorySkipsNoEventOfTheNewOne(int newEvents) {
+    rig.gateway.bankDown = true;
+    List<String> ids = List.of("first", "new-1", "new-2", "new-3");
+    List<Long> slots =
+        ids.stream()
+            .map(id -> ((DecisionResult.Issued) rig.decide(Rig.decision(id))).slot())
+            .toList();
+    rig.gateway.recordExecution(slots.getFirst());
+    rig.run(2);
+    String lost = ok("GET", FEED, "").text("next");
+    String[] parts = lost.split("-", -1);
+    // As two more events, a millisecond later, would have made it.
+    lost =
+        (Long.parseLong(parts[0]) + 2)
+            + (parts.length > 1 ? "-" + (Long.parseLong(parts[1]) + 1) : "");
+
+    slots.subList(1, 1 + newEvents).forEach(rig.gateway::recordExecution);
+    rig.run(2);
+
+    JsonValue page = ok("GET", FEED + "&after=" + lost, "");
+    assertThat(page.list("events", event -> event.text("id")))
+        .containsAll(ids.subList(1, 1 + newEvents));
+    assertThat(page.text("next")).isEqualTo(ok("GET", FEED, "").text("next"));
   }
 
   @Test

@@ -75,7 +75,7 @@ record RigEngine(Rig rig, RigNode node) {
 
   void setLimits(Limits limits) {
     var routes = new BrakeRoutes(node.core.settings(), node.core.batches(), node.core.acts());
-    var _ = rig.clock.await(routes.set(limits));
+    var _ = rig.clock.await(routes.set(limits, completedFuture(true)));
   }
 
   /**

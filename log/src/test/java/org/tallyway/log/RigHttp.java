@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.tallyway.log.node.LogRoutes;
 import org.tallyway.runtime.http.HttpClient;
@@ -33,6 +34,11 @@ final class RigHttp {
 
   /** The JSON may have single quotes. */
   Response call(RigNode node, String method, String path, String token, String json) {
+    return rig.clock.await(begin(node, method, path, token, json));
+  }
+
+  CompletableFuture<Response> begin(
+      RigNode node, String method, String path, String token, String json) {
     Routes routes = node.core.controls().addTo(http.listen(node.name, node.loop));
     LogRoutes.addTo(routes, node.core, node.operator);
     moreRoutes.accept(routes);
@@ -44,7 +50,8 @@ final class RigHttp {
             Map.of(),
             json.replace('\'', '"').getBytes(UTF_8),
             Duration.ofSeconds(20));
-    return ((HttpResult.Answered) rig.clock.await(client.send(request.withToken(token))))
-        .response();
+    return client
+        .send(request.withToken(token))
+        .thenApply(result -> ((HttpResult.Answered) result).response());
   }
 }

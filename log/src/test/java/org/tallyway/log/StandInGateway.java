@@ -25,6 +25,7 @@ import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
+import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.log.payout.Gateways;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -38,6 +39,7 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.ActList;
 import org.tallyway.spend.Fact;
 import org.tallyway.testkit.ScriptedHttp;
 
@@ -57,6 +59,10 @@ final class StandInGateway {
 
   UnaryOperator<byte[]> frameAnswers = UnaryOperator.identity();
   Freezes freezes = Freezes.NONE;
+
+  /** The orders that its one shard has recorded. */
+  final List<ActList.Placed> acts = new ArrayList<>();
+
   boolean bankDown;
   boolean ledgerDown;
   boolean mayLackReturns;
@@ -124,6 +130,11 @@ final class StandInGateway {
           .filter(key -> !reports.containsKey(key))
           .forEach(key -> facts.see(slotOf(key), PaymentReport.of(PaymentOutcome.PAID)));
       return facts.answer(request.path());
+    }
+    if (request.path().startsWith(LedgerActs.PATH)) {
+      long after = LedgerActs.placeOf(0, LedgerActs.places(request.path().split("=", 2)[1]));
+      var page = acts.stream().filter(act -> act.place() > after).toList();
+      return new LedgerActs(List.of(Optional.of(page).filter(_ -> !ledgerDown))).toBytes();
     }
     return switch (request.path()) {
       case "/v1/payments" ->

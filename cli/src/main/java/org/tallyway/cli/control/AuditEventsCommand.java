@@ -26,12 +26,19 @@ public final class AuditEventsCommand extends ControlCommand {
   @Override
   Exit run(LogControls log) {
     AuditPage page = log.auditEvents(Optional.ofNullable(after));
+    boolean rolledBack = false;
     while (!page.events().isEmpty()) {
+      rolledBack |= page.followsRollback();
       page.events()
           .forEach(
               event ->
                   out().println(new String(Json.write(event.fields(), JsonValue::write), UTF_8)));
       page = log.auditEvents(Optional.of(page.next()));
+    }
+    if (rolledBack) {
+      err()
+          .println(
+              "A ledger shard was rolled back, so its last acts before `resume_shard` may be missing.");
     }
     err()
         .println(
@@ -40,6 +47,6 @@ public final class AuditEventsCommand extends ControlCommand {
                     : "A lane or ledger shard gave no answer, so acts may be missing. ")
                 + "Go on with --after "
                 + page.next());
-    return page.complete() ? Exit.DONE : Exit.UNKNOWN;
+    return page.complete() && !rolledBack ? Exit.DONE : Exit.UNKNOWN;
   }
 }

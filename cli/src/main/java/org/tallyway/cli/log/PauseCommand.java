@@ -31,9 +31,16 @@ import picocli.CommandLine.Command;
 public final class PauseCommand extends OrderCommand {
   private static final Duration RETRY = Duration.ofMillis(100);
 
+  /** A watch is a moment behind the last seal, so it is asked until this time. */
+  private long watchesDueAtNanos;
+
   @Override
   Optional<LogState> give(LogAdmin log, Duration patience) throws InterruptedException {
-    return log.pause(patience);
+    Optional<LogState> paused = log.pause(patience);
+    watchesDueAtNanos = System.nanoTime() + patience.toNanos();
+    return paused.filter(LogState::sealed).isPresent() && target.trustIfKnown().isPresent()
+        ? log.awaitCopies(patience).or(() -> paused)
+        : paused;
   }
 
   @Override
@@ -52,16 +59,21 @@ public final class PauseCommand extends OrderCommand {
     if (!unwatched.isEmpty()) {
       throw new Failure(
           Exit.UNKNOWN,
-          "the log is paused and sealed, but no watch in the trust file was seen to hold all the entries and past counts of lanes "
+          "the log is paused and sealed, but no watch in the trust file was seen to reach the board and to hold all the entries and past counts of lanes "
               + unwatched.keySet(),
           "Leave the log running, or a demand could cost the bond. Start a watch of this release, and pause again. One that was upgraded after the log lacks past counts for 24 demand deadlines. One that has given entries up must copy its lane afresh.");
+    }
+    if (!state.copied()) {
+      throw new Failure(
+          Exit.UNKNOWN,
+          "the log is paused and sealed, but no watch was seen to have each lane's whole journal",
+          "Leave the log running, or its backups cannot catch up. Check that the log and a watch reach each other, and pause again.");
     }
     return "The log is paused, every window is sealed, and a watch can answer demands. `tallyway resume` starts it again. A pause stops no payment that is logged: `tallyway freeze` does.";
   }
 
-  /** A watch is a moment behind the last seal, so it is asked until the time is up. */
   private void dropWatched(Map<Integer, LaneState> lanes, Trust trust) throws InterruptedException {
-    long endsAtNanos = System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
+
     try (var network = new Network(() -> trust)) {
       BoardApi board = BoardClient.overHttp(trust, network.loop(), network.http());
       var cover =
@@ -81,7 +93,7 @@ public final class PauseCommand extends OrderCommand {
               .values()
               .removeIf(lane -> held.join().stream().anyMatch(its -> cover.isWhole(lane, its)));
         }
-        if (lanes.isEmpty() || System.nanoTime() - endsAtNanos >= 0) {
+        if (lanes.isEmpty() || System.nanoTime() - watchesDueAtNanos >= 0) {
           return;
         }
         Thread.sleep(RETRY);

@@ -16,12 +16,18 @@ record WatchCover(BoardApi board, Status status, Timing timing) {
       long sealed = status.lane(lane.lane()).sealedWindows();
       long countsFrom = Math.min(HttpWatch.countsFromIn(report), sealed);
       return report.count("lane") == lane.lane()
+          && hearsBoard(report)
           && holdsAllOf(sealed, report)
           && (countsFrom <= lane.countsFrom().orElse(sealed)
               || isTooOldToName(lane.lane(), countsFrom - 1));
     } catch (JsonException unreadable) {
       return false;
     }
+  }
+
+  /** A watch of an older release does not say. */
+  static boolean hearsBoard(JsonValue report) {
+    return !report.has("hears_board") || report.bool("hears_board");
   }
 
   static boolean holdsAllOf(long windows, JsonValue report) {

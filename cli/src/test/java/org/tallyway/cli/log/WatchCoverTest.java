@@ -27,6 +27,13 @@ class WatchCoverTest {
     assertThat(holdsNine(olderReport(List.of(new Vouch.Span(3, 3))))).isFalse();
   }
 
+  @Test
+  void aWatchThatIsCutOffFromTheBoardCanAnswerNoDemand() {
+    assertThat(WatchCover.hearsBoard(Json.parse("{\"hears_board\": false}".getBytes(UTF_8))))
+        .isFalse();
+    assertThat(WatchCover.hearsBoard(Json.parse("{}".getBytes(UTF_8)))).isTrue();
+  }
+
   private static String olderReport(List<Vouch.Span> excluded) {
     var vouch = new Vouch(0, 8, Hash.ZERO, Hash.ZERO, excluded);
     var signed = new Signed<>(vouch, SigningKey.generate(new Random(1)).sign(new byte[0]));

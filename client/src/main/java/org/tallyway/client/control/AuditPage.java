@@ -6,13 +6,19 @@ import org.tallyway.runtime.json.JsonValue;
 /**
  * Part of the feed of what callers have ordered.
  *
- * @param complete false if a lane or shard gave no answer. Its events come in a later page.
+ * @param complete false if a lane or shard gave no answer, whose events then come in a later page.
+ *     Also false if it {@link #followsRollback}.
  */
 public record AuditPage(List<Event> events, String next, boolean complete) {
   public static final String PATH = "/v1/audit-events";
 
   /** {@code fields} is the whole event, with what it acted on. */
   public record Event(String caller, String action, long atMs, String reason, JsonValue fields) {}
+
+  /** Whether it has the resumption of a shard, whose last events before that may be lost. */
+  public boolean followsRollback() {
+    return events.stream().anyMatch(event -> event.action().equals("resume_shard"));
+  }
 
   static AuditPage read(JsonValue json) {
     return new AuditPage(

@@ -43,6 +43,15 @@ public record NamedToken(
     return revokedAtMs == 0 && (expiresAtMs == 0 || utcMs < expiresAtMs);
   }
 
+  /** Zero if it has no end so far. */
+  public long endsAtMs() {
+    return revokedAtMs == 0 ? expiresAtMs : revokedAtMs;
+  }
+
+  public NamedToken createdAt(long utcMs) {
+    return new NamedToken(name, scopes, createdBy, utcMs, expiresAtMs, revokedAtMs);
+  }
+
   public NamedToken revokedAt(long utcMs) {
     return new NamedToken(name, scopes, createdBy, createdAtMs, expiresAtMs, utcMs);
   }

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.tallyway.client.Patience;
 import org.tallyway.runtime.http.HttpClient;
@@ -43,6 +44,12 @@ public final class LogAdmin {
     return repeat("/v1/pause", LogState::sealed, patience);
   }
 
+  /** Waits until watches have a paused log's journals. Returns the last state seen, if any. */
+  public Optional<LogState> awaitCopies(Duration patience) throws InterruptedException {
+    return poll(
+        node -> Request.get(node, "/v1/lanes", REQUEST_TIMEOUT), LogState::copied, patience);
+  }
+
   /** Resumes, and waits until every lane issues. Returns the last state seen, if any. */
   public Optional<LogState> resume(Duration patience) throws InterruptedException {
     return repeat("/v1/resume", LogState::issuing, patience);
@@ -60,11 +67,18 @@ public final class LogAdmin {
 
   private Optional<LogState> repeat(String path, Predicate<LogState> done, Duration patience)
       throws InterruptedException {
+    byte[] body = Json.object(out -> out.writeStringField("reason", reason));
+    return poll(node -> Request.post(node, path, body, REQUEST_TIMEOUT), done, patience);
+  }
+
+  private Optional<LogState> poll(
+      Function<URI, Request> request, Predicate<LogState> done, Duration patience)
+      throws InterruptedException {
     long deadline = Patience.deadline(System.nanoTime(), patience);
     Optional<LogState> last = Optional.empty();
     int node = 0;
     while (true) {
-      Optional<LogState> state = post(nodes.get(node % nodes.size()), path);
+      Optional<LogState> state = send(request.apply(nodes.get(node % nodes.size())));
       if (state.isPresent()) {
         last = state;
       } else {
@@ -77,13 +91,7 @@ public final class LogAdmin {
     }
   }
 
-  private Optional<LogState> post(URI node, String path) {
-    Request request =
-        Request.post(
-            node,
-            path,
-            Json.object(out -> out.writeStringField("reason", reason)),
-            REQUEST_TIMEOUT);
+  private Optional<LogState> send(Request request) {
     if (!(http.send(request.withToken(token)).join() instanceof HttpResult.Answered(Response reply))
         || reply.status() >= 500) {
       return Optional.empty();

@@ -11,6 +11,7 @@ import org.tallyway.runtime.json.JsonValue;
 public record LogState(List<LaneState> lanes) {
   /**
    * @param sealed whether it is paused with nothing open on the board, and nothing that can open
+   * @param copied whether it is sealed, and a watch is known to have its journal
    * @param obstacle why it gives out no slots, in a sentence; empty if it does
    * @param countsFrom no demand can name an earlier window's seal; if empty, none can name any
    */
@@ -19,6 +20,7 @@ public record LogState(List<LaneState> lanes) {
       String leader,
       boolean paused,
       boolean sealed,
+      boolean copied,
       String obstacle,
       OptionalLong countsFrom) {
     public static LaneState read(JsonValue json) {
@@ -27,6 +29,8 @@ public record LogState(List<LaneState> lanes) {
           json.text("leader"),
           json.bool("paused"),
           json.bool("sealed"),
+          // An older release does not say.
+          json.bool(json.has("copied") ? "copied" : "sealed"),
           json.text("obstacle"),
           json.has("counts_from")
               ? OptionalLong.of(json.number("counts_from"))
@@ -39,6 +43,7 @@ public record LogState(List<LaneState> lanes) {
       out.writeStringField("leader", state.leader);
       out.writeBooleanField("paused", state.paused);
       out.writeBooleanField("sealed", state.sealed);
+      out.writeBooleanField("copied", state.copied);
       out.writeStringField("obstacle", state.obstacle);
       if (state.countsFrom.isPresent()) {
         out.writeNumberField("counts_from", state.countsFrom.getAsLong());
@@ -61,6 +66,11 @@ public record LogState(List<LaneState> lanes) {
   /** Whether the log can now be stopped for any length of time without missing a seal. */
   public boolean sealed() {
     return lanes.stream().allMatch(LaneState::sealed);
+  }
+
+  /** Whether every lane could now catch up from a watch, if it were restored from a backup. */
+  public boolean copied() {
+    return lanes.stream().allMatch(LaneState::copied);
   }
 
   /** Whether any decision would get a receipt now. */

@@ -68,6 +68,7 @@ public final class Book {
   private final StoredBook stored;
   private final Groups groups;
   private final ActList acts;
+  private final Map<Integer, ActList> shardsActs = new TreeMap<>();
   private final Map<Long, Open> changed = new TreeMap<>();
 
   /**
@@ -451,6 +452,17 @@ public final class Book {
     return acts.after(place);
   }
 
+  public void copyActs(long index, int shard, List<ActList.Placed> page) {
+    if (isNew(index)) {
+      page.forEach(actsOf(shard)::copy);
+    }
+  }
+
+  /** The copy of the orders that a ledger shard has recorded. */
+  public ActList actsOf(int shard) {
+    return shardsActs.computeIfAbsent(shard, _ -> new ActList(store, Keys.SHARDS_ACTS.of(shard)));
+  }
+
   /** The first slot whose return the leader has yet to compare with the ledger. */
   public long uncheckedFrom() {
     return uncheckedFrom;
@@ -588,6 +600,7 @@ public final class Book {
   private void write() {
     var position = new Position(appliedIndex, events, cursor, uncheckedFrom, true, timeUtcMs);
     acts.writeTo(unwritten);
+    shardsActs.values().forEach(copy -> copy.writeTo(unwritten));
 
     store.write(unwritten.put(Keys.POSITION.of(0), position.toBytes()));
     unwritten = new Batch();

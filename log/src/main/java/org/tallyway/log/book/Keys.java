@@ -49,6 +49,8 @@ enum Keys {
   BATCHES('B'),
   /** The {@code ActList}. */
   ACTS('A'),
+  /** By shard: the copy of its {@code ActList}. */
+  SHARDS_ACTS('D'),
   /** By bank: its last {@link Turn}s. */
   TURNS('Q'),
   /** One record, the {@link Position}. */

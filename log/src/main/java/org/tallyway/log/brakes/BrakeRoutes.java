@@ -56,20 +56,19 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
 
   private void setLimits(Exchange call) {
     Limits limits = Limits.read(call.json().only(Set.of("limits", Act.REASON)));
-    call.after(
+    var recorded =
         acts.record(
-                call.caller(),
-                "set_limits",
-                Act.reason(call.json().get(Act.REASON)),
-                limits::writeFields)
-            .thenCompose(_ -> set(limits)),
-        _ -> call.respond(Response.json(limits::writeFields)));
+            call.caller(),
+            "set_limits",
+            Act.reason(call.json().get(Act.REASON)),
+            limits::writeFields);
+    call.after(set(limits, recorded), _ -> call.respond(Response.json(limits::writeFields)));
   }
 
   /** Completes once every lane has them, and no restore could lose them. */
-  public CompletableFuture<?> set(Limits limits) {
+  public CompletableFuture<?> set(Limits limits, CompletableFuture<?> recorded) {
     return settings
-        .change(Clearing.LIMITS, Clearing.asSetting(limits))
+        .change(Clearing.LIMITS, Clearing.asSetting(limits), recorded)
         .thenCompose(
             everywhere -> {
               if (!everywhere) {

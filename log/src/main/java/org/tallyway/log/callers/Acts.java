@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.control.AuditPage;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.log.book.Book;
 import org.tallyway.log.lanes.Lasting;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.payout.PayoutWorld;
@@ -56,6 +57,9 @@ public final class Acts {
   /** How long an order that stops something waits for its record. */
   private static final Duration URGENT_WAIT = Duration.ofMillis(150);
 
+  /** Outlasts a watch's next look and a tenure. */
+  private static final Duration SETTLING_WAIT = Duration.ofSeconds(2);
+
   /** `pause` repeats its order until all is sealed, and that is one act. */
   private static final long REPEAT_MS = 1000;
 
@@ -74,7 +78,9 @@ public final class Acts {
   private final PayoutWorld world;
   private final IntSupplier lanes;
   private final ActCipher cipher;
+  private final ShardActs shards;
   private volatile int lastTaker;
+  private volatile CompletableFuture<Boolean> settling = completedFuture(true);
 
   /** On the replica's loop. */
   private @Nullable Act lastRecorded;
@@ -86,13 +92,14 @@ public final class Acts {
     world = parts.payouts();
     this.lanes = lanes;
     cipher = new ActCipher(world.operator());
+    shards = new ShardActs(parts, cipher);
     leaders.serve(
         RECORD,
         request -> {
           Act act = Decoder.parse(request.body(), Act::decode);
           replicaLoop.execute(() -> take(act, request));
         });
-    leaders.serve(LIST, this::list);
+    leaders.serve(LIST, request -> list(parts, request));
   }
 
   /**
@@ -102,7 +109,7 @@ public final class Acts {
   public CompletableFuture<Void> record(
       Caller caller, String action, String reason, Json.Fields subject) {
     return offer(act(caller, action, reason, subject), lastTaker, lanes.getAsInt())
-        .thenCompose(
+        .thenComposeAsync(
             taker -> {
               var lasting =
                   Lasting.in(
@@ -111,8 +118,13 @@ public final class Acts {
                           () ->
                               Problem.unavailable(
                                   "No lane has a leader that is known to have its whole history, so the order was not carried out.")));
-              return NEED_NO_BOARD.contains(action) ? completedFuture(true) : lasting;
-            })
+              if (NEED_NO_BOARD.contains(action)) {
+                settle(lasting);
+                return completedFuture(true);
+              }
+              return lasting;
+            },
+            leaders.loop())
         .thenAccept(
             lasts -> {
               if (!lasts) {
@@ -147,6 +159,20 @@ public final class Acts {
     return mayGo;
   }
 
+  /**
+   * Holds the answer to an order that went ahead of its record's tenure. The ledger keeps its
+   * effect, so it is given after a moment even if no tenure can be had.
+   */
+  public <T> CompletableFuture<T> whenSettled(T answer) {
+    return settling.thenApply(_ -> answer);
+  }
+
+  /** On the loop of {@link Leaders}. */
+  private void settle(CompletableFuture<Boolean> lasting) {
+    Loop.Timer giveUp = leaders.loop().schedule(SETTLING_WAIT, () -> lasting.complete(false));
+    settling = lasting.whenComplete((_, _) -> giveUp.cancel());
+  }
+
   void addTo(Routes routes) {
     routes.taking("after").get(AuditPage.PATH, Routes.Access.READ, this::feed);
   }
@@ -161,7 +187,7 @@ public final class Acts {
         .thenAcceptAsync(
             taker -> {
               if (taker.isPresent()) {
-                var _ = Lasting.in(leaders, taker.getAsInt());
+                settle(Lasting.in(leaders, taker.getAsInt()));
                 done.complete(null);
               } else {
                 leaders.loop().schedule(URGENT_WAIT, () -> keepOffering(act, done));
@@ -201,17 +227,22 @@ public final class Acts {
         });
   }
 
-  private void list(RpcRequest request) {
-    long place = Decoder.parse(request.body(), Decoder::number);
-    CompletableFuture.supplyAsync(lane.replica()::awaitCurrent, replicaLoop)
+  /** Reads the book, unless another leader may have added to it. */
+  static CompletableFuture<Optional<byte[]>> readCurrent(
+      Controls.Parts parts, Function<Book, byte[]> query) {
+    return CompletableFuture.supplyAsync(parts.lane().replica()::awaitCurrent, parts.replicaLoop())
         .thenCompose(current -> current)
         .thenCompose(
             current ->
-                lane.consult(
-                        book -> book.actsAfter(place),
-                        (_, page) -> LedgerActs.PAGE.encode(page),
-                        world.readers())
-                    .thenApply(page -> page.filter(_ -> current)))
+                parts
+                    .lane()
+                    .consult(query, (_, page) -> page, parts.payouts().readers())
+                    .thenApply(page -> page.filter(_ -> current)));
+  }
+
+  private void list(Controls.Parts parts, RpcRequest request) {
+    long place = Decoder.parse(request.body(), Decoder::number);
+    readCurrent(parts, book -> LedgerActs.PAGE.encode(book.actsAfter(place)))
         .thenCompose(page -> lane.whenLasting().thenApply(lasts -> page.filter(_ -> lasts)))
         .thenAccept(page -> request.reply(page.orElse(new byte[0])));
   }
@@ -223,7 +254,7 @@ public final class Acts {
     List<Long> inLanes = LedgerActs.places(halves[0]);
     List<Long> inShards = LedgerActs.places(halves.length > 1 ? halves[1] : "");
     var ofLanes = pagesAfter(inLanes, this::ofLanes);
-    var ofShards = pagesAfter(inShards, this::ofShards);
+    var ofShards = pagesAfter(inShards, shards::after);
 
     Controls.answer(
         call,
@@ -234,11 +265,7 @@ public final class Acts {
                   var pages = Stream.concat(byLane.stream(), byShard.stream()).toList();
                   List<Act> events =
                       Stream.concat(
-                              actsIn(byLane)
-                                  .map(
-                                      each ->
-                                          new ActList.Placed(
-                                              each.place(), cipher.decrypt(each.act()))),
+                              actsIn(byLane).map(each -> each.with(cipher::decrypt)),
                               actsIn(byShard))
                           .sorted(Comparator.comparingLong(ActList.Placed::place))
                           .map(ActList.Placed::act)
@@ -246,7 +273,12 @@ public final class Acts {
                   Json.writeList(out, "events", events, (to, act) -> to.writeRawValue(act.json()));
                   out.writeStringField(
                       "next", next(inLanes, byLane) + "-" + next(inShards, byShard));
-                  out.writeBooleanField("complete", pages.stream().allMatch(Optional::isPresent));
+                  out.writeBooleanField(
+                      "complete",
+                      pages.stream().allMatch(Optional::isPresent)
+                          && events.stream()
+                              .map(Act::action)
+                              .noneMatch(LedgerActs.RESUME_SHARD::equals));
                 }));
   }
 
@@ -294,31 +326,21 @@ public final class Acts {
                         ActList.Placed::decodeAll)));
   }
 
-  private CompletableFuture<List<Optional<List<ActList.Placed>>>> ofShards(List<Long> inShards) {
-    return world
-        .gateways()
-        .exchange(
-            world.loop(),
-            LedgerActs.PATH + "?after=" + next(inShards, List.of()),
-            Optional.empty(),
-            LedgerActs::decode,
-            _ -> true)
-        .thenApply(heard -> heard.map(LedgerActs::byShard).orElse(List.of(Optional.empty())));
-  }
-
   private static Stream<ActList.Placed> actsIn(List<Optional<List<ActList.Placed>>> pages) {
     return pages.stream().flatMap(Optional::stream).flatMap(List::stream);
   }
 
   private static String next(List<Long> before, List<Optional<List<ActList.Placed>>> pages) {
-    return IntStream.range(0, Math.max(before.size(), pages.size()))
-        .mapToObj(
-            group -> {
-              List<ActList.Placed> page =
-                  group < pages.size() ? pages.get(group).orElse(List.of()) : List.of();
-              return Long.toString(
-                  page.isEmpty() ? LedgerActs.placeOf(group, before) : page.getLast().place());
-            })
-        .collect(Collectors.joining("."));
+    return LedgerActs.cursor(
+        IntStream.range(0, Math.max(before.size(), pages.size()))
+            .mapToObj(
+                group -> {
+                  List<ActList.Placed> page =
+                      group < pages.size() ? pages.get(group).orElse(List.of()) : List.of();
+                  return page.isEmpty()
+                      ? LedgerActs.placeOf(group, before)
+                      : page.getLast().place();
+                })
+            .toList());
   }
 }

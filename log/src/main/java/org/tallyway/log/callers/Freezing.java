@@ -5,11 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.tallyway.client.control.Freeze;
 import org.tallyway.client.control.LogControls;
 import org.tallyway.ledgerapi.FreezeOrder;
@@ -49,6 +52,10 @@ final class Freezing {
   private final Supplier<Optional<Status>> board;
   private final SettingsExchange settings;
   private final Acts acts;
+
+  /** The ids of the orders to lift that are under way at this node. */
+  private final Queue<String> lifting = new ConcurrentLinkedQueue<>();
+
   private volatile Read read = new Read(Settings.NONE, Settings.NONE, Freezes.NONE);
 
   Freezing(Controls.Parts parts, SettingsExchange settings, Acts acts) {
@@ -118,19 +125,10 @@ final class Freezing {
   private CompletableFuture<Json.Fields> freeze(
       Caller caller, String bank, String reason, Freezes before) {
     String id = idOf(caller, bank, reason, before);
-    if (before.standing().stream()
-            .filter(its -> its.caller().equals(caller.name()) && !its.id().equals(id))
-            .count()
-        >= MAX_STANDING) {
-      throw new Problem(
-          409,
-          "conflict",
-          "This caller has " + MAX_STANDING + " freezes standing, so nothing more is frozen.");
-    } else if (before.find(id).isEmpty() && before.settings().isFull(Freezes.PREFIX)) {
-      throw new Problem(
-          409,
-          "conflict",
-          "The log remembers every freeze, and has no room for another. To stop money, stop the gateways.");
+    if (before.find(id).isEmpty()
+        && before.standing().stream()
+            .anyMatch(its -> its.covers(bank) && !lifting.contains(its.id()))) {
+      requireRoom(caller, before);
     }
     Freeze freeze =
         before
@@ -145,8 +143,9 @@ final class Freezing {
         .thenCompose(
             _ -> {
               // The money must stop even while a lane has no leader.
-              var _ = settings.spread(Freezes.of(freeze).settings());
-              return relay(Freezes.of(freeze), id, FreezeOrder.Answer::everywhere);
+              Freezes news = before.newsOf(freeze);
+              var _ = settings.spread(news.settings());
+              return relay(news, id, FreezeOrder.Answer::everywhere);
             })
         .thenCompose(
             answer -> {
@@ -165,25 +164,53 @@ final class Freezing {
                   answer.granted().first().stream()
                       .map(slot -> slot.reference(world.operator().genesis()))
                       .toList();
-              return completedFuture(
+              return acts.<Json.Fields>whenSettled(
                   new Freeze.InForce(id, answer.granted().count(), references)::writeFields);
             });
   }
 
+  /** Only for a freeze that would stop nothing more. */
+  private static void requireRoom(Caller caller, Freezes before) {
+    if (before.standing().stream().filter(its -> its.caller().equals(caller.name())).count()
+            >= MAX_STANDING
+        || before.settings().isFull(Freezes.PREFIX)) {
+      throw new Problem(
+          409,
+          "conflict",
+          "These payments are frozen already, and too many freezes stand to add another.");
+    }
+  }
+
   /** Every node gives a repeat of an order the same id, until that freeze has been lifted. */
-  private static String idOf(Caller caller, String bank, String reason, Freezes before) {
-    return LongStream.iterate(0, turn -> turn + 1)
-        .mapToObj(
-            turn ->
-                new Encoder().text(caller.name()).text(bank).text(reason).number(turn).toArray())
-        .map(order -> Domain.FREEZES.hash(order).hex().substring(0, ID_DIGITS))
+  private String idOf(Caller caller, String bank, String reason, Freezes before) {
+    Stream<String> standing =
+        before.standing().stream()
+            .filter(
+                its ->
+                    its.caller().equals(caller.name())
+                        && its.bank().equals(bank)
+                        && its.reason().equals(reason))
+            .map(Freeze::id);
+    Stream<String> inTurn =
+        LongStream.iterate(0, turn -> turn + 1)
+            .mapToObj(
+                turn ->
+                    new Encoder()
+                        .text(caller.name())
+                        .text(bank)
+                        .text(reason)
+                        .number(turn)
+                        .toArray())
+            .map(order -> Domain.FREEZES.hash(order).hex().substring(0, ID_DIGITS));
+    return Stream.concat(standing, inTurn)
         .filter(id -> !isLifted(id, before))
         .findFirst()
         .orElseThrow();
   }
 
-  private static boolean isLifted(String id, Freezes freezes) {
-    return freezes.find(id).filter(freeze -> !freeze.stands()).isPresent();
+  /** An earlier order to lift, which still waits for its record, must not end a later freeze. */
+  private boolean isLifted(String id, Freezes freezes) {
+    return lifting.contains(id) || freezes.find(id).filter(freeze -> !freeze.stands()).isPresent();
   }
 
   private void list(Exchange call) {
@@ -205,15 +232,15 @@ final class Freezing {
   private void lift(Exchange call) {
     String id = String.valueOf(call.parameter("id"));
     String reason = Act.reasonOf(call);
+    lifting.add(id);
     Controls.answer(
         call,
         relay(Freezes.NONE, "", _ -> true)
             .thenCompose(
                 answer -> {
+                  Freezes all = known().with(answer.freezes());
                   Freeze freeze =
-                      known()
-                          .with(answer.freezes())
-                          .find(id)
+                      all.find(id)
                           .orElseThrow(
                               () ->
                                   answer.everywhere()
@@ -226,13 +253,15 @@ final class Freezing {
                               "unfreeze",
                               reason,
                               out -> freeze.writeSubject(out, "freeze"))
-                          .thenCompose(_ -> lift(freeze.liftedAt(world.rules().clock().millis())))
-                      : lift(freeze);
-                }));
+                          .thenCompose(
+                              _ -> lift(all, freeze.liftedAt(world.rules().clock().millis())))
+                      : lift(all, freeze);
+                })
+            .whenComplete((_, _) -> lifting.remove(id)));
   }
 
-  private CompletableFuture<Json.Fields> lift(Freeze lifted) {
-    Freezes news = Freezes.of(lifted);
+  private CompletableFuture<Json.Fields> lift(Freezes all, Freeze lifted) {
+    Freezes news = all.newsOf(lifted);
     return settings
         .spread(news.settings())
         .thenCombine(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.tallyway.client.control.NamedToken;
@@ -20,10 +21,12 @@ import org.tallyway.runtime.store.Settings;
 /** Says whose a token is. The settings hold each under its secret's hash. Any thread may ask. */
 final class NamedCallers {
   static final String PREFIX = "token/";
-  private static final long CREATED = 1;
 
-  /** The higher version, so that a revocation wins every merge. */
-  private static final long REVOKED = 2;
+  /**
+   * A ban revokes the tokens of one name that were made by a time, which is its version. It is for
+   * a log that may not know all its tokens.
+   */
+  static final String BANS = "ban/";
 
   record Stored(Hash secretsHash, NamedToken token) implements Wire {
     static Stored decode(Decoder in) {
@@ -35,11 +38,13 @@ final class NamedCallers {
       out.put(secretsHash).put(token);
     }
 
-    Settings asSetting() {
-      return Settings.of(
-          PREFIX + secretsHash.base64(),
-          token.revokedAtMs() == 0 ? CREATED : REVOKED,
-          Bytes.wrap(toBytes()));
+    String key() {
+      return PREFIX + secretsHash.base64();
+    }
+
+    Settings newsTo(Settings all) {
+      Bytes value = Bytes.wrap(toBytes());
+      return token.revokedAtMs() == 0 ? all.opening(key(), value) : all.ending(key(), value);
     }
   }
 
@@ -57,6 +62,28 @@ final class NamedCallers {
   /** A secret has 256 random bits, so a slow hash would add nothing. */
   static Hash hashOf(String secret) {
     return Sha256.of(secret.getBytes(UTF_8));
+  }
+
+  static Settings ban(String name, long utcMs) {
+    return Settings.of(BANS + name, utcMs, Bytes.wrap(new byte[0]));
+  }
+
+  static long bannedThroughMs(String name, Settings all) {
+    return all.versionOf(BANS + name);
+  }
+
+  /** Every token, with the bans applied. */
+  static List<Stored> in(Settings all) {
+    return all.under(PREFIX).values(Stored::decode).stream()
+        .map(
+            each -> {
+              NamedToken token = each.token();
+              long bannedMs = bannedThroughMs(token.name(), all);
+              return token.revokedAtMs() == 0 && token.createdAtMs() <= bannedMs
+                  ? new Stored(each.secretsHash(), token.revokedAt(bannedMs))
+                  : each;
+            })
+        .toList();
   }
 
   /** Throws the 503 if this node may have missed a new token or a revocation. */
@@ -81,9 +108,7 @@ final class NamedCallers {
     Read last = read;
     if (last.from() != now) {
       var tokens = new LinkedHashMap<Hash, NamedToken>();
-      now.under(PREFIX)
-          .values(Stored::decode)
-          .forEach(each -> tokens.put(each.secretsHash(), each.token()));
+      in(now).forEach(each -> tokens.put(each.secretsHash(), each.token()));
       last = new Read(now, tokens);
       read = last;
     }

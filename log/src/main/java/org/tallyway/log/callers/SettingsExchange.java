@@ -79,6 +79,9 @@ public final class SettingsExchange {
   private @Nullable CompletableFuture<?> survey;
   private int turn;
 
+  /** That of the last {@link #change} that came to this node. Guarded by this. */
+  private CompletableFuture<Long> lastVersion = completedFuture(0L);
+
   SettingsExchange(Controls.Parts parts) {
     lane = parts.lane();
     replicaLoop = parts.replicaLoop();
@@ -129,16 +132,23 @@ public final class SettingsExchange {
     return current;
   }
 
-  /** Sets a key, over any earlier value. It gives the same as {@link #announce}. */
-  public CompletableFuture<Boolean> change(String key, Bytes value) {
+  /**
+   * Sets a key once the order is recorded, over any value that was ordered earlier. It gives the
+   * same as {@link #announce}, or fails as {@code recorded} does.
+   */
+  public synchronized CompletableFuture<Boolean> change(
+      String key, Bytes value, CompletableFuture<?> recorded) {
+    CompletableFuture<Boolean> refreshed = recorded.thenCompose(_ -> refresh());
     // By the time, so that an earlier change whose fate is unknown loses too.
-    return refresh()
-        .thenCompose(
-            current ->
-                current
-                    ? announce(
-                        Settings.of(key, Math.max(known.versionOf(key) + 1, clock.millis()), value))
-                    : completedFuture(false));
+    lastVersion =
+        lastVersion.thenCombine(
+            refreshed.exceptionally(_ -> false),
+            (last, _) -> Math.max(Math.max(last, known.versionOf(key)) + 1, clock.millis()));
+    return lastVersion.thenCompose(
+        version ->
+            refreshed.thenCompose(
+                current ->
+                    current ? announce(Settings.of(key, version, value)) : completedFuture(false)));
   }
 
   /** True once {@link #known} has every change that had succeeded before this call. */
@@ -182,7 +192,8 @@ public final class SettingsExchange {
         .thenApply(lasts -> !lasts.contains(false));
   }
 
-  private CompletableFuture<Boolean> commit(Settings news) {
+  /** True once every lane has the news. */
+  CompletableFuture<Boolean> commit(Settings news) {
     int lanes = lanes();
     return Controls.all(IntStream.range(0, lanes).mapToObj(each -> offer(each, news)))
         .thenComposeAsync(
@@ -301,6 +312,9 @@ public final class SettingsExchange {
                           && !next.reaches(offer.lane(), genesis)) {
                         next = next.withGroups(offer.lane() + 1);
                       }
+                      if (!lane.isWhole()) {
+                        keepBans(ours, next.under(NamedCallers.BANS));
+                      }
                       CompletableFuture<Boolean> current =
                           ours.covers(next)
                               ? lane.replica().awaitCurrent()
@@ -308,6 +322,14 @@ public final class SettingsExchange {
                                   Terms.NONE.with(next).commandsFrom(Terms.NONE.with(ours)));
                       current.thenAccept(is -> answer(request, is && lane.isWhole()));
                     }));
+  }
+
+  /** A ban merges with whatever a catch-up puts back, so it need not wait for that. */
+  private void keepBans(Settings ours, Settings bans) {
+    if (!ours.covers(bans)) {
+      var _ =
+          lane.replica().submitInOrder(Terms.NONE.with(bans).commandsFrom(Terms.NONE.with(ours)));
+    }
   }
 
   /** An empty reply sends the caller to look for the new leader. */

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.tallyway.client.control.LogControls;
 import org.tallyway.client.control.NamedToken;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Decoder;
@@ -110,10 +112,11 @@ record TokenRoutes(
         .thenCompose(_ -> registrar.add(token))
         .thenApply(
             added -> {
-              if (!added.orElseThrow(SettingsExchange::unknown)) {
+              Settings tokens = added.orElseThrow(SettingsExchange::unknown);
+              if (tokens.isEmpty()) {
                 throw nameTaken();
               }
-              return token.asSetting();
+              return tokens;
             });
   }
 
@@ -140,9 +143,6 @@ record TokenRoutes(
       throw nameTaken();
     } else if (valid.size() >= MAX_VALID) {
       throw new Problem(409, "conflict", "There are " + MAX_VALID + " valid tokens. Revoke some.");
-    } else if (settings.known().isFull(NamedCallers.PREFIX)) {
-      throw new Problem(
-          409, "conflict", "The log remembers every token, and has no room for another.");
     }
     return false;
   }
@@ -167,31 +167,62 @@ record TokenRoutes(
     String name = String.valueOf(call.parameter("name"));
     String reason = Act.reasonOf(call);
     Json.Fields subject = out -> out.writeStringField("name", name);
+    if (!NAME.matcher(name).matches()) {
+      throw noSuchName();
+    }
+    Supplier<CompletableFuture<?>> recording =
+        () -> acts.recordUrgent(call.caller(), "revoke_token", reason, subject);
+    long cameAtMs = clock.millis();
     Controls.answer(
         call,
-        current()
+        settings
+            .refresh()
             .thenCompose(
-                all -> {
-                  if (all.values().stream().noneMatch(token -> token.name().equals(name))) {
-                    throw Problem.notFound("No token has that name.");
+                current -> {
+                  if (!current) {
+                    return recording.get().thenCompose(_ -> ban(name, cameAtMs));
+                  } else if (callers.byHash().values().stream()
+                      .noneMatch(token -> token.name().equals(name))) {
+                    throw noSuchName();
                   }
-                  Settings news =
-                      all.entrySet().stream()
-                          .filter(
-                              each ->
-                                  each.getValue().name().equals(name)
-                                      && each.getValue().revokedAtMs() == 0)
-                          .map(
-                              each ->
-                                  new NamedCallers.Stored(
-                                          each.getKey(), each.getValue().revokedAt(clock.millis()))
-                                      .asSetting())
-                          .reduce(Settings.NONE, Settings::with);
+                  Settings news = revocationsOf(name);
                   return news.isEmpty()
                       ? announce(news, subject)
-                      : acts.recordUrgent(call.caller(), "revoke_token", reason, subject)
-                          .thenCompose(_ -> announce(news, subject));
+                      : recording.get().thenCompose(_ -> announce(news, subject));
                 }));
+  }
+
+  /** It is never confirmed, since the name may be mistyped, or a token dated by a fast clock. */
+  private CompletableFuture<Json.Fields> ban(String name, long utcMs) {
+    long throughMs =
+        callers.byHash().values().stream()
+            .filter(token -> token.name().equals(name))
+            .mapToLong(NamedToken::createdAtMs)
+            .reduce(utcMs, Math::max);
+    return settings
+        .commit(NamedCallers.ban(name, throughMs))
+        .thenApply(
+            _ -> {
+              throw new Problem(
+                  503,
+                  LogControls.UNKNOWN,
+                  "No lane is known to have its whole history. Any that has a leader has taken the revocation. Send it again later to be sure.");
+            });
+  }
+
+  private Settings revocationsOf(String name) {
+    Settings all = settings.known();
+    return NamedCallers.in(all).stream()
+        .filter(each -> each.token().name().equals(name) && each.token().revokedAtMs() == 0)
+        .map(
+            each ->
+                new NamedCallers.Stored(each.secretsHash(), each.token().revokedAt(clock.millis()))
+                    .newsTo(all))
+        .reduce(Settings.NONE, Settings::with);
+  }
+
+  private static Problem noSuchName() {
+    return Problem.notFound("No token has that name.");
   }
 
   private CompletableFuture<Map<Hash, NamedToken>> current() {

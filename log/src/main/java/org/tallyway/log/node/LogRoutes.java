@@ -1,14 +1,18 @@
 package org.tallyway.log.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.client.log.LogState;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.Control;
 import org.tallyway.log.LogCore;
@@ -59,7 +63,10 @@ public final class LogRoutes {
     routes.post(DECISIONS_PATH, Access.PAY, exchange -> decide(exchange, core));
     new PayoutRoutes(core.payouts(), core.acts(), search)
         .addTo(routes, exchange -> introducing(exchange, core));
-    routes.get("/v1/lanes", Access.CALLER, exchange -> give(Control.Order.LOOK, exchange, core));
+    routes.get(
+        "/v1/lanes",
+        Access.CALLER,
+        exchange -> answer(exchange, core.control().give(Control.Order.LOOK)));
     routes
         .taking(Act.REASON)
         .post(
@@ -82,7 +89,10 @@ public final class LogRoutes {
     routes.post(
         "/v1/shutdown/end",
         Access.MANAGE,
-        exchange -> give(Control.Order.END_SHUTDOWN, exchange, core));
+        exchange ->
+            answer(
+                exchange,
+                core.control().giveInTurn(Control.Order.END_SHUTDOWN, completedFuture(true))));
   }
 
   /** Lets a client on the node's own machine check receipts with no file of its own. */
@@ -137,19 +147,18 @@ public final class LogRoutes {
   }
 
   private static void recordAndGive(Control.Order order, Exchange exchange, LogCore core) {
-    exchange.after(
-        core.acts().record(exchange.caller(), Codes.of(order), Act.reasonOf(exchange), _ -> {}),
-        _ -> give(order, exchange, core));
+    var recorded =
+        core.acts().record(exchange.caller(), Codes.of(order), Act.reasonOf(exchange), _ -> {});
+    answer(exchange, core.control().giveInTurn(order, recorded));
   }
 
-  private static void give(Control.Order order, Exchange exchange, LogCore core) {
-    core.control()
-        .give(order)
-        .thenAccept(
-            state ->
-                exchange.respond(
-                    state
-                        .map(all -> Response.json(all::writeFields))
-                        .orElseGet(() -> Problem.unavailable("A lane has no leader.").response())));
+  private static void answer(Exchange exchange, CompletableFuture<Optional<LogState>> given) {
+    exchange.after(
+        given,
+        state ->
+            exchange.respond(
+                state
+                    .map(all -> Response.json(all::writeFields))
+                    .orElseGet(() -> Problem.unavailable("A lane has no leader.").response())));
   }
 }

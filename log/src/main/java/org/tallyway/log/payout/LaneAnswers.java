@@ -381,17 +381,22 @@ final class LaneAnswers {
     return new Listed(withParticulars(store, stored, booked), found.next());
   }
 
+  private record FeedPage(FeedPlace from, List<DatedChange> changes) {
+    static FeedPage of(StoredBook book, FeedPlace from) {
+      return new FeedPage(from, book.changes(from.seen(), IN_PAGE).orElseThrow());
+    }
+  }
+
   private void events(RpcRequest request) {
-    long seen = Decoder.parse(request.body(), Decoder::number);
-    Function<StoredBook, Optional<List<DatedChange>>> query = book -> book.changes(seen, IN_PAGE);
-    BiFunction<LaneStore, Optional<List<DatedChange>>, Optional<Json.Fields>> read =
-        (store, changes) -> changes.map(found -> events(store, found));
-    // Only a leader that is current can say that the feed is shorter than a cursor.
+    FeedPlace place = Decoder.parse(request.body(), FeedPlace::decode);
+    BiFunction<LaneStore, Optional<FeedPage>, Optional<Json.Fields>> read =
+        (store, page) -> page.map(found -> events(store, found));
+    // Only a leader that is current can say that the feed lacks a cursor's place.
     Runnable askAgain =
         () ->
             whenWhole(
                 request,
-                query,
+                book -> place.inOrBefore(book).map(from -> FeedPage.of(book, from)),
                 read,
                 page ->
                     replyOnceLasting(
@@ -399,16 +404,16 @@ final class LaneAnswers {
                         page.orElse(out -> out.writeBooleanField(Questions.BEYOND_END, true))));
     consult(
         request,
-        query,
+        book -> place.in(book).map(from -> FeedPage.of(book, from)),
         read,
         page -> page.ifPresentOrElse(some -> replyOnceLasting(request, some), askAgain));
   }
 
-  private Json.Fields events(LaneStore store, List<DatedChange> changes) {
+  private Json.Fields events(LaneStore store, FeedPage page) {
     var receipts = new StoredReceipts(store, world.operator());
     List<PayoutEvent> events =
         NotFetched.each(
-            changes,
+            page.changes(),
             dated -> {
               Change change = dated.change();
               Particulars particulars = receipts.particulars(change.slot(), dated.utcMs());
@@ -421,7 +426,11 @@ final class LaneAnswers {
                   change.remarks(),
                   particulars);
             });
-    return out -> Json.writeList(out, "events", events, PayoutEvent::write);
+    return out -> {
+      Json.writeList(out, "events", events, PayoutEvent::write);
+      out.writeNumberField("lane", lane.number());
+      out.writeStringField("next", page.from().after(page.changes()).text());
+    };
   }
 
   private static String idIn(StoredReceipts receipts, long slot) {

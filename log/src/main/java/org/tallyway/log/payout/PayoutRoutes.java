@@ -163,7 +163,8 @@ public final class PayoutRoutes {
     String reason = Act.reason(request.option(Act.REASON), call);
     call.after(
         acts.record(call.caller(), "cancel", reason, request.items())
-            .thenComposeAsync(_ -> payouts.cancel(call.loop(), request.items()), call.loop()),
+            .thenComposeAsync(_ -> payouts.cancel(call.loop(), request.items()), call.loop())
+            .thenCompose(acts::whenSettled),
         request::respond);
   }
 

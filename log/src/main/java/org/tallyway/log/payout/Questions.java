@@ -1,7 +1,8 @@
 package org.tallyway.log.payout;
 
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +48,7 @@ final class Questions {
   static final String CEDED_BELOW = "ceded_below";
 
   private static final Pattern LIST_CURSOR = Pattern.compile("([0-9]{1,4})-([0-9]{1,15})");
-  private static final Pattern EVENT_CURSOR = Pattern.compile("[0-9]{1,15}(\\.[0-9]{1,15})*");
+
   private static final Duration EVENT_PAUSE = Duration.ofMillis(100);
 
   /** A gateway's news, and a log node's, each leave 50 ms after the answer that told it. */
@@ -144,7 +145,7 @@ final class Questions {
   private CompletableFuture<Integer> lanesKnown(int named) {
     return named <= working.added()
         ? CompletableFuture.completedFuture(working.added())
-        : ask(0, LaneAnswers.EVENTS, out -> out.number(0)).thenApply(_ -> working.added());
+        : ask(0, LaneAnswers.EVENTS, FeedPlace.START).thenApply(_ -> working.added());
   }
 
   private CompletableFuture<PayoutPage> list(
@@ -169,36 +170,40 @@ final class Questions {
             });
   }
 
-  /** The events after a cursor, which counts those seen from each lane. It waits for the first. */
+  /** The events after a cursor, which has a place for each lane. It waits for the first. */
   CompletableFuture<EventPage> events(
       Optional<String> cursor, Duration wait, BooleanSupplier abandoned) {
     String[] counts = cursor.filter(text -> !text.isEmpty()).orElse("0").split("\\.", -1);
-    if (counts.length > Genesis.MAX_LANES
-        || !EVENT_CURSOR.matcher(String.join(".", counts)).matches()) {
+    if (counts.length > Genesis.MAX_LANES) {
       throw badCursor();
     }
-    long[] seen = Stream.of(counts).mapToLong(Long::parseLong).toArray();
+    List<FeedPlace> seen =
+        Stream.of(counts)
+            .map(text -> FeedPlace.parse(text).orElseThrow(Questions::badCursor))
+            .toList();
     long deadline = leaders.loop().nanoTime() + wait.toNanos();
     BooleanSupplier mayWait =
         () -> leaders.loop().nanoTime() - deadline < 0 && !abandoned.getAsBoolean();
-    return lanesKnown(seen.length)
+    return lanesKnown(seen.size())
         .thenCompose(
             lanes -> {
-              if (Arrays.stream(seen).skip(lanes).anyMatch(count -> count > 0)) {
+              if (seen.stream().skip(lanes).anyMatch(place -> place.seen() > 0)) {
                 throw badCursor();
               }
               var page = new CompletableFuture<EventPage>();
-              poll(Arrays.copyOf(seen, Math.min(seen.length, lanes)), mayWait, page);
+              poll(seen.stream().limit(lanes).toList(), mayWait, page);
               return page;
             });
   }
 
-  private void poll(long[] cursor, BooleanSupplier mayWait, CompletableFuture<EventPage> page) {
-    long[] seen = Arrays.copyOf(cursor, Math.max(cursor.length, working.count()));
+  private void poll(
+      List<FeedPlace> cursor, BooleanSupplier mayWait, CompletableFuture<EventPage> page) {
+    List<FeedPlace> seen = new ArrayList<>(cursor);
+    seen.addAll(Collections.nCopies(Math.max(0, working.count() - seen.size()), FeedPlace.START));
     // A lane with no leader holds up no other lane's events.
     List<CompletableFuture<JsonValue>> replies =
-        IntStream.range(0, seen.length)
-            .mapToObj(lane -> ask(lane, LaneAnswers.EVENTS, out -> out.number(seen[lane])))
+        IntStream.range(0, seen.size())
+            .mapToObj(lane -> ask(lane, LaneAnswers.EVENTS, seen.get(lane)))
             .map(Questions::withNamedEvents)
             .toList();
     all(replies)
@@ -219,13 +224,14 @@ final class Questions {
               } else if (events.isEmpty() && failure != null) {
                 page.completeExceptionally(failure);
               } else {
-                events.forEach(event -> seen[event.lane()]++);
+                pages.forEach(
+                    each ->
+                        seen.set(
+                            each.count("lane"), FeedPlace.parse(each.text("next")).orElseThrow()));
                 page.complete(
                     new EventPage(
                         events,
-                        Arrays.stream(seen)
-                            .mapToObj(Long::toString)
-                            .collect(Collectors.joining("."))));
+                        seen.stream().map(FeedPlace::text).collect(Collectors.joining("."))));
               }
             });
   }

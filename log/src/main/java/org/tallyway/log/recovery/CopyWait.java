@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.log.journal.Journal;
@@ -16,7 +17,7 @@ import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.runtime.Loop;
 
 /**
- * Waits until a watch gives back the journal's pieces up to the last bar. Callers that come during
+ * Waits until a watch gives back the journal's pieces up to some point. Callers that come during
  * one wait share the next. Used on the replica's loop.
  */
 final class CopyWait {
@@ -31,17 +32,20 @@ final class CopyWait {
   private final Lane lane;
   private final OutgoingPieces outgoing;
   private final Helpers helpers;
+  private final ToLongFunction<Journal> extent;
   private @Nullable Extent copied;
   private @Nullable CompletableFuture<Boolean> next;
   private boolean waiting;
 
-  CopyWait(Lane lane, OutgoingPieces outgoing, Helpers helpers) {
+  /** {@code extent} gives how many pieces must be copied. */
+  CopyWait(Lane lane, OutgoingPieces outgoing, Helpers helpers, ToLongFunction<Journal> extent) {
+    this.extent = extent;
     this.lane = lane;
     this.outgoing = outgoing;
     this.helpers = helpers;
   }
 
-  /** Completes with whether a watch has every bar that was applied before this call. */
+  /** Completes with whether a watch has those pieces, as they were at this call or later. */
   CompletableFuture<Boolean> whenCopied() {
     CompletableFuture<Boolean> shared = next == null ? new CompletableFuture<>() : next;
     next = shared;
@@ -73,7 +77,7 @@ final class CopyWait {
             .thenRun(
                 () -> {
                   Journal journal = store.journal();
-                  var wanted = new Extent(machine, journal, journal.urgentPieces());
+                  var wanted = new Extent(machine, journal, extent.applyAsLong(journal));
                   if (store.isImpaired()) {
                     result.complete(false);
                   } else if (wanted.pieces() == 0 || wanted.equals(copied)) {

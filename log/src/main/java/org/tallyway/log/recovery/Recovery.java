@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
+import org.tallyway.log.journal.Journal;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Operator;
@@ -18,7 +19,8 @@ public final class Recovery {
   private final Lane lane;
   private final BoardSight board;
   private final OutgoingPieces outgoing;
-  private final CopyWait copyWait;
+  private final CopyWait bars;
+  private final CopyWait allPieces;
   private final CatchUp catchUp;
   private final Helpers helpers;
 
@@ -28,7 +30,8 @@ public final class Recovery {
     board = new BoardSight(lane, boardApi, feed, helpers.loop());
     this.helpers = helpers;
     outgoing = new OutgoingPieces(lane, operator, board);
-    copyWait = new CopyWait(lane, outgoing, helpers);
+    bars = new CopyWait(lane, outgoing, helpers, Journal::urgentPieces);
+    allPieces = new CopyWait(lane, outgoing, helpers, Journal::pieces);
     catchUp = new CatchUp(lane, outgoing, board, helpers);
   }
 
@@ -50,6 +53,15 @@ public final class Recovery {
    * no lane could catch up from one, so none is awaited. On the loop.
    */
   public CompletableFuture<Boolean> whenBarsAreCopied() {
+    return whenCopied(bars);
+  }
+
+  /** The same for every piece that has ended, which is all that a backup needs to catch up. */
+  public CompletableFuture<Boolean> whenAllIsCopied() {
+    return whenCopied(allPieces);
+  }
+
+  private CompletableFuture<Boolean> whenCopied(CopyWait copyWait) {
     CompletableFuture<?> heard =
         board.tenure().isPresent() ? completedFuture(null) : board.refresh();
     return heard.thenCompose(

@@ -30,6 +30,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Level;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
 import org.tallyway.spend.Fact;
 
 /** What a lane's leader replicates. Each is safe to apply twice. */
@@ -73,6 +74,7 @@ public sealed interface Command extends Wire {
       case MarkOlder.KIND -> new MarkOlder(in.number());
       case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
       case RecordAct.KIND -> new RecordAct(Act.decode(in));
+      case CopyActs.KIND -> new CopyActs(in.number(Short.MAX_VALUE), ActList.Placed.decodeAll(in));
       case Agree.KIND -> new Agree(Terms.decode(in));
       case Restore.KIND -> new Restore(in.list(Integer.MAX_VALUE, Restore.Run::decode));
       case AdoptTenure.KIND -> new AdoptTenure(Tenure.decode(in));
@@ -427,6 +429,21 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).put(act);
+    }
+  }
+
+  /** Keeps the orders that a ledger shard has recorded, since its rollback would lose them. */
+  record CopyActs(int shard, List<ActList.Placed> page) implements ForBook {
+    private static final int KIND = 55;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.copyActs(index, shard, page);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).number(shard).list(page);
     }
   }
 

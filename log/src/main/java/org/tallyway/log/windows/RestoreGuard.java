@@ -3,10 +3,8 @@ package org.tallyway.log.windows;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
@@ -31,24 +29,17 @@ final class RestoreGuard {
   private final Loop loop;
   private final TenureCheck tenures;
   private final Recovery recovery;
-  private final Supplier<Optional<NewestCertificate>> outlook;
 
   private long awaited;
   private Tenure offered = Tenure.NONE;
   private long offeredAtNanos;
   private CompletableFuture<Boolean> copied = completedFuture(true);
 
-  RestoreGuard(
-      Lane lane,
-      Loop loop,
-      TenureCheck tenures,
-      Recovery recovery,
-      Supplier<Optional<NewestCertificate>> outlook) {
+  RestoreGuard(Lane lane, Loop loop, TenureCheck tenures, Recovery recovery) {
     this.lane = lane;
     this.loop = loop;
     this.tenures = tenures;
     this.recovery = recovery;
-    this.outlook = outlook;
   }
 
   /** Whether the board is known to have no tenure that the lane lacks. */
@@ -91,15 +82,7 @@ final class RestoreGuard {
   CompletableFuture<Boolean> whenLasting(LaneMachine machine) {
     long number = machine.tenureAfterChanges();
     awaited = number;
-    // A lane that has only run out of windows, since the board is silent, still has them to seal.
-    boolean owesSeals =
-        outlook
-            .get()
-            .filter(seen -> !seen.fresh() && !seen.status().lane(lane.number()).open().isEmpty())
-            .isPresent();
-    return owesSeals
-        ? completedFuture(true)
-        : whenRecorded(() -> Math.min(number, machine.tenureAfterChanges()));
+    return whenRecorded(() -> Math.min(number, machine.tenureAfterChanges()));
   }
 
   /** Completes with whether the board has a tenure of that number in good time. */

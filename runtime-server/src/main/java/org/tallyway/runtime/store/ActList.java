@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -24,6 +25,10 @@ public final class ActList {
       return in.list(in.remaining(), from -> new Placed(from.number(), Act.decode(from)));
     }
 
+    public Placed with(UnaryOperator<Act> change) {
+      return new Placed(place, change.apply(act));
+    }
+
     @Override
     public void encode(Encoder out) {
       out.number(place).put(act);
@@ -31,18 +36,32 @@ public final class ActList {
   }
 
   private final KeyValue store;
-  private final byte prefix;
+  private final byte[] prefix;
   private final NavigableMap<Long, byte[]> unwritten = new TreeMap<>();
   private long lastPlace = -1;
 
   /** No other key in the store starts with {@code prefix}. */
-  public ActList(KeyValue store, byte prefix) {
+  public ActList(KeyValue store, byte... prefix) {
     this.store = store;
-    this.prefix = prefix;
+    this.prefix = prefix.clone();
   }
 
   public void add(Act act) {
+    copy(new Placed(Math.max(lastPlace() + 1, act.atMs()), act));
+  }
+
+  /** Keeps another list's act in its place, unless this list has passed that. */
+  public void copy(Placed placed) {
+    if (placed.place() > lastPlace()) {
+      lastPlace = placed.place();
+      unwritten.put(lastPlace, placed.act().toBytes());
+    }
+  }
+
+  /** Zero if it has none. */
+  public long lastPlace() {
     if (lastPlace < 0) {
+      lastPlace = 0;
       store.scanBackward(
           key(0),
           key(Long.MAX_VALUE),
@@ -51,8 +70,14 @@ public final class ActList {
             return false;
           });
     }
-    lastPlace = Math.max(Math.max(lastPlace, 0) + 1, act.atMs());
-    unwritten.put(lastPlace, act.toBytes());
+    return lastPlace;
+  }
+
+  /** The place through which a page leaves out no act of its list. */
+  public static long reachOf(List<Placed> page) {
+    return page.stream().mapToInt(each -> each.act().toBytes().length).sum() < PAGE_BYTES
+        ? Long.MAX_VALUE
+        : page.getLast().place();
   }
 
   /** The next page. */
@@ -78,10 +103,10 @@ public final class ActList {
   }
 
   private byte[] key(long place) {
-    return new Encoder(1 + Long.BYTES).u8(prefix).i64(place).toArray();
+    return new Encoder(prefix.length + Long.BYTES).raw(prefix).i64(place).toArray();
   }
 
   private static long placeIn(byte[] key) {
-    return ByteBuffer.wrap(key).getLong(1);
+    return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
   }
 }

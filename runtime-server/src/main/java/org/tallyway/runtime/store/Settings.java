@@ -2,11 +2,14 @@ package org.tallyway.runtime.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,9 @@ public final class Settings implements Wire {
   /** Tokens and freezes pile up, and nodes compare them all several times a second. */
   private static final int MAX_BYTES_OF_KIND = 4 << 20;
 
+  /** A sweep is due at twice this. */
+  public static final int ENDED_KEPT = 2000;
+
   private record Entry(long version, Bytes value) {
     Entry orNewer(Entry other) {
       int order =
@@ -42,10 +48,18 @@ public final class Settings implements Wire {
 
   private final NavigableMap<String, Entry> entries;
   private final int groups;
+  private final Map<String, Sweep> sweeps = new HashMap<>();
 
   private Settings(NavigableMap<String, Entry> entries, int groups) {
     this.entries = entries;
     this.groups = groups;
+    entries.forEach(
+        (key, entry) -> {
+          if (isSweep(key)) {
+            sweeps.put(
+                key, Decoder.parse(entry.value().array(), in -> Sweep.decode(entry.version(), in)));
+          }
+        });
   }
 
   public static Settings of(String key, long version, Bytes value) {
@@ -90,7 +104,47 @@ public final class Settings implements Wire {
     return parts;
   }
 
-  /** Whether no further key may start so. Those that there are can still be changed. */
+  /** The news that adds a key of a kind that is swept, such as {@code token/x}. */
+  public Settings opening(String key, Bytes value) {
+    return of(key, entries.containsKey(key) ? versionOf(key) : sweepOf(key).opened(), value);
+  }
+
+  /** The news that ends such a key. It wins every merge with its opening. */
+  public Settings ending(String key, Bytes value) {
+    return of(key, sweepOf(key).ending(versionOf(key)), value);
+  }
+
+  /**
+   * The news that forgets the oldest ended keys of a kind, if they have piled up.
+   *
+   * @param othersMayBeOpen spares every open key, at the price that an old copy can open a
+   *     forgotten one again
+   */
+  public Settings sweeping(
+      String prefix, List<String> open, boolean othersMayBeOpen, List<String> endedOldestFirst) {
+    if (endedOldestFirst.size() < 2 * ENDED_KEPT) {
+      return NONE;
+    }
+    Set<String> kept = new HashSet<>(endedOldestFirst.reversed().subList(0, ENDED_KEPT));
+    kept.addAll(open);
+    var next = new Sweep(versionOf(prefix) + 1, othersMayBeOpen, kept);
+    return of(prefix, next.generation(), Bytes.wrap(next.toBytes()));
+  }
+
+  private static boolean isSweep(String key) {
+    return key.endsWith("/") && key.indexOf('/') == key.length() - 1;
+  }
+
+  private Sweep sweepOf(String key) {
+    return sweeps.getOrDefault(key.substring(0, key.indexOf('/') + 1), Sweep.NONE);
+  }
+
+  private boolean forgets(Map.Entry<String, Entry> each) {
+    return !isSweep(each.getKey())
+        && sweepOf(each.getKey()).forgets(each.getKey(), each.getValue().version());
+  }
+
+  /** Whether the keys that start so take all the room that one kind should. */
   public boolean isFull(String prefix) {
     return under(prefix).toBytes().length >= MAX_BYTES_OF_KIND;
   }
@@ -111,8 +165,9 @@ public final class Settings implements Wire {
   }
 
   public <T> List<T> values(Function<Decoder, T> reader) {
-    return entries.values().stream()
-        .map(entry -> Decoder.parse(entry.value().array(), reader))
+    return entries.entrySet().stream()
+        .filter(each -> !isSweep(each.getKey()))
+        .map(each -> Decoder.parse(each.getValue().value().array(), reader))
         .toList();
   }
 
@@ -145,7 +200,9 @@ public final class Settings implements Wire {
     }
     var all = new TreeMap<>(entries);
     news.entries.forEach((key, entry) -> all.merge(key, entry, Entry::orNewer));
-    return new Settings(all, Math.max(groups, news.groups));
+    var merged = new Settings(all, Math.max(groups, news.groups));
+    all.entrySet().removeIf(merged::forgets);
+    return merged;
   }
 
   /** Whether the others have nothing newer. */
@@ -160,7 +217,7 @@ public final class Settings implements Wire {
 
   private boolean covers(Map.Entry<String, Entry> theirs) {
     Entry own = entries.get(theirs.getKey());
-    return own != null && own.orNewer(theirs.getValue()).equals(own);
+    return own == null ? forgets(theirs) : own.orNewer(theirs.getValue()).equals(own);
   }
 
   @Override

@@ -195,6 +195,7 @@ public final class AuditRoutes {
     out.writeNumberField("mirrored_windows", report.mirroredWindows());
     out.writeBooleanField("lacks_entries", report.lacksEntries() || objects.needsPeers());
     out.writeNumberField("counts_from", report.countsFrom());
+    out.writeBooleanField("hears_board", watch.boardNow().isPresent());
     Optional<Status> board = watch.boardStatus().filter(status -> lane < status.lanes().size());
     if (board.isPresent()) {
       out.writeNumberField("sealed_windows", board.get().lane(lane).sealedWindows());

@@ -1,0 +1,140 @@
+package org.tallyway.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallyway.ledgerapi.LedgerActs;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
+
+/** Orders are carried out in turn, and their records last. */
+class OrdersTest {
+  private final Rig rig = new Rig(1, 1);
+  private final RigHttp http = new RigHttp(rig);
+
+  @Test
+  void theFeedKeepsOrdersThatAShardsRollbackLostAndMarksWhereOthersMayBeMissing() {
+    var commands = new StringBuilder();
+    rig.commands =
+        command -> {
+          commands.append(new String(command, UTF_8));
+          return command;
+        };
+    recordInShard(10, "rule", "");
+    String cursor = feed("").text("next");
+    recordInShard(20, "record_return", "private words");
+    rig.run(2);
+    rig.nodes.forEach(RigNode::persist);
+    rig.replaceLeader(0);
+    rig.run(2);
+
+    rig.gateway.acts.removeLast();
+    recordInShard(30, "resume_shard", "");
+
+    assertThat(actionsIn(feed(""))).containsExactly("rule", "record_return", "resume_shard");
+    JsonValue page = feed(cursor);
+    assertThat(page.list("events", event -> event.text("reason")))
+        .containsExactly("private words", "");
+    assertThat(page.bool("complete")).isFalse();
+    assertThat(feed(page.text("next")).bool("complete")).isTrue();
+    assertThat(commands).doesNotContain("private words");
+  }
+
+  @Test
+  void lostOrdersThatFillSeveralPagesComeOnceEachAndBeforeTheShardsLaterOnes() {
+    var actions = new ArrayList<>(IntStream.range(0, 200).mapToObj(i -> "rule " + i).toList());
+    actions.forEach(action -> recordInShard(rig.gateway.acts.size() + 1, action, "x".repeat(1000)));
+    rig.run(2);
+    rig.gateway.acts.clear();
+    recordInShard(1000, "resume_shard", "");
+    actions.add("resume_shard");
+
+    List<String> read = new ArrayList<>();
+    for (JsonValue page = feed(""); !actionsIn(page).isEmpty(); page = feed(page.text("next"))) {
+      read.addAll(actionsIn(page));
+    }
+    assertThat(read).isEqualTo(actions);
+  }
+
+  @Test
+  void aShutdownThatWaitsForItsRecordDoesNotOvertakeItsEnd() {
+    rig.node(0).group.stall();
+    var begun = order("POST", "/v1/shutdown/begin", "");
+    var ended = order("POST", "/v1/shutdown/end", "");
+    rig.node(0).group.flow();
+
+    assertThat(List.of(begun, ended)).allMatch(answer -> rig.clock.await(answer).status() == 200);
+    assertThat(get("/v1/lanes").bool("paused")).isFalse();
+  }
+
+  @Test
+  void aPauseWhoseRecordIsSlowDoesNotOvertakeAResume() {
+    var paused = slowOrder("POST", "/v1/pause", "");
+    var resumed = order("POST", "/v1/resume", "");
+
+    assertThat(List.of(paused, resumed))
+        .allMatch(answer -> rig.clock.await(answer).status() == 200);
+    assertThat(get("/v1/lanes").bool("paused")).isFalse();
+  }
+
+  @Test
+  void limitsWhoseRecordIsSlowDoNotReplaceLaterOnes() {
+    var limits = LimitsTest.limits("EUR", 100, -1);
+    var lifted = slowOrder("PUT", "/v1/limits", "{'limits': []}");
+    var set = order("PUT", "/v1/limits", new String(Json.object(limits::writeFields), UTF_8));
+
+    assertThat(List.of(lifted, set)).allMatch(answer -> rig.clock.await(answer).status() == 200);
+    assertThat(get("/v1/limits").get("limits").list()).hasSize(1);
+  }
+
+  @Test
+  void anUnfreezeWhoseRecordIsSlowDoesNotLiftALaterFreeze() {
+    Response first = rig.clock.await(order("POST", "/v1/freezes", "{'reason': 'x'}"));
+    var lifted = slowOrder("DELETE", "/v1/freezes/" + Json.parse(first.body()).text("id"), "");
+    var frozen = order("POST", "/v1/freezes", "{'reason': 'x'}");
+
+    assertThat(List.of(lifted, frozen)).allMatch(answer -> rig.clock.await(answer).status() == 200);
+    assertThat(rig.gateway.freezes.standing()).hasSize(1);
+  }
+
+  /** The call for its record is lost, and is repeated only to the next leader. */
+  private CompletableFuture<Response> slowOrder(String method, String path, String json) {
+    rig.network.setReachable((_, to) -> !to.equals(rig.node(0).name));
+    var answer = order(method, path, json);
+    rig.network.setReachable((_, _) -> true);
+    rig.node(2).loop.schedule(Duration.ofMillis(500), rig.node(2)::lead);
+    return answer;
+  }
+
+  private CompletableFuture<Response> order(String method, String path, String json) {
+    var answer = http.begin(rig.node(1), method, path, RigHttp.OPERATOR, json);
+    rig.run(0.01);
+    return answer;
+  }
+
+  private void recordInShard(long place, String action, String reason) {
+    rig.gateway.acts.add(
+        new ActList.Placed(place, Act.of(place, LedgerActs.ADMIN, action, reason, _ -> {})));
+  }
+
+  private JsonValue feed(String cursor) {
+    return get("/v1/audit-events" + (cursor.isEmpty() ? "" : "?after=" + cursor));
+  }
+
+  private JsonValue get(String path) {
+    return Json.parse(http.call(rig.node(2), "GET", path, RigHttp.OPERATOR, "").body());
+  }
+
+  private static List<String> actionsIn(JsonValue page) {
+    return page.list("events", event -> event.text("action"));
+  }
+}

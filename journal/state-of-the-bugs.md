@@ -4,15 +4,15 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 
 | Kind | Fixed | Open |
 | --- | --- | --- |
-| Halts | Long payouts, lists and texts; settings that pile up; older watches | Tokens and freezes are refused once each kind fills 4 MiB. |
-| Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | Not reached: a shard's rollback loses orders from the audit feed. |
-| An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and four ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. In part: damaged counts of 0.2.1. A replica that fetches its objects still casts ballots. |
+| Halts | Long payouts, lists and texts; settings that pile up; older watches | |
+| Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | A shard's rollback loses the orders that the log had [not yet copied](bugs/rollback-takes-orders-from-the-audit-feed.md), and the feed says so. |
+| An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and six ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. |
 | Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | In part: ids in other letter case. A queue's pause of up to 45 minutes does not count as age, and a first try does not ask `PayoutRules.isBarred`. Several holds on one payment can exceed it together. |
 | Hidden decisions | Idle accounts, dropped searches, roots after a loss, and `slash` | [Designed, and the design was broken](pace-of-the-audit.md): starved watches. Receipts of an unknown lane or a retired key wait for the same new level of the board. |
 | `reconcile` | Bookings, accounts, gaps, `--record` and `--settle` | Three cases, in the README. |
 | Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows | Passbooks across payee banks. |
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check` | A payee named like a duplicate. |
-| Stalls | See the entries on gateways, instant rejections and callbacks | Not reached: rows that wait hold up their bank's others, a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). A lost tile needs a new form of block. |
+| Stalls | See the entries on gateways, instant rejections and callbacks | Not reached: rows that wait hold up their bank's others, a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). |
 | Mixed releases | | Not reached: a new log beside older gateways. |
 
 ## What the fixes cost
@@ -28,7 +28,6 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 
 | Where | Seen |
 | --- | --- |
-| `FloodedRoutesTest` | Once, on four cores shared with another run, the log was still paused at the end. By reading, a `pause` or `shutdown/begin` waits for its audit record, and can then overtake a later order. |
 | `AddedShardsTest`, `OutsideToolsTest`, `ObjectStoresTest`, the `payday` plan | Once each under 0.3.0. All passed in a run of CI on a machine with a load average of over 200. |
 | The plans `ageless`, and `far-apart:ledger,strand:gateway,overdue:bank` with seed 296829 | Payouts at healthy banks were `too_old`. Neither has run since ages were mended. |
 | `DamageTest`, with entries cut short | "No sound record", under a trial change that made the lane owe a tenure. |
@@ -39,8 +38,7 @@ Each was seen once or only read, and has no test.
 
 - A claw-back that fits gets `retry` for as long as one that no longer fits waits in an unapproved batch. An undo after a refund that was resumed under 0.3.0 is not listed. A hold that is paid to another account still shows as held.
 - `batch cancel` counts doubts as `already_left`, though some then end cancelled. Under a rollback's bar, look-ups and search disagree on uncleared and cancelled payouts.
-- While a restored lane waits for a watch, `token revoke` exits 3 and has no effect, though no named token works then. A lane that ran out of windows under a silent board answers without a tenure.
-- A freeze or cancellation in a pause does not wait for its tenure, and `pause` does not check that a watch has the journal or reaches the board. Cursors do not name their history. The test of restores lists its commands, so a new kind is not forced into it.
+- The test of restores lists its commands, so a new kind is not forced into it.
 - `slash` compares a receipt with a void or another account's leaf only through a server, and one statement that does not verify keeps all other files from the board.
 - A missed demand for a future ordinal makes that entry free under every later bond. A free missed range is left out of an account's convictions. `watch clear` gives up windows in all lanes at once.
 - After all seven seats have moved, a new watch from the founding trust file mirrored nothing in 10 s, and `verify --report` names the founding parties.

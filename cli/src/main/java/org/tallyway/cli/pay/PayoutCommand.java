@@ -165,10 +165,12 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
               Duration.ofSeconds(unpaidForSeconds == null ? 0 : unpaidForSeconds),
               Optional.ofNullable(bank)));
     } catch (Problem problem) {
-      throw new Failure(
-          problem.status() >= 500 ? Exit.UNKNOWN : Exit.USAGE,
-          "the log gave no answer (" + problem.detail() + ")",
-          "Check the token, and `tallyway status`.");
+      throw problem.reason().equals("own_payout")
+          ? new Failure(
+              Exit.REFUSED,
+              problem.detail().replaceFirst("\\.$", ""),
+              "Give that caller's --token-file.")
+          : Failure.of(problem);
     }
   }
 

@@ -20,7 +20,7 @@ public final class Failure extends RuntimeException {
   /** The failure of a question that a node refused, or that none could answer. */
   public static Failure of(Problem problem) {
     String detail = problem.detail().replaceFirst("\\.$", "");
-    return problem.status() == 503
+    return problem.status() >= 500
         ? new Failure(Exit.UNKNOWN, detail, "See `tallyway status`, then run this again.")
         : new Failure(Exit.USAGE, detail, "Check the arguments and the token.");
   }

@@ -1,19 +1,14 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Details;
 import org.tallyway.protocol.decision.Kind;
-import org.tallyway.protocol.receipt.Receipt;
 
 /** Customers of two banks may have one account number. */
 class PayeeBanksTest {
@@ -28,24 +23,25 @@ class PayeeBanksTest {
   })
   void aClawBackNeedsThePayeesBank(
       String account, String paidAt, @Nullable String takenAt, String result) {
-    log.pay(decision("wage", Kind.PAY, account, paidAt, null));
+    Decision older = decision("wage", Kind.PAY, account, paidAt, null);
+    new Caller(log.rig).issueUnchecked(older);
+    assertThat(log.pay(older)).isEqualTo("paid");
+    log.rig.run(3);
 
     assertThat(log.pay(decision("back", Kind.CLAWBACK, account, takenAt, "wage")))
         .isEqualTo(result);
   }
 
-  /** Expected to fail: a passbook comes from the account alone, so these two workers share one. */
-  @Test
-  void oneNumberAtTwoBanksIsNotLoggedUnderOneTag() {
-    List<Hash> tags =
-        Stream.of("021000021", "026009593")
-            .filter(
-                bank -> log.pay(decision(bank, Kind.PAY, "0012345678", bank, null)).equals("paid"))
-            .map(id -> Receipt.publicPartOf(log.engine().lookUp(id).receipt()).leaf().tag())
-            .toList();
-
-    assertThatThrownBy(() -> assertThat(tags).doesNotHaveDuplicates())
-        .isInstanceOf(AssertionError.class);
+  @ParameterizedTest
+  @CsvSource({
+    "0012345678, 021000021, 026009593",
+    "0012345678, COBADEFF, DEUTDEFFXXX",
+    "12345A, COBADEFF, DEUTDEFF"
+  })
+  void oneNumberAtTwoBanksIsNotLoggedUnderOneTag(String number, String one, String other) {
+    assertThat(List.of(one, other))
+        .map(bank -> log.pay(decision(bank, Kind.PAY, number, bank, null)))
+        .containsOnly("invalid");
   }
 
   private static Decision decision(

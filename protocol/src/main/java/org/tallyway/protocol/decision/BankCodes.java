@@ -9,6 +9,10 @@ public final class BankCodes {
   private static final Pattern BIC =
       Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?");
   private static final Pattern ROUTING = Pattern.compile("[0-9]{9}");
+
+  /** An e-mail address, or a provider's id such as {@code acct_1A}. */
+  private static final Pattern TOKEN = Pattern.compile("[^@]+@.+|[A-Z]+_.+");
+
   private static final int ROUTING_DIGITS = 9;
   private static final int[] WEIGHTS = {3, 7, 1};
 
@@ -55,10 +59,13 @@ public final class BankCodes {
             || account.chars().noneMatch(Character::isLetter));
   }
 
-  /** A BIC of 8 characters means the branch XXX. */
   private static Optional<String> payeeBankOf(Decision decision) {
-    return Optional.ofNullable(decision.details().payeeBank())
-        .map(code -> code.replaceFirst("(?<=^.{8})XXX$", ""));
+    return Optional.ofNullable(decision.details().payeeBank()).map(BankCodes::shortest);
+  }
+
+  /** A BIC of 8 characters means the branch XXX. */
+  private static String shortest(String code) {
+    return code.replaceFirst("(?<=^.{8})XXX$", "");
   }
 
   static Optional<String> faultOf(Decision decision) {
@@ -72,7 +79,24 @@ public final class BankCodes {
           "account begins with a routing number whose check digit is wrong; copy it again");
     } else if (inAccount.isPresent() && named != null && !named.equals(inAccount.get())) {
       return Optional.of("payee_bank is not the routing number with which account begins");
+    } else if (named != null && !standsAlone(decision) && !takesAccountOfRef(decision)) {
+      return Optional.of(
+          "two banks' customers may have this account, and would share a passbook; write it as PAYEE_BANK/NUMBER, or leave payee_bank out if the bank can do without");
     }
     return Optional.empty();
+  }
+
+  /** Whether its account says whose it is without {@code payee_bank}, as a passbook's must. */
+  private static boolean standsAlone(Decision decision) {
+    String account = decision.inCapitals().account();
+    int slash = account.indexOf('/');
+    return Ibans.isValid(account)
+        || TOKEN.matcher(account).matches()
+        || (slash > 0 && payeeBankOf(decision).equals(Optional.of(shortest(account.substring(0, slash)))));
+  }
+
+  /** What an older release held or paid under a bare number can still be released or taken back. */
+  private static boolean takesAccountOfRef(Decision decision) {
+    return decision.ref() != null && decision.kind() != Kind.PAY;
   }
 }

@@ -89,6 +89,25 @@ class SlipsTest {
     assertThat(Decision.parse(issued.toBytes())).isEqualTo(issued);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0012345678, 021000021, false",
+    "021000021/0012345678, 021000021, true",
+    "COBADEFF/0012345678, COBADEFFXXX, true",
+    "COBADEFF/0012345678, DEUTDEFF, false",
+    "123/0012345678, DEUTDEFF, false",
+    "DE89370400440532013000, COBADEFF, true",
+    "acct_1Abc, COBADEFF, true",
+    "ana@example.org, COBADEFF, true"
+  })
+  void anAccountMustSayWhoseItIsWithoutThePayeesBank(String account, String bank, boolean fit) {
+    Decision typed =
+        Decision.of("a", "w", Kind.PAY, 1, "EUR", "bank-0", account, null, null, null)
+            .with(new Details(null, null, bank, null));
+
+    assertThat(Slips.in(typed, AccountForm.matching(".+")).isEmpty()).isEqualTo(fit);
+  }
+
   private static Optional<String> slip(String id, String account) {
     return Slips.in(AccountForm.USUAL.spell(decision(id, account)), AccountForm.USUAL);
   }

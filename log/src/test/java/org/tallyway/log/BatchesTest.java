@@ -440,6 +440,14 @@ class BatchesTest {
     one.run(10);
 
     assertThat(one.gateway.paidSlots).hasSize(paid);
+
+    one.run(55);
+
+    assertThat(one.gateway.paidSlots).hasSize(paid);
+    assertThat(its.needingPerson())
+        .hasSize(5000 - paid)
+        .allSatisfy(row -> assertThat(row.remarks().reason()).contains(WaitReason.TOO_OLD))
+        .noneMatch(row -> one.gateway.paidSlots.contains(row.slot()));
   }
 
   @Test

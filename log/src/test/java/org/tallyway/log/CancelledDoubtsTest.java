@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.brakes.BatchReport;
+import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Origin;
@@ -83,6 +85,49 @@ class CancelledDoubtsTest {
 
       assertThat(engine.pay(row).isPending()).isTrue();
     }
+  }
+
+  @Test
+  void aFirstTryThatIsUnderWayPaysNothingOnceItsCancellationIsAnswered() {
+    rig.gateway.takesNoCancellations = true;
+    rig.gateway.script =
+        _ ->
+            Optional.of(
+                new PaymentReply(new PaymentResult.Retry(PaymentResult.Delay.OVERLOADED, "", 500)));
+    engine.pay(wage);
+    cancel(true);
+
+    rig.gateway.script = _ -> Optional.empty();
+    rig.run(10);
+    assertThat(rig.gateway.paidSlots).isEmpty();
+
+    rig.gateway.takesNoCancellations = false;
+    rig.run(10);
+    assertThat(engine.lookUp(wage.id()).outcome()).isEqualTo(PaymentOutcome.CANCELLED);
+  }
+
+  @Test
+  void aCancellationThatCanStopNoTryIsNotConfirmed() {
+    fallIntoDoubt();
+    rig.gateway.takesNoParking = true;
+
+    var answer = engine.lookUps().cancel(engine.node().loop, List.of(wage.id()));
+    rig.run(30);
+
+    assertThat(answer).isCompletedExceptionally();
+    assertThat(answer.exceptionNow()).hasMessageContaining("may be cancelled");
+  }
+
+  @Test
+  void aDecisionThatIsBeingCancelledGetsNoFirstTryAsAPayout() {
+    rig.gateway.takesNoCancellations = true;
+    new Caller(rig).decide(engine.node(), wage);
+    cancel(true);
+
+    assertThat(engine.pay(wage).isPending()).isTrue();
+    rig.run(40);
+
+    assertThat(rig.gateway.presented).isZero();
   }
 
   private long fallIntoDoubt() {

@@ -1,20 +1,26 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.log.RefRig.decision;
 import static org.tallyway.log.RefRig.successor;
 
+import java.math.BigInteger;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.statement.Holds;
 
 /** What may still be taken of a wage, and what a person is told, as money comes back. */
 class ChangedOutcomesTest {
@@ -41,9 +47,9 @@ class ChangedOutcomesTest {
 
   @Test
   void clawBacksThroughHoldsAndReleasesTakeNoMoreThanTheWage() {
-    log.pay("first", Kind.HOLD, 100, "wage");
     log.pay("second", Kind.HOLD, 100, "wage");
     log.pay("freed", Kind.RELEASE, 100, "second");
+    log.pay("first", Kind.HOLD, 100, "wage");
 
     assertThat(log.pay("a", Kind.CLAWBACK, 60, "first")).isEqualTo("paid");
     assertThat(log.pay("b", Kind.CLAWBACK, 41, "freed")).isEqualTo("over_ref");
@@ -52,6 +58,96 @@ class ChangedOutcomesTest {
     assertThat(log.pay("e", Kind.CLAWBACK, 40, "first")).isEqualTo("over_ref");
     assertThat(log.pay("f", Kind.RELEASE, 40, "first")).isEqualTo("paid");
     assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void holdsOnOneWageFitInItTogetherLessWhatWasReleased() {
+    log.pay("first", Kind.HOLD, 60, "wage");
+    assertThat(log.pay("a", Kind.HOLD, 41, "wage")).isEqualTo("over_ref");
+    assertThat(log.pay("b", Kind.HOLD, 40, "wage")).isEqualTo("paid");
+
+    log.pay("kept", Kind.CLAWBACK, 30, "first");
+    log.pay("freed", Kind.RELEASE, 30, "first");
+    assertThat(log.pay("c", Kind.HOLD, 31, "wage")).isEqualTo("over_ref");
+    assertThat(log.pay("d", Kind.HOLD, 30, "wage")).isEqualTo("paid");
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void ofHoldsInOneListOnlyThoseThatFitAreExecutedThoughTheirWageComesLater() {
+    for (String wage : List.of("wage", "later")) {
+      log.engine()
+          .send(
+              Stream.of("a", "b", "c")
+                  .map(id -> decision(wage + id, Kind.HOLD, 40, wage))
+                  .toList());
+    }
+    log.pay("later", Kind.PAY, 100, null);
+
+    assertThat(log.listed()).isEmpty();
+    assertThat(log.executed).containsOnly("wage", "wagea", "wageb", "later", "latera", "laterb");
+  }
+
+  @Test
+  void aHoldWaitsForAReleaseThatWouldMakeRoomForIt() {
+    log.pay("first", Kind.HOLD, 100, "wage");
+    log.turnedAway.add("freed");
+    log.pay("freed", Kind.RELEASE, 100, "first");
+    assertThat(log.pay("second", Kind.HOLD, 100, "wage")).isEqualTo("not_sent");
+
+    log.turnedAway.clear();
+
+    assertThat(log.listed()).isEmpty();
+    assertThat(log.executed).containsExactly("wage", "first", "freed", "second");
+  }
+
+  @Test
+  void holdsThatAnUndoPutsOverTheirWageAreListed() {
+    log.pay("first", Kind.HOLD, 60, "wage");
+    log.giveBack("first");
+    assertThat(log.pay("second", Kind.HOLD, 60, "wage")).isEqualTo("paid");
+
+    log.undo("first");
+    assertThat(log.listed()).containsExactly("second over_ref");
+
+    log.pay("freed", Kind.RELEASE, 20, "second");
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void aClawBackThatFitsDoesNotWaitForAnUnapprovedOneThatNoLongerDoes() {
+    log.engine()
+        .send(
+            new Origin("engine", "week-1"), List.of(decision("large", Kind.CLAWBACK, 80, "wage")));
+    log.giveBack("wage", 30);
+
+    log.pay(BACK);
+
+    assertThat(log.pay(BACK)).isEqualTo("paid");
+    assertThat(log.outcome("large")).isEqualTo("cancelled");
+  }
+
+  /** Expected to fail: a statement adds up one account, and the release is in another. */
+  @Test
+  void aHoldThatIsPaidToAnotherAccountIsNoLongerHeld() {
+    Decision hold = decision("hold", Kind.HOLD, 60, null);
+    log.pay(hold);
+    assertThat(
+            log.pay(
+                new Decision("out", "w", Kind.PAY, 60, "EUR", Rig.BANK, "A2", null, null, "hold")))
+        .isEqualTo("paid");
+    log.rig.run(5);
+    var held = new Holds();
+    for (PayoutEvent event : log.engine().events()) {
+      Decision entry = event.particulars().decision().orElseThrow();
+      if (entry.account().equals(hold.account())) {
+        var _ = held.add(entry, event.outcome(), 0);
+      }
+    }
+
+    assertThatThrownBy(() -> assertThat(held.left().get("EUR")).contains(BigInteger.ZERO))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("60");
   }
 
   @Test
@@ -122,8 +218,7 @@ class ChangedOutcomesTest {
     assertThat(log.listed()).containsExactly("back ref_returned");
   }
 
-  @Test
-  void aRefundThatAnOlderReleaseAskedForIsAskedForAgainOnlyIfMoreComesBack() {
+  private static void refundAsAnOlderReleaseAsked(RefRig log) {
     log.pay(BACK);
     log.rig.run(5);
     var listing =
@@ -145,8 +240,31 @@ class ChangedOutcomesTest {
 
     log.report("wage", PaymentReport.of(PaymentOutcome.PAID, 70, "AC04"));
     assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void aRefundThatAnOlderReleaseAskedForIsAskedForAgainOnlyIfMoreComesBack() {
+    refundAsAnOlderReleaseAsked(log);
+
     log.giveBack("wage");
     assertThat(log.listed()).containsExactly("back ref_returned");
+  }
+
+  @Test
+  void aPersonHearsOnceOfAnUndoAfterARefundThatAnOlderReleaseAskedFor() {
+    var old = new RefRig(1, 1);
+    new Caller(old.rig).issueUnreserved(WAGE);
+    old.pay(WAGE);
+    old.pay(Rig.decision("new"));
+    old.rig.run(3);
+    refundAsAnOlderReleaseAsked(old);
+
+    old.undo("wage");
+    assertThat(old.listed()).containsExactly("back over_ref");
+
+    old.resume("back");
+    old.report("wage", PaymentReport.of(PaymentOutcome.PAID, 10, ""));
+    assertThat(old.listed()).isEmpty();
   }
 
   @Test

@@ -207,10 +207,16 @@ class RefModelTest {
       return false;
     }
     ToLongFunction<Item> taken =
-        other ->
-            item.is(Kind.HOLD) || other.is(Kind.HOLD) || !(other.kept() > 0 || counts.test(other))
-                ? 0
-                : other.amount();
+        other -> {
+          if (item.is(Kind.HOLD) != other.is(Kind.HOLD)
+              || !(other.kept() > 0 || counts.test(other))) {
+            return 0;
+          }
+          long released = sum(other, next -> next.is(Kind.RELEASE) ? next.kept() : 0);
+          return item.is(Kind.HOLD)
+              ? Math.max(0, other.amount() - other.back - released)
+              : other.amount();
+        };
     return item.sources().stream()
         .allMatch(source -> item.amount() + sum(source, taken) <= source.kept());
   }
@@ -221,6 +227,9 @@ class RefModelTest {
       assertThat(sum(item, taker -> unseen.test(taker) ? moved(taker, item) : 0))
           .as("what nobody was told of fits in %s: %s", item.id(), story)
           .isLessThanOrEqualTo(item.kept());
+      assertThat(sum(item, taker -> unseen.test(taker) ? held(taker) : 0))
+          .as("the holds that nobody was told of fit in %s: %s", item.id(), story)
+          .isLessThanOrEqualTo(item.kept());
       if (item.kept() > 0 && isPaidElsewhere(item) && !item.resumed) {
         assertThat(listed).as("%s", story).contains(item.id() + " paid_and_replaced");
       } else if (isListed(item, listed) && !item.resumed) {
@@ -228,8 +237,9 @@ class RefModelTest {
             .as("%s is in %s: %s", item.id(), listed, story)
             .anyMatch(
                 source ->
-                    moved(item, source) > 0
-                        && sum(source, taker -> moved(taker, source)) > source.kept());
+                    (moved(item, source) > 0
+                            && sum(source, taker -> moved(taker, source)) > source.kept())
+                        || (held(item) > 0 && sum(source, this::held) > source.kept()));
       }
     }
   }
@@ -238,7 +248,11 @@ class RefModelTest {
     if (!taker.is(Kind.HOLD)) {
       return taker.kept();
     }
-    return source.back == 0 ? 0 : Math.max(0, taker.kept() - sum(taker, Item::kept));
+    return source.back == 0 ? 0 : held(taker);
+  }
+
+  private long held(Item item) {
+    return item.is(Kind.HOLD) ? Math.max(0, item.kept() - sum(item, Item::kept)) : 0;
   }
 
   private long sum(Item source, ToLongFunction<Item> taken) {

@@ -32,6 +32,10 @@ final class Asks {
     DecisionResult recorded() {
       return NoReceiptResults.lookUp(ticket.id(), Decisions.LOOK_UP_FIRST);
     }
+
+    DecisionResult onlyReported() {
+      return NoReceiptResults.lookUp(ticket.id(), Decisions.LOOK_UP);
+    }
   }
 
   private final Lane lane;
@@ -74,6 +78,7 @@ final class Asks {
 
   private void sort(List<Asking> askings, List<Optional<Tracked>> known) {
     List<Asking> news = new ArrayList<>();
+    List<Asking> barredNews = new ArrayList<>();
     for (int i = 0; i < askings.size(); i++) {
       Asking asking = askings.get(i);
       Optional<Tracked> tracked = known.get(i);
@@ -92,22 +97,25 @@ final class Asks {
             .ticket()
             .finish(
                 tracked.filter(had -> had.asked() || had.isFinished()).isPresent()
-                    ? NoReceiptResults.lookUp(id, Decisions.LOOK_UP)
+                    ? asking.onlyReported()
                     : NoReceiptResults.outsideBatch(id));
       } else if (tracked.filter(this::isOnItsWay).isPresent()) {
         asking.ticket().finish(OnItsWay.of(asking.whole()));
       } else if (tracked
           .filter(had -> (had.asked() && rules.barsRepeat(had)) || had.hasGoneOut())
           .isPresent()) {
-        asking.ticket().finish(NoReceiptResults.lookUp(asking.ticket().id(), Decisions.LOOK_UP));
+        asking.ticket().finish(asking.onlyReported());
       } else if (tracked.filter(Tracked::asked).isPresent()) {
         asking.ticket().finish(asking.recorded());
       } else {
-        news.add(asking);
+        (tracked.filter(rules::isBarred).isPresent() ? barredNews : news).add(asking);
       }
     }
     if (!news.isEmpty()) {
-      loop.execute(() -> submit(news));
+      loop.execute(() -> submit(news, Asking::recorded));
+    }
+    if (!barredNews.isEmpty()) {
+      loop.execute(() -> submit(barredNews, Asking::onlyReported));
     }
   }
 
@@ -120,7 +128,7 @@ final class Asks {
         && !rules.isOlder(had, rules.firstTry());
   }
 
-  private void submit(List<Asking> askings) {
+  private void submit(List<Asking> askings, Function<Asking, DecisionResult> onceRecorded) {
     List<Ask> asks =
         askings.stream()
             .map(asking -> new Ask(asking.placement(), asking.ticket().handling()))
@@ -133,7 +141,7 @@ final class Asks {
                     askings,
                     asking ->
                         switch (outcome) {
-                          case Outcome.Applied<?> _ -> asking.recorded();
+                          case Outcome.Applied<?> _ -> onceRecorded.apply(asking);
                           case Outcome.NotLeader<?> _, Outcome.Refused<?> _ ->
                               NoReceiptResults.noLeader(asking.ticket().id());
                           case Outcome.Unknown<?> _ ->

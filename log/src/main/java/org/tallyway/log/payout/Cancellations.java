@@ -21,7 +21,7 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.rpc.RpcMethod;
 
 /** Cancels by id: it spends the id's receipt without paying it, or bars an id that has none. */
-record Cancellations(Questions questions, Courier courier) {
+record Cancellations(Questions questions, Courier courier, Gateways gateways) {
   private static final RpcMethod REMEMBER = RpcMethod.of("log.payouts.cancelling", Role.LOG);
   private static final long RETRY_MILLIS = 1000;
 
@@ -36,14 +36,15 @@ record Cancellations(Questions questions, Courier courier) {
                 throw Questions.noLeader();
               }
               return spend(loop, found)
-                  .thenCompose(spent -> remember(found, spent).thenApply(_ -> spent))
+                  .thenCompose(spent -> remember(loop, found, spent).thenApply(_ -> spent))
                   .thenApply(spent -> ids.stream().map(id -> result(id, found, spent)).toList());
             },
             loop);
   }
 
   /** Has the lanes send none again whose cancellation is in doubt, and cancel each if they can. */
-  private CompletableFuture<?> remember(FoundIds found, Map<String, PaymentResult> spent) {
+  private CompletableFuture<?> remember(
+      Loop loop, FoundIds found, Map<String, PaymentResult> spent) {
     Map<Integer, List<Long>> byLane = new TreeMap<>();
     found
         .payouts()
@@ -55,19 +56,27 @@ record Cancellations(Questions questions, Courier courier) {
             });
     return Questions.all(
             byLane.entrySet().stream()
-                .map(
-                    each ->
-                        questions.ask(
-                            each.getKey(),
-                            REMEMBER,
-                            out -> out.list(each.getValue(), Encoder::number)))
+                .map(each -> stop(loop, each.getKey(), each.getValue()))
                 .toList())
         .exceptionally(
             _ -> {
               throw new Problem(
                   503,
                   "unknown",
-                  "The ids may be cancelled, but a lane has not confirmed it. Send the request again.");
+                  "The ids may be cancelled, but a lane or the ledger has not confirmed it. Send the request again.");
+            });
+  }
+
+  /** The book bars each new try. One that is under way, on any node, only the ledger can stop. */
+  private CompletableFuture<Void> stop(Loop loop, int lane, List<Long> slots) {
+    return questions
+        .ask(lane, REMEMBER, out -> out.list(slots, Encoder::number))
+        .thenComposeAsync(_ -> new Parking(gateways, loop, lane).park(slots), loop)
+        .thenAccept(
+            parked -> {
+              if (!parked) {
+                throw Problem.unavailable("No gateway reaches the ledger.");
+              }
             });
   }
 

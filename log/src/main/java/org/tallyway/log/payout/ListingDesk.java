@@ -147,7 +147,7 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
     Map<Long, List<DatedChange>> events =
         book.changesOf(
             findings.stream()
-                .filter(each -> allEvents || each.excess().isAny())
+                .filter(each -> allEvents || each.excess().isAny() || each.changedAtMs() > 0)
                 .map(Finding::slot)
                 .toList());
     List<Booked> all = new ArrayList<>();
@@ -181,6 +181,20 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
     return Optional.of(judged).filter(_ -> judged.size() == all.size());
   }
 
+  /** Release 0.3.0 kept no grounds, so what was resumed there stands until an outcome changes. */
+  private static Excess settledEarlier(Booked booked, Past past) {
+    Excess now = booked.finding().excess();
+    if (past.resumedAtMs() > booked.finding().changedAtMs()) {
+      return now;
+    }
+    boolean wasRefunded =
+        past.resumedAtMs() > 0
+            && booked.events().stream()
+                .flatMap(event -> event.change().remarks().reason().stream())
+                .anyMatch(WaitReason.REF_RETURNED::equals);
+    return wasRefunded && now.minor() == 0 ? now.beforeUndo() : Excess.NONE;
+  }
+
   private static Judged judgeOne(Booked booked, KeyedBody body) {
     var cipher = new RefCipher(body.key());
     Excess excess = booked.finding().excess();
@@ -188,9 +202,8 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
     Optional<Excess> kept =
         booked.grounds().map(grounds -> cipher.decrypt(grounds.settled(), Excess::decode));
     Past past = Past.of(kept.orElse(Excess.NONE).minor(), booked.events());
-    // Release 0.3.0 kept no grounds, so what was resumed there stands until an outcome changes.
-    boolean standsResumed = had.isEmpty() && past.resumedAtMs() > booked.finding().changedAtMs();
-    Excess settled = kept.orElse(standsResumed ? excess : Excess.NONE);
+    Excess settled =
+        kept.orElseGet(() -> had.isEmpty() ? settledEarlier(booked, past) : Excess.NONE);
     Optional<WaitReason> reason = excess.reason(body.decrypt().kind(), settled);
     var grounds = new Listing.Grounds(cipher.encrypt(excess), cipher.encrypt(settled));
     // The book may lag behind the ledger, and then takes no listing until it has caught up.

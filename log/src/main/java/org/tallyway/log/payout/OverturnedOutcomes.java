@@ -30,8 +30,10 @@ final class OverturnedOutcomes implements Errand {
 
   /**
    * @param isNamed whether another decision may depend on its outcome
+   * @param isOlder whether an older release logged it
    */
-  private record Due(Change standing, boolean isNamed, Optional<Decision> decision) {
+  private record Due(
+      Change standing, boolean isNamed, boolean isOlder, Optional<Decision> decision) {
     boolean standsAlone() {
       return !isNamed && decision.filter(own -> !own.follows()).isPresent();
     }
@@ -135,6 +137,7 @@ final class OverturnedOutcomes implements Errand {
     return new Due(
         new Change(own.slot(), own.outcome(), own.remarks()),
         book.hasReservations(own.slot()) || (cameBack && own.slot() < book.reservingFrom()),
+        own.slot() < OlderSlots.end(book),
         Optional.empty());
   }
 
@@ -147,6 +150,7 @@ final class OverturnedOutcomes implements Errand {
                 new Due(
                     each.standing(),
                     each.isNamed(),
+                    each.isOlder(),
                     receipts.body(each.standing().slot()).map(KeyedBody::decrypt))),
         lot.next());
   }
@@ -160,7 +164,9 @@ final class OverturnedOutcomes implements Errand {
             .map(Decision::id)
             .toList();
     return Relatives.of(questions, linked)
-        .thenComposeAsync(relatives -> relist(linked, relatives), world.readers())
+        .thenComposeAsync(
+            relatives -> relist(linked, relatives, all.stream().anyMatch(Due::isOlder)),
+            world.readers())
         .exceptionally(_ -> Set.of())
         .thenApply(
             inStep ->
@@ -177,7 +183,8 @@ final class OverturnedOutcomes implements Errand {
   }
 
   /** Gives the ids whose reservations and listings were right already. */
-  private CompletableFuture<Set<String>> relist(List<String> ids, Relatives relatives) {
+  private CompletableFuture<Set<String>> relist(
+      List<String> ids, Relatives relatives, boolean anyOlder) {
     Set<String> known = new TreeSet<>();
     for (String id : ids) {
       if (!known.contains(id)) {
@@ -189,7 +196,7 @@ final class OverturnedOutcomes implements Errand {
       return Reserving.restore(questions, unreserved).thenApply(_ -> Set.of());
     }
     return relatives
-        .findings(known)
+        .findings(known, anyOlder)
         .thenCompose(
             byLane ->
                 Questions.all(

@@ -94,7 +94,7 @@ public final class Payouts {
     var awaited = new AwaitedFacts();
     var notes = new Notes(lane, replicaLoop, leaders, world.rules().clock(), awaited);
     questions = new Questions(working, leaders);
-    var refs = new RefLookUp(questions, world.operator(), lane, leaders.loop());
+    var refs = new RefLookUp(questions, world.operator(), lane, world.gateways(), leaders.loop());
     courier =
         new Courier(world.gateways(), notes, refs, world.rules().firstTry(), world.inHandLimit());
     firstWay =
@@ -399,7 +399,7 @@ public final class Payouts {
   /** See {@link Cancellations}. Call it on the loop. */
   CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
     requireGateways();
-    return new Cancellations(questions, courier).cancel(loop, ids);
+    return new Cancellations(questions, courier, world.gateways()).cancel(loop, ids);
   }
 
   /** Those of the ids that have slots, just as they are written. Any thread may ask. */

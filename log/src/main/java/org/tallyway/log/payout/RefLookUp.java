@@ -28,6 +28,7 @@ import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.spend.OutcomeRule;
@@ -39,7 +40,7 @@ import org.tallyway.spend.OutcomeRule;
  * @param lane this node's, whose terms give the form of each bank's accounts
  * @param loop keeps the time
  */
-record RefLookUp(Questions questions, Operator operator, Lane lane, Loop loop) {
+record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gateways, Loop loop) {
   /**
    * @param found empty if some lane did not answer
    */
@@ -119,10 +120,11 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Loop loop) {
       if (wanted && named != null && named.hasWholeReceipt()) {
         Decision follower = followers.get(i);
         long taken = chain.takenBy(follower, link, named.decision().orElseThrow());
-        needs.put(i, new Reserving.Need(new ReservedPart(follower.id(), taken), link, named));
+        long held = link == Link.REF && follower.kind() == Kind.HOLD ? follower.amountMinor() : 0;
+        needs.put(i, new Reserving.Need(new ReservedPart(follower.id(), taken), link, named, held));
       }
     }
-    return Reserving.reserve(questions, List.copyOf(needs.values()))
+    return Reserving.reserve(questions, List.copyOf(needs.values()), this::cancel)
         .thenAccept(
             results -> {
               Iterator<RefVerdict> next = results.iterator();
@@ -133,6 +135,20 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Loop loop) {
                 }
               }
             });
+  }
+
+  /** The next attempt learns what came of it. */
+  private void cancel(List<Payout> misfits) {
+    List<String> receipts = misfits.stream().map(Payout::receipt).toList();
+    loop.execute(
+        () -> {
+          if (gateways.areKnown()) {
+            gateways
+                .from(loop)
+                .cancelForLog(
+                    receipts, Gateways.QUERY_PATIENCE, new CancelRequest(receipts.size(), false));
+          }
+        });
   }
 
   private CompletableFuture<Verdicts> look(List<Decision> followers, List<String> beside) {

@@ -70,11 +70,15 @@ final class Relatives {
   /**
    * By lane, what is wrong with each of these that was executed. It fails as {@link Questions}
    * does.
+   *
+   * @param anyOlder whether a refund may show only in their events, as an older release left it
    */
-  CompletableFuture<Map<Integer, List<ListingDesk.Finding>>> findings(Set<String> ids) {
+  CompletableFuture<Map<Integer, List<ListingDesk.Finding>>> findings(
+      Set<String> ids, boolean anyOlder) {
     List<Named.Logged> members = ids.stream().flatMap(id -> named(id).stream()).toList();
     Map<Integer, List<ListingDesk.Finding>> first = findings(members, Map.of());
-    if (first.values().stream().flatMap(List::stream).noneMatch(each -> each.excess().isAny())) {
+    if (!anyOlder
+        && first.values().stream().flatMap(List::stream).noneMatch(each -> each.excess().isAny())) {
       return CompletableFuture.completedFuture(first);
     }
     return ListingDesk.pasts(questions, members.stream().map(this::payoutOf).toList())

@@ -2,6 +2,7 @@ package org.tallyway.log.payout;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,9 +11,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.log.ref.Chain;
@@ -25,6 +28,7 @@ import org.tallyway.log.ref.Standings;
 import org.tallyway.log.ref.Standings.Progress;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.spend.OutcomeRule;
@@ -50,8 +54,21 @@ final class Reserving {
       new RefVerdict.Wait(
           "Another decision that names the same one is being logged.", RefVerdict.Cause.CONTESTED);
 
-  /** A decision's part of one of its sources, which the log can open. */
-  record Need(ReservedPart part, Link link, Payout named) {}
+  private static final RefVerdict BEING_RELEASED =
+      new RefVerdict.Wait(
+          "The payment that ref names is held, and a release has yet to be executed.",
+          RefVerdict.Cause.UNDER_WAY);
+
+  /**
+   * A decision's part of one of its sources, which the log can open.
+   *
+   * @param heldMinor the amount of a hold, whose part is only its place among the others
+   */
+  record Need(ReservedPart part, Link link, Payout named, long heldMinor) {
+    Need(ReservedPart part, Link link, Payout named) {
+      this(part, link, named, 0);
+    }
+  }
 
   private record Key(int lane, long slot, Link link) {
     static Key of(Payout named, Link link) {
@@ -66,6 +83,7 @@ final class Reserving {
     final Hash secret;
     final long limit;
     final List<ReservedPart> wanted = new ArrayList<>();
+    final Map<String, Long> wantedHolds = new HashMap<>();
     final List<String> dropped = new ArrayList<>();
     final List<ReservedPart> corrected = new ArrayList<>();
     Optional<List<ReservedPart>> earlier = Optional.empty();
@@ -93,6 +111,7 @@ final class Reserving {
     boolean covers(ReservedPart want) {
       List<ReservedPart> all = held.orElse(List.of());
       return ReservedPart.sum(all) <= limit
+          && (all.size() == 1 || !wantedHolds.containsKey(want.id()))
           && all.stream()
               .anyMatch(each -> each.id().equals(want.id()) && each.minor() >= want.minor())
           && (want.minor() == 0 || all.stream().allMatch(each -> each.minor() > 0));
@@ -117,14 +136,20 @@ final class Reserving {
 
   private Set<String> sought = Set.of();
   private final Set<String> withEngine = new HashSet<>();
+  private Releases releases = Releases.NONE;
   private Chain chain = FoundIds.NONE.chain();
 
   private Reserving(Questions questions) {
     this.questions = questions;
   }
 
-  /** A verdict for each, in order. */
-  static CompletableFuture<List<RefVerdict>> reserve(Questions questions, List<Need> needs) {
+  /**
+   * A verdict for each, in order.
+   *
+   * @param cancel is given the rivals that can never go, and would keep one of these waiting
+   */
+  static CompletableFuture<List<RefVerdict>> reserve(
+      Questions questions, List<Need> needs, Consumer<List<Payout>> cancel) {
     var attempt = new Reserving(questions);
     List<Supplier<RefVerdict>> verdicts = needs.stream().map(attempt::add).toList();
     List<Source> asked = List.copyOf(attempt.sources.values());
@@ -132,6 +157,12 @@ final class Reserving {
         .order(asked)
         .thenCompose(_ -> attempt.searchEarlier(asked))
         .thenCompose(_ -> attempt.correctRivals(asked))
+        .thenRun(
+            () ->
+                asked.stream()
+                    .map(attempt::misfitsInTheWay)
+                    .filter(some -> !some.isEmpty())
+                    .forEach(cancel))
         .thenApply(_ -> verdicts.stream().map(Supplier::get).toList());
   }
 
@@ -171,6 +202,9 @@ final class Reserving {
     Source source = sourceOf(need);
     ReservedPart want = need.part();
     source.wanted.add(want);
+    if (need.heldMinor() > 0) {
+      source.wantedHolds.merge(want.id(), need.heldMinor(), Math::max);
+    }
     return () -> verdict(source, want);
   }
 
@@ -238,6 +272,7 @@ final class Reserving {
         .thenCompose(found -> barStale(asked, found))
         .thenCompose(found -> withChains(ids, found))
         .thenCompose(this::withReceipts)
+        .thenCompose(found -> withReleases(asked, found))
         .handle((found, _) -> rivals = Optional.ofNullable(found))
         .thenCompose(
             found -> {
@@ -276,6 +311,25 @@ final class Reserving {
     return FirstReceipts.ungiven(questions, unsent)
         .thenAccept(ids -> ids.forEach(withEngine::remove))
         .thenApply(_ -> found);
+  }
+
+  private CompletableFuture<FoundIds> withReleases(List<Source> asked, FoundIds found) {
+    List<Payout> holds =
+        asked.stream()
+            .filter(source -> !source.wantedHolds.isEmpty())
+            .flatMap(source -> source.rivals().stream().filter(rival -> isHold(source, rival)))
+            .flatMap(rival -> Stream.ofNullable(found.payouts().get(rival.id())))
+            .toList();
+    return Releases.of(questions, holds).thenAccept(all -> releases = all).thenApply(_ -> found);
+  }
+
+  private boolean isHold(Source source, ReservedPart rival) {
+    return chain
+        .known()
+        .apply(rival.id())
+        .filter(logged -> logged.kind() == Kind.HOLD && logged.id().equals(rival.id()))
+        .filter(hold -> Link.REF.binds(hold, source.named))
+        .isPresent();
   }
 
   /** Gives as barred only the ids whose bars are known to last. */
@@ -364,9 +418,58 @@ final class Reserving {
         parts.stream().noneMatch(part -> part.id().equals(want.id()))
             && parts.stream().filter(part -> part.doubt().isEmpty()).count()
                 >= ReservationOrder.MAX_RESERVATIONS;
-    return hasNoPlace
-        ? RefRule.overRef(0, true)
-        : new Standings(source.limit, parts).judge(want, CONTESTED);
+    if (hasNoPlace) {
+      return RefRule.overRef(0, true);
+    }
+    Long heldMinor = source.wantedHolds.get(want.id());
+    return heldMinor == null || want.minor() > 0
+        ? new Standings(source.limit, parts).judge(want, CONTESTED)
+        : amongHolds(source, want, logged).judge(new ReservedPart(want.id(), heldMinor), CONTESTED);
+  }
+
+  /** A payment's holds share it among themselves, as its claw-backs do. */
+  private Standings amongHolds(Source source, ReservedPart want, Map<String, Payout> logged) {
+    List<Standings.Part> parts = new ArrayList<>();
+    for (ReservedPart place : source.rivals()) {
+      Standings.Part stands = standing(source, place, logged);
+      Payout payout = logged.get(place.id());
+      if (place.id().equals(want.id()) || (payout == null && place.minor() == 0)) {
+        long most = source.wantedHolds.getOrDefault(place.id(), source.limit);
+        parts.add(new Standings.Part(place.id(), most, stands.progress(), stands.doubt()));
+      } else if (payout != null && isHold(source, place) && !isFreed(source, payout)) {
+        Releases.Kept kept = releases.keptBy(payout, source::isStale);
+        long leaving = kept.leavingMinor();
+        parts.add(
+            new Standings.Part(
+                place.id(), kept.minor() - leaving, stands.progress(), stands.doubt()));
+        if (leaving > 0) {
+          parts.add(
+              new Standings.Part(
+                  place.id(), leaving, stands.progress(), Optional.of(BEING_RELEASED)));
+        }
+      }
+    }
+    return new Standings(source.limit, parts);
+  }
+
+  /**
+   * Nothing else judges one that is unapproved, over a limit or stopped, so it could stay for ever.
+   */
+  private List<Payout> misfitsInTheWay(Source source) {
+    if (rivals.isEmpty()
+        || source.key.link() != Link.REF
+        || ReservedPart.sum(source.rivals()) <= source.limit
+        || source.wanted.stream().noneMatch(want -> verdict(source, want).equals(CONTESTED))) {
+      return List.of();
+    }
+    Map<String, Payout> logged = rivals.get().payouts();
+    return new Standings(
+            source.limit,
+            source.rivals().stream().map(each -> standing(source, each, logged)).toList())
+        .misfits().stream()
+            .flatMap(id -> Stream.ofNullable(logged.get(id)))
+            .filter(rival -> rival.decision().filter(RefRule::isTiedToRef).isPresent())
+            .toList();
   }
 
   private Standings.Part standing(Source source, ReservedPart part, Map<String, Payout> logged) {

@@ -42,6 +42,11 @@ public record Excess(
         .filter(_ -> minor < settled.minor && backMinor < settled.backMinor);
   }
 
+  /** Stands for a refund of an unknown sum, which was made while more was back than now. */
+  public Excess beforeUndo() {
+    return new Excess(1, Math.min(backMinor + 1, Decoder.MAX_NUMBER), List.of(), 0, false);
+  }
+
   public boolean isAny() {
     return minor > 0 || !paidToo.isEmpty() || successorUnderWay;
   }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -94,15 +95,26 @@ public final class Family {
     }
   }
 
-  /** Holds reserve nothing, so they come last, and are at fault only once money has come back. */
+  /** Holds and the other takers each have the whole source, until some of it has come back. */
   private void share(Named.Logged source) {
+    if (kept(source) < source.decision().amountMinor()) {
+      share(source, _ -> true);
+    } else {
+      share(source, taker -> !isHold(taker));
+      share(source, Family::isHold);
+    }
+  }
+
+  /** Holds reserve nothing, so they come last. */
+  private void share(Named.Logged source, Predicate<Named.Logged> among) {
     Map<String, Integer> places = new HashMap<>();
     reserved.apply(idOf(source)).stream()
-        .filter(part -> part.minor() > 0)
+        .filter(
+            part -> part.minor() > 0 || named.apply(part.id()).filter(Family::isHold).isPresent())
         .forEach(part -> places.put(part.id(), places.size()));
     List<Named.Logged> inOrder =
         takersOf(source).stream()
-            .filter(taker -> !isHold(taker) || kept(source) < source.decision().amountMinor())
+            .filter(among)
             .sorted(
                 Comparator.comparing(Family::isHold)
                     .thenComparing(taker -> places.getOrDefault(idOf(taker), Integer.MAX_VALUE)))

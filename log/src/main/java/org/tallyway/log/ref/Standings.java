@@ -47,4 +47,16 @@ public record Standings(long limit, List<Part> parts) {
     }
     return want.minor() > left ? RefRule.overRef(left, true) : waiting;
   }
+
+  /** The ids that are logged and unsent, and can never go as things stand. */
+  public List<String> misfits() {
+    return parts.stream()
+        .filter(part -> part.progress() == Progress.UNSENT && part.doubt().isEmpty())
+        .filter(
+            part ->
+                judge(new ReservedPart(part.id(), part.minor()), new RefVerdict.Go())
+                    instanceof RefVerdict.Never)
+        .map(Part::id)
+        .toList();
+  }
 }

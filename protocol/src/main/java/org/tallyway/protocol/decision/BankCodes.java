@@ -92,7 +92,8 @@ public final class BankCodes {
     int slash = account.indexOf('/');
     return Ibans.isValid(account)
         || TOKEN.matcher(account).matches()
-        || (slash > 0 && payeeBankOf(decision).equals(Optional.of(shortest(account.substring(0, slash)))));
+        || (slash > 0
+            && payeeBankOf(decision).equals(Optional.of(shortest(account.substring(0, slash)))));
   }
 
   /** What an older release held or paid under a bare number can still be released or taken back. */

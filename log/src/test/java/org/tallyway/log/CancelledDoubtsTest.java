@@ -130,6 +130,23 @@ class CancelledDoubtsTest {
     assertThat(rig.gateway.presented).isZero();
   }
 
+  /** A rollback of the ledger casts a doubt on every unspent slot. Search goes by the feed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPayoutThatWasNeverClearedIsInNoDoubtInALookUpAsInTheFeed(boolean cancelled) {
+    rig.gateway.takesNoCancellations = true;
+    engine.send(new Origin("engine", BATCH), List.of(wage));
+    rig.gateway.reports.put(
+        engine.lookUp(wage.id()).slot(), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    if (cancelled) {
+      cancel(false);
+    }
+    rig.run(5);
+
+    assertThat(engine.events()).isEmpty();
+    assertThat(engine.lookUp(wage.id()).outcome()).isEqualTo(PaymentOutcome.NOT_SENT);
+  }
+
   private long fallIntoDoubt() {
     return goOut(PaymentOutcome.IN_DOUBT);
   }

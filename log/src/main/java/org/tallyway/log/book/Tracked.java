@@ -52,6 +52,11 @@ public record Tracked(
     return stopped || outcome == PaymentOutcome.IN_DOUBT;
   }
 
+  /** Whether it waits for an approval or a limit, so that nobody has had its whole receipt. */
+  public boolean isUncleared() {
+    return withheld && !cancelling && !isFinished();
+  }
+
   Tracked withBank(String name) {
     return with(name, turns);
   }

@@ -463,11 +463,15 @@ final class LaneAnswers {
         : inBook;
   }
 
-  private Payout payout(Stored stored, PaymentReport report, RpcMethod method) {
+  private Payout payout(Stored stored, PaymentReport heard, RpcMethod method) {
     Optional<Tracked> tracked = stored.tracked();
+    // A rollback's doubt does not move one that nobody can have presented.
+    PaymentReport report =
+        heard.outcome() == PaymentOutcome.IN_DOUBT && !method.equals(FIND)
+            ? tracked.filter(Tracked::isUncleared).map(Tracked::report).orElse(heard)
+            : heard;
     PaymentOutcome outcome = report.outcome();
     // The book's reason stands unless the ledger knows that the payout has moved on.
-    // A rollback's doubt does not move one that is over a limit, which nobody has presented.
     Remarks remarks =
         tracked
             .filter(

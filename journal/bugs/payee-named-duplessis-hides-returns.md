@@ -17,8 +17,7 @@ A report sent three settled transfers back with `AC04`, and its words had the pa
 It now matches the words themselves, and first takes out any name or text of several words that the report quotes from the transfer. A
 bank's own codes are matched as widely as before.
 
-A name that is itself such a word, or that has `doppel` in it, still counts if the report does not quote it. The gateway keeps no names, and
-so cannot tell it from the bank's word. That frees nothing, and a person is told.
+A name that is itself such a word needed [a second fix](payee-named-like-a-duplicate.md).
 
 ## Cost
 

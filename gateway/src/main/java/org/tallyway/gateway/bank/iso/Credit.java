@@ -2,6 +2,7 @@ package org.tallyway.gateway.bank.iso;
 
 import java.math.BigDecimal;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Transfer;
@@ -40,6 +41,19 @@ record Credit(
         bankOf(decision),
         decision.details().payeeAddress(),
         transfer.text());
+  }
+
+  /** Those of its texts, in each spelling, that could pass for a bank's word for a copy. */
+  Stream<String> misleadingTexts() {
+    return Stream.of(
+            name,
+            text,
+            address == null ? null : address.street(),
+            address == null ? null : address.town())
+        .filter(Objects::nonNull)
+        .filter(CopyWords::mayBeIn)
+        .flatMap(each -> Stream.of(each, Sepa.spell(each)))
+        .distinct();
   }
 
   static String bankOf(Decision decision) {

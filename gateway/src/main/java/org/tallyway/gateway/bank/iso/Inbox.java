@@ -168,6 +168,7 @@ final class Inbox {
       try {
         StatusReport report = reader.read(file);
         if (report.messageId().equals(messageId)) {
+          report.discount(records.payeesTextsOf(messageId));
           if (name.endsWith(PAYER_BLOCKED)) {
             report.blameThePayer();
           }
@@ -206,6 +207,7 @@ final class Inbox {
   private StatusReport readOwn(Path file) throws IOException {
     StatusReport report = reader.read(file);
     require(records.knows(report.messageId()), "it is about no file that was sent from here");
+    report.discount(records.payeesTextsOf(report.messageId()));
     return report;
   }
 

@@ -2,6 +2,7 @@ package org.tallyway.gateway.bank.iso;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -21,25 +22,11 @@ final class Reasons {
   private static final Pattern ALREADY_IN_CODE =
       Pattern.compile("(?iu)already|twice|bereits|d[ée]j[àa]|reeds|già");
 
-  /** Words that overrule even a fault's code. They stand among names, many of which begin alike. */
-  private static final Pattern DUPLICATE_IN_WORDS =
-      Pattern.compile(
-          "(?iu)dupli[ckq]|doppel|d[ou]+bb?lett"
-              + "|(dupl([oa]s?|án)?|doubl(e[sd]?|ée?s?|ons?|ing|y|ure)?|dubbe?l[aet]?)"
-              + "(?!\\p{L})|(dupl|double|dubbel)(pay|bet|bo[eo]?k|msg|file|tr[ax]|tx|entr)");
-
-  /**
-   * The same, unless it is an account that is already closed. Those that are also names need a
-   * verb.
-   */
-  private static final Pattern ALREADY_IN_WORDS =
-      Pattern.compile("(?iu)already|twice|bereits|(?<!\\p{L})(d[ée]j[àa]|reeds|già)[\\s_-]+\\p{L}");
-
   private final Function<String, Fault> faultOfCode;
   private String code = "";
   private String words = "";
   private final List<String> lines = new ArrayList<>();
-  private final List<String> payeesTexts = new ArrayList<>();
+  private final Set<String> payeesTexts = new LinkedHashSet<>();
   private final List<String> codes = new ArrayList<>();
   private boolean any;
   private final Set<Fault> faults = EnumSet.noneOf(Fault.class);
@@ -73,20 +60,26 @@ final class Reasons {
       saysDuplicate |= DUPLICATE_IN_CODE.matcher(text).find();
       saysAlready |= ALREADY_IN_CODE.matcher(text).find();
     } else if (path.endsWith("/StsRsnInf/AddtlInf")) {
-      lines.add(text);
-    } else if ((path.endsWith("/Nm") || path.endsWith("/RmtInf/Ustrd")) && text.contains(" ")) {
-      // A single word could be the bank's own too.
-      payeesTexts.add(text);
+      lines.add(CopyWords.plain(text));
+    } else if (path.endsWith("/Nm") || path.endsWith("/RmtInf/Ustrd")) {
+      discount(text);
     }
   }
 
-  /**
-   * Whether the bank's words match, less any name or text that the report quotes from the transfer.
-   */
+  /** Notes a name or text from the transfer, which the bank's words may quote. */
+  void discount(String payees) {
+    if (CopyWords.mayBeIn(payees)) {
+      payeesTexts.add(payees);
+    }
+  }
+
+  /** Whether the bank's own words match. A quotation may go on in the next line. */
   private boolean say(Pattern wording) {
-    return lines.stream()
-        .map(line -> payeesTexts.stream().reduce(line, (rest, quoted) -> rest.replace(quoted, "*")))
-        .anyMatch(wording.asPredicate());
+    String own = String.join("|", lines);
+    for (String payees : payeesTexts) {
+      own = CopyWords.without(payees, own);
+    }
+    return wording.matcher(own).find();
   }
 
   /** The first code, or nothing. */
@@ -110,8 +103,8 @@ final class Reasons {
   boolean hintAtDuplicate() {
     return codedAsDuplicate
         || saysDuplicate
-        || say(DUPLICATE_IN_WORDS)
-        || (!ofAccount && (saysAlready || say(ALREADY_IN_WORDS)));
+        || say(CopyWords.DUPLICATE)
+        || (!ofAccount && (saysAlready || say(CopyWords.ALREADY)));
   }
 
   /** Whether a second copy of a paid file could have drawn them. */

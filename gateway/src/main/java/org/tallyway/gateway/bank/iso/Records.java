@@ -14,9 +14,12 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -48,6 +51,7 @@ final class Records {
   private static final Pattern ATTEMPT = Pattern.compile("(\\S+)\\.([0-9a-f]{16})");
   private static final String FATE = "fate";
   private static final String CONTENTS = "contents";
+  private static final String PAYEES_TEXTS = "payees-texts";
   private static final String CHECKSUM = "checksum";
   private static final String DISOWNED = "disowned";
   private static final String FOR_LEDGER = "for-ledger";
@@ -79,10 +83,40 @@ final class Records {
             .map(credit -> nameOf(credit.attempt()))
             .collect(Collectors.joining("\n"))
             .getBytes(UTF_8));
+    keepPayeesTexts(folder, credits);
     markForLedger(messageId);
     Marks.write(draftOf(messageId), xml);
     Marks.sync(folder.getParent());
     return messageId;
+  }
+
+  private static void keepPayeesTexts(Path folder, List<Credit> credits) throws IOException {
+    var lines = new StringBuilder();
+    for (Credit credit : credits) {
+      credit
+          .misleadingTexts()
+          .map(text -> nameOf(credit.attempt()) + " " + text.replaceAll("\\R", " ") + "\n")
+          .forEach(lines::append);
+    }
+    if (!lines.isEmpty()) {
+      Marks.write(folder.resolve(PAYEES_TEXTS), lines.toString().getBytes(UTF_8));
+    }
+  }
+
+  /** A file's {@link Credit#misleadingTexts}. No other name or text outlasts its draft here. */
+  Map<Attempt, List<String>> payeesTextsOf(String messageId) throws IOException {
+    Map<Attempt, List<String>> texts = new LinkedHashMap<>();
+    for (String line :
+        Folders.read(folderOf(messageId).resolve(PAYEES_TEXTS)).orElse("").lines().toList()) {
+      int textAt = line.indexOf(' ') + 1;
+      attemptsIn(line.substring(0, textAt))
+          .forEach(
+              attempt ->
+                  texts
+                      .computeIfAbsent(attempt, _ -> new ArrayList<>())
+                      .add(line.substring(textAt)));
+    }
+    return texts;
   }
 
   /** Notes that the ledger has a file's name if it is released. Losing this only costs a call. */

@@ -136,6 +136,7 @@ final class StatusReport {
     var report = new StatusReport(Sha256.of(xml));
     XmlWalk.read(new ByteArrayInputStream(xml), "", report::take);
     require(!report.messageId.isEmpty(), "it is no pain.002 with an OrgnlMsgId");
+    report.weighReasons();
     return report;
   }
 
@@ -158,6 +159,19 @@ final class StatusReport {
           == DatatypeConstants.LESSER;
     } catch (IllegalArgumentException noTime) {
       return false;
+    }
+  }
+
+  /** From now on reads no quotation of these texts from its file as the bank's own word. */
+  void discount(Map<Attempt, List<String>> payeesTexts) {
+    payeesTexts.forEach(
+        (attempt, texts) -> {
+          texts.forEach(ofWhole::discount);
+          Stream.concat(itemsOf(attempt), allItems.stream().filter(said -> said.names.isEmpty()))
+              .forEach(said -> texts.forEach(said.reasons::discount));
+        });
+    if (!payeesTexts.isEmpty()) {
+      weighReasons();
     }
   }
 
@@ -446,9 +460,7 @@ final class StatusReport {
     if (MISMATCHES.contains(item.status)) {
       mismatched.add(item);
     }
-    if (!NAME_CHECKS.contains(item.status)) {
-      weighReasons();
-    }
+
     if (!isOvertakenCheck(item.status)) {
       keepItem();
     }
@@ -456,11 +468,22 @@ final class StatusReport {
   }
 
   private void weighReasons() {
-    Reasons given = item.reasons;
-    someItemIsDuplicate |= given.hintAtDuplicate();
-    someItemIsLate |= given.hintAtCopy() && !given.hintAtDuplicate();
-    someItemHasAFault |= given.nameFault() || given.nameThePayer() || given.nameTheForm();
-    itemsOfEitherSide += given.nameEitherSide() ? 1 : 0;
+    List<Reasons> all =
+        allItems.stream()
+            .filter(said -> !NAME_CHECKS.contains(said.status))
+            .map(said -> said.reasons)
+            .toList();
+    someItemIsDuplicate = all.stream().anyMatch(Reasons::hintAtDuplicate);
+    someItemIsLate = all.stream().anyMatch(given -> given.hintAtCopy() && !given.hintAtDuplicate());
+    someItemHasAFault =
+        all.stream()
+            .anyMatch(given -> given.nameFault() || given.nameThePayer() || given.nameTheForm());
+    itemsOfEitherSide = (int) all.stream().filter(Reasons::nameEitherSide).count();
+    rejectedAsCopies.clear();
+    allItems.stream()
+        .filter(said -> said.status.equals(REJECTED) && said.reasons.hintAtCopy())
+        .map(Item::subject)
+        .forEach(rejectedAsCopies::add);
   }
 
   private void keepItem() {
@@ -472,9 +495,7 @@ final class StatusReport {
           .computeIfAbsent(kindOf(item.status), _ -> new HashSet<>())
           .add(item.subject());
     }
-    if (item.status.equals(REJECTED) && item.reasons.hintAtCopy()) {
-      rejectedAsCopies.add(item.subject());
-    }
+
     someItemIsNotRejected |= !item.status.isEmpty() && !item.status.equals(REJECTED);
   }
 

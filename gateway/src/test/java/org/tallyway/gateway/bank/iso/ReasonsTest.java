@@ -1,7 +1,6 @@
 package org.tallyway.gateway.bank.iso;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,14 +54,6 @@ class ReasonsTest {
 
       assertThat(reasons.nameFault()).isEqualTo(more.isEmpty());
     }
-  }
-
-  /** Expected to fail: the gateway keeps no names, so it knows only those that a report quotes. */
-  @Test
-  void aNameThatIsAWordForADuplicateDecidesNothing() {
-    boolean rejects = saying("Wrong address for Double Eagle Ltd").nameFault();
-
-    assertThatThrownBy(() -> assertThat(rejects).isTrue()).isInstanceOf(AssertionError.class);
   }
 
   private static Reasons saying(String words) {

@@ -165,7 +165,14 @@ final class Attempt<T, R> {
         failed(new ListApi.Again(problem.reason(), 0, !untouched), why);
       } else {
         var whole = new Problem(problem.status(), problem.reason(), why);
-        unanswered().forEach(item -> item.delivery.reject(whole));
+        if (problem.status() == 401) {
+          // It may be the only one that lacks the newest token, or runs another release.
+          server.avoid();
+        }
+        for (Delivery.Item<T, R> item : unanswered()) {
+          item.delivery.refuse(item, whole);
+          told.add(item.delivery);
+        }
       }
     }
 

@@ -13,6 +13,7 @@ public final class Collector<R> implements Progress<R> {
   private final List<Outcome<R>> outcomes;
   private final Runnable underWay;
   private final BitSet doubted = new BitSet();
+  private final BitSet ended = new BitSet();
   private int missing;
   private boolean taken;
 
@@ -30,6 +31,7 @@ public final class Collector<R> implements Progress<R> {
   @Override
   public void ended(int index, Outcome<R> outcome) {
     outcomes.set(index, outcome);
+    ended.set(index);
     if (--missing == 0) {
       taken();
     }
@@ -57,7 +59,15 @@ public final class Collector<R> implements Progress<R> {
 
   @Override
   public void rejected(Problem problem) {
-    all.completeExceptionally(problem);
+    if (ended.isEmpty()) {
+      all.completeExceptionally(problem);
+      return;
+    }
+    // A failure would hide what became of the others.
+    for (int i = ended.nextClearBit(0); i < outcomes.size(); i = ended.nextClearBit(i)) {
+      ended(i, new Outcome.NotSent<>(problem.detail()));
+    }
+    caughtUp();
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.Patience;
 import org.tallyway.client.payout.Priority;
@@ -60,7 +61,14 @@ final class Delivery<T, R> {
   private List<Item<T, R>> unsettled = new ArrayList<>(0);
 
   private long pauseMillis = MAX_PAUSE_MILLIS;
-  private boolean rejected;
+
+  /** The first refusal of a whole request. Nothing is sent after it. */
+  private Optional<Problem> refusal = Optional.empty();
+
+  /** How many items have neither ended nor been stopped by that. */
+  private int open;
+
+  private boolean anyStopped;
 
   Delivery(
       Outbox outbox,
@@ -96,11 +104,14 @@ final class Delivery<T, R> {
     for (T value : values) {
       items.add(new Item<>(this, items.size(), value));
     }
+    open = items.size();
     return items;
   }
 
   private void send(List<Item<T, R>> items) {
-    if (rejected) {
+    if (refusal.isPresent()) {
+      items.forEach(item -> refuse(item, refusal.get()));
+      caughtUp();
       return;
     }
     var byRoute = new LinkedHashMap<Route, List<Item<T, R>>>();
@@ -112,9 +123,8 @@ final class Delivery<T, R> {
   }
 
   void end(Item<T, R> item, Outcome<R> outcome) {
-    if (!rejected) {
-      progress.ended(item.index, outcome);
-    }
+    open--;
+    progress.ended(item.index, outcome);
   }
 
   /**
@@ -126,7 +136,7 @@ final class Delivery<T, R> {
       item.standing = outcome;
     }
     item.inDoubt |= again.mayHaveHappened();
-    if (rejected || again.byCaller() || !progress.keepsTrying(item.index, again.reason())) {
+    if (again.byCaller() || !progress.keepsTrying(item.index, again.reason())) {
       end(item, requireNonNull(item.standing));
       return false;
     }
@@ -138,23 +148,24 @@ final class Delivery<T, R> {
   }
 
   void taken() {
-    if (!rejected) {
-      progress.taken();
-    }
+    progress.taken();
   }
 
-  void reject(Problem problem) {
-    if (!rejected) {
-      rejected = true;
-      progress.rejected(problem);
+  /** Its request was refused as a whole. That speaks for one attempt, so a doubt stands. */
+  void refuse(Item<T, R> item, Problem problem) {
+    refusal = refusal.or(() -> Optional.of(problem));
+    if (!item.inDoubt) {
+      open--;
+      anyStopped = true;
+    } else if (item.standing instanceof Outcome.Unknown<R>(String why)) {
+      end(item, new Outcome.Unknown<>(why + " A repeat was refused by " + problem.detail()));
+    } else {
+      end(item, requireNonNull(item.standing));
     }
   }
 
   /** All that has come of an answer so far has been dealt with. */
   void caughtUp() {
-    if (rejected) {
-      return;
-    }
     if (!unsettled.isEmpty()) {
       List<Item<T, R>> items = unsettled;
       long askedMillis = pauseMillis;
@@ -162,7 +173,12 @@ final class Delivery<T, R> {
       pauseMillis = MAX_PAUSE_MILLIS;
       sendAgain(items, askedMillis);
     }
-    progress.caughtUp();
+    if (open == 0 && anyStopped) {
+      anyStopped = false;
+      progress.rejected(refusal.orElseThrow());
+    } else {
+      progress.caughtUp();
+    }
   }
 
   private void sendAgain(List<Item<T, R>> items, long askedMillis) {

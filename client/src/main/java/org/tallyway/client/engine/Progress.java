@@ -10,7 +10,10 @@ public interface Progress<R> {
   /** Called once for each item, unless the list is {@link #rejected} first. */
   void ended(int index, Outcome<R> outcome);
 
-  /** A server refused the request as a whole, as for a wrong token. Nothing more follows. */
+  /**
+   * A server refused the request as a whole, as for a wrong token. The items that have not ended
+   * took no effect, and nothing more follows.
+   */
   void rejected(Problem problem);
 
   /**

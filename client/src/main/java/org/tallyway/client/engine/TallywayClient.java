@@ -42,9 +42,9 @@ import org.tallyway.runtime.http.Request;
  *
  * <p>Any thread may use it. Futures complete on its own threads, so do not block in their
  * callbacks. A future fails only with a {@link Problem}, when a server refuses the request as a
- * whole, as for a wrong token; or by being cancelled, when the client is closed. Some of its items
- * may have taken effect even so. A call made while {@link #MAX_UNFINISHED_ITEMS} are unfinished
- * ends at once, as {@link Outcome.NotSent}.
+ * whole, as for a wrong token, and no item has taken effect; or by being cancelled, when the client
+ * is closed, though some items may then have. A call made while {@link #MAX_UNFINISHED_ITEMS} are
+ * unfinished ends at once, as {@link Outcome.NotSent}.
  */
 public final class TallywayClient implements AutoCloseable {
   /** Long enough for a failover, or for a hold to be sealed and audited. */

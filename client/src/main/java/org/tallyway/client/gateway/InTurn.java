@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Results;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -24,6 +26,9 @@ import org.tallyway.runtime.json.JsonValue;
  */
 public final class InTurn {
   private static final Duration SIGN_OF_LIFE = Duration.ofSeconds(1);
+
+  /** Refusals at the door, which say nothing of what an earlier try did. */
+  private static final Set<Integer> TURNED_AWAY = Set.of(401, 403, 429);
 
   private final HttpClient http;
   private final List<URI> nodes;
@@ -63,6 +68,7 @@ public final class InTurn {
   public byte[] askForBytes(Function<URI, Request> request, String ifSilent) {
     Problem last = Problem.unavailable(ifSilent);
     var reasons = new LinkedHashSet<String>();
+    boolean mayHaveHappened = false;
     var order = new ArrayList<>(nodes);
     Collections.rotate(order, -first);
     for (int turn = 0; turn < order.size(); turn++) {
@@ -70,8 +76,12 @@ public final class InTurn {
       if (nodes.size() > 1 && turn < nodes.size() && isSilent(node)) {
         // It may only be slow, so it is asked if no other answers.
         order.add(node);
-      } else if (http.send(request.apply(node).withToken(token)).join()
-          instanceof HttpResult.Answered(Response response)) {
+        continue;
+      }
+      Request sent = request.apply(node).withToken(token);
+      HttpResult result = http.send(sent).join();
+      mayHaveHappened |= result instanceof HttpResult.Unknown && !sent.method().equals("GET");
+      if (result instanceof HttpResult.Answered(Response response)) {
         if (response.status() < 500) {
           first = nodes.indexOf(node);
         }
@@ -79,12 +89,22 @@ public final class InTurn {
           return response.body();
         }
         last = Problem.from(response);
+        if (mayHaveHappened && TURNED_AWAY.contains(response.status())) {
+          throw new Problem(
+              503,
+              Results.UNKNOWN,
+              "The request may have taken effect, and its repeat was refused: " + last.detail());
+        }
         if (response.status() < 500) {
           break;
         }
+        mayHaveHappened |= last.reason().equals(Results.UNKNOWN);
         reasons.add(last.detail());
         last =
-            new Problem(last.status(), last.reason(), String.join(" Another node says: ", reasons));
+            new Problem(
+                last.status(),
+                mayHaveHappened ? Results.UNKNOWN : last.reason(),
+                String.join(" Another node says: ", reasons));
       }
     }
     throw last;

@@ -383,6 +383,35 @@ class SenderTest {
   }
 
   @Test
+  void aTokenThatEndsDuringACallLeavesItsItemsUnknown() {
+    var answers =
+        new ArrayDeque<>(
+            List.of(
+                answer(new Problem(503, "unknown", "It may have taken effect.").response()),
+                answer(new Problem(401, "unauthorized", "Revoked.").response())));
+    serve(A, answers::remove);
+
+    assertThat(pay(sender(A), "receipt"))
+        .singleElement()
+        .isInstanceOf(Outcome.Unknown.class)
+        .asString()
+        .contains("Revoked.");
+  }
+
+  @Test
+  void aRefusedRepeatHidesNoResultOfItsCall() {
+    var answers =
+        new ArrayDeque<>(
+            List.of(
+                results(LATER, PAID),
+                answer(new Problem(401, "unauthorized", "Revoked.").response())));
+    serve(A, answers::remove);
+
+    assertThat(pay(sender(A), "first", "second"))
+        .containsExactly(new Outcome.NotSent<>(A + ": Revoked."), new Outcome.Answered<>(PAID));
+  }
+
+  @Test
   void aReceiptFindsTheGatewayThatServesItsBank() {
     var wrongBank = new PaymentResult.Refused(PaymentResult.Refusal.WRONG_BANK, "", true);
     serve(A, () -> results(wrongBank));

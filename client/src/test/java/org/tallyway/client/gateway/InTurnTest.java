@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
@@ -22,7 +23,7 @@ class InTurnTest {
   private static final URI B = URI.create("http://127.0.0.1:2");
 
   private final List<String> unanswered = new ArrayList<>();
-  private boolean declines;
+  private Function<URI, Response> answer = _ -> Response.json(_ -> {});
 
   @Test
   void aFrozenNodeCostsOneSecondOnceAndIsLeftNoRequest() {
@@ -43,10 +44,24 @@ class InTurnTest {
 
   @Test
   void noNodesReasonIsLost() {
-    declines = true;
+    answer = node -> Problem.unavailable(node.toString()).response();
 
     assertThatThrownBy(() -> cancel(nodes((_, _) -> true)))
         .hasMessageContainingAll(A.toString(), B.toString());
+  }
+
+  @Test
+  void aTokenThatEndsDuringAnOrderLeavesItUnknown() {
+    answer =
+        node ->
+            (node.equals(A)
+                    ? new Problem(503, "unknown", "Perhaps.")
+                    : new Problem(401, "unauthorized", "Revoked."))
+                .response();
+
+    assertThatThrownBy(() -> cancel(nodes((_, _) -> true)))
+        .isInstanceOfSatisfying(
+            Problem.class, problem -> assertThat(problem.reason()).isEqualTo("unknown"));
   }
 
   private static void cancel(InTurn nodes) {
@@ -59,11 +74,7 @@ class InTurnTest {
           @Override
           public void send(Request request, Consumer<HttpResult> done) {
             if (answers.test(request.server(), request.timeout())) {
-              done.accept(
-                  new HttpResult.Answered(
-                      declines
-                          ? Problem.unavailable(request.server().toString()).response()
-                          : Response.json(_ -> {})));
+              done.accept(new HttpResult.Answered(answer.apply(request.server())));
             } else {
               unanswered.add(request.path() + " " + request.timeout());
               done.accept(new HttpResult.Unknown("timed out"));

@@ -465,7 +465,7 @@ final class Courier {
               "Payouts wait, since a gateway refuses this node: " + problem.detail());
         }
         for (int i = ended.nextClearBit(0); i < size; i = ended.nextClearBit(i)) {
-          ended(i, new Outcome.Unknown<>(problem.detail()));
+          ended(i, new Outcome.NotSent<>(problem.detail()));
         }
         flush();
       }

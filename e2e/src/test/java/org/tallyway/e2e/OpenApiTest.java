@@ -22,6 +22,7 @@ import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.sandbox.cluster.LocalNode;
@@ -199,8 +200,10 @@ class OpenApiTest {
       Cluster cluster, Role role, OpenApi.Operation operation, String path, byte[] body) {
     LocalNode node = cluster.nodes(role).getFirst();
     operation.checkRequest(body);
+    String scheme = path.equals(FrameAnswer.PATH) ? SameRelease.SCHEME : "";
     Web.Reply reply =
-        Web.call(node.node().url(), operation.method(), path, operation.tokenOn(node), body);
+        Web.call(
+            node.node().url(), operation.method(), path, scheme + operation.tokenOn(node), body);
     operation.checkReply(reply);
     return reply;
   }

@@ -1,7 +1,6 @@
 package org.tallyway.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.util.List;
@@ -55,7 +54,6 @@ class UpgradeTest {
     assertWhole(load);
   }
 
-  /** Expected to fail: only the ledger checks its callers' release, and only for an older one. */
   @Test
   void aNewLogPaysNothingThroughOlderGateways() throws Exception {
     cluster = Cluster.empty();
@@ -70,8 +68,9 @@ class UpgradeTest {
     Files.writeString(cluster.file("one.jsonl"), Payroll.decision("early", "pay", "MIXED1"));
     var _ = cluster.run("payout", "one.jsonl");
 
-    assertThatThrownBy(() -> assertThat(cluster.paidIds()).isEmpty())
-        .isInstanceOf(AssertionError.class);
+    assertThat(cluster.paidIds()).isEmpty();
+    assertThat(cluster.run("status", "--json").out())
+        .containsPattern("older release[^\"]*gateway-0");
   }
 
   @Test

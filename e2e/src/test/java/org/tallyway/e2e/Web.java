@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -120,7 +121,8 @@ final class Web {
 
   private static Reply send(HttpRequest.Builder request, String token) {
     if (!token.isEmpty()) {
-      request.header("Authorization", "Bearer " + token);
+      request.header(
+          "Authorization", token.startsWith(SameRelease.SCHEME) ? token : "Bearer " + token);
     }
     return CLIENT
         .sendAsync(request.timeout(PATIENCE).build(), HttpResponse.BodyHandlers.ofString())

@@ -17,6 +17,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.metrics.Metrics;
 
 /** Takes the log's signed batches, and picks the loop that pays each. Any thread may use it. */
@@ -63,6 +64,7 @@ final class BatchRoute {
   }
 
   void serve(Exchange call) {
+    SameRelease.require(call.header("authorization"));
     Priority priority = Priority.read(call, 1);
     byte[] frame = call.body();
     call.leaveDoor();

@@ -57,6 +57,7 @@ import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.ResultSink;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.Routes.Access;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
@@ -123,14 +124,7 @@ public final class GatewayRoutes {
 
   public void addTo(Routes routes) {
     controls.addTo(routes);
-    routes.post(
-        PAYMENTS_PATH,
-        Access.TOKEN,
-        call ->
-            serveList(
-                call,
-                paymentForm,
-                payments -> isFromLog(call) ? payments::payForLog : payments::pay));
+    routes.post(PAYMENTS_PATH, Access.TOKEN, this::pay);
     routes.post(FrameAnswer.PATH, Access.TOKEN, batches::serve);
     routes
         .taking(Act.REASON)
@@ -161,6 +155,15 @@ public final class GatewayRoutes {
             ReturnState.PATH + "/{lane}/{slot}",
             Access.ADMIN,
             call -> atSlot(call, this::returned));
+  }
+
+  private void pay(Exchange call) {
+    if (isFromLog(call)) {
+      SameRelease.require(call.header("authorization"));
+      serveList(call, paymentForm, payments -> payments::payForLog);
+    } else {
+      serveList(call, paymentForm, payments -> payments::pay);
+    }
   }
 
   private void serveList(

@@ -44,6 +44,7 @@ import org.tallyway.runtime.http.OwnPasses;
 import org.tallyway.runtime.http.Passes;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.http.SharedAnswer;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.metrics.FreeDisk;
@@ -522,6 +523,7 @@ public final class NodeContext implements AutoCloseable {
             out -> {
               out.writeBooleanField("ready", health.ready());
               out.writeBooleanField("leader", health.leader());
+              out.writeNumberField(SameRelease.FIELD, SameRelease.PEER_VERSION);
               if (!health.detail().isEmpty()) {
                 out.writeStringField("detail", health.detail());
               }

@@ -60,7 +60,7 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
   static Survey take(Trust trust, Network network) {
     BoardApi api = BoardClient.overHttp(trust, network.loop(), network.http());
     List<Readiness> reports = Readiness.ask(network.http(), trust.nodes());
-    List<NodeHealth> nodes = reports.stream().map(Survey::health).toList();
+    List<NodeHealth> nodes = reports.stream().map(report -> health(report, reports)).toList();
     Optional<Status> certified = newestStatus(trust, network, reports);
     if (certified.isEmpty()) {
       return new Survey(trust.fingerprint(), null, List.of(), nodes);
@@ -152,8 +152,18 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
         .toList();
   }
 
-  private static NodeHealth health(Readiness report) {
+  static NodeHealth health(Readiness report, List<Readiness> all) {
     Node node = report.node();
+    List<String> concerns = new ArrayList<>(report.health().concerns());
+    // An older node cannot know this of itself.
+    if (report.reachable()
+        && node.role().isUpgradedTogether()
+        && all.stream()
+            .filter(other -> other.node().role().isUpgradedTogether())
+            .anyMatch(other -> other.peerVersion() > report.peerVersion())) {
+      concerns.add(
+          "This node runs an older release than others, so no payout passes between them. Upgrade the log, the ledger and the gateways together.");
+    }
     return new NodeHealth(
         node.name(),
         node.role(),
@@ -162,7 +172,7 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
         report.ready(),
         report.health().leader(),
         report.health().detail(),
-        report.health().concerns(),
+        concerns,
         report.voters());
   }
 

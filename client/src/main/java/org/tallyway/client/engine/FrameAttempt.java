@@ -16,6 +16,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -67,9 +68,10 @@ final class FrameAttempt implements FrameAnswer.Listener {
     server.addUntaken(count);
     Duration timeout = Delivery.timeoutWithin(deadline - outbox.loop().nanoTime());
     Request request =
-        Request.post(server.url(), FrameAnswer.PATH, frame, timeout)
-            .withBody(FrameAnswer.FRAME_TYPE, frame)
-            .withToken(token);
+        SameRelease.authorize(
+            Request.post(server.url(), FrameAnswer.PATH, frame, timeout)
+                .withBody(FrameAnswer.FRAME_TYPE, frame),
+            token);
     Runnable giveUp =
         server.send(
             priority.mark(request),

@@ -8,10 +8,11 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.JsonValue;
 
 /** Pays receipts, and is done with each once its bank has it. */
-record HandOversApi(ListApi<Presented, PaymentResult> payments)
+record HandOversApi(ListApi<Presented, PaymentResult> payments, String token)
     implements ListApi<Presented, PaymentReply> {
   @Override
   public Route routeOf(Presented receipt) {
@@ -25,7 +26,8 @@ record HandOversApi(ListApi<Presented, PaymentResult> payments)
 
   @Override
   public Request request(URI server, List<Presented> receipts, Duration timeout) {
-    return payments.request(server, receipts, timeout).withHeader(Presented.FOR_LOG_HEADER, "true");
+    return SameRelease.authorize(payments.request(server, receipts, timeout), token)
+        .withHeader(Presented.FOR_LOG_HEADER, "true");
   }
 
   @Override

@@ -87,7 +87,7 @@ public final class Sender {
         new OutcomesApi(
             "/v1/payments/outcomes", new Route(gateways, firstTurn), endpoints.gateways().token());
     payments = new PaymentsApi("/v1/payments", gateways, endpoints.gateways().token(), firstTurn);
-    handOvers = new HandOversApi(payments);
+    handOvers = new HandOversApi(payments, endpoints.gateways().token());
     cancellations =
         new PaymentsApi("/v1/cancellations", gateways, endpoints.gateways().token(), firstTurn);
     logsCancellations =

@@ -20,6 +20,7 @@ import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.testkit.SimulatedHttp;
@@ -64,6 +65,14 @@ class BatchRouteTest implements FrameAnswer.Listener {
     assertThat(side.executed()).isEmpty();
   }
 
+  @Test
+  void aLogOfAnotherReleaseIsPaidNothing() {
+    for (String scheme : List.of("Bearer ", "Tallyway-" + (SameRelease.PEER_VERSION + 1) + " ")) {
+      assertThat(side.clock.await(post(frame(true), scheme))).isIn(401, 503);
+    }
+    assertThat(side.executed()).isEmpty();
+  }
+
   private byte[] frame(boolean toPay) {
     var frame = new BatchFrame.Writer(batch.getFirst().publicPart().batch());
     for (Receipt receipt : batch) {
@@ -77,12 +86,17 @@ class BatchRouteTest implements FrameAnswer.Listener {
   }
 
   private CompletableFuture<Integer> post(byte[] frame) {
+    return post(frame, SameRelease.SCHEME);
+  }
+
+  private CompletableFuture<Integer> post(byte[] frame, String scheme) {
     var status = new CompletableFuture<Integer>();
     var reader = new FrameAnswer.Reader(this);
     http.client("log", side.outside)
         .send(
             Request.post(
-                URI.create("http://gateway"), FrameAnswer.PATH, frame, Duration.ofSeconds(5)),
+                    URI.create("http://gateway"), FrameAnswer.PATH, frame, Duration.ofSeconds(5))
+                .withHeader("authorization", scheme),
             () -> true,
             part -> reader.read(part.body()),
             result -> {

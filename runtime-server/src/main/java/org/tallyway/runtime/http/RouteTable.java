@@ -79,6 +79,9 @@ public final class RouteTable implements Routes {
 
   /** Throws the 401 if the header has none. */
   public static String tokenIn(@Nullable String authorization) {
+    if (authorization != null && authorization.startsWith(SameRelease.SCHEME)) {
+      return authorization.substring(SameRelease.SCHEME.length()).strip();
+    }
     if (authorization == null
         || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw unauthorized();

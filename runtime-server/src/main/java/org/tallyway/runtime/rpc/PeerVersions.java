@@ -4,10 +4,10 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.tallyway.runtime.config.Identity;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.SameRelease;
 
 /**
  * Decides which version of the peer protocol two nodes must share, and remembers who was refused.
@@ -19,11 +19,9 @@ import org.tallyway.runtime.config.Role;
 final class PeerVersions {
   static final int FIRST = 1;
 
-  /** Raise it in each release that changes a call among the log, the ledger and the gateways. */
-  static final int NEWEST = 4;
+  static final int NEWEST = SameRelease.PEER_VERSION;
 
   private static final System.Logger LOG = System.getLogger(PeerVersions.class.getName());
-  private static final Set<Role> UPGRADED_TOGETHER = Set.of(Role.LOG, Role.LEDGER, Role.GATEWAY);
 
   /** A refused node dials four times a second, so one that is silent for this long has stopped. */
   private static final long MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -37,7 +35,7 @@ final class PeerVersions {
 
   /** The version that this node dials such a peer with, and the least that it takes from one. */
   int with(Role peer) {
-    return UPGRADED_TOGETHER.contains(own) && UPGRADED_TOGETHER.contains(peer) ? NEWEST : FIRST;
+    return own.isUpgradedTogether() && peer.isUpgradedTogether() ? NEWEST : FIRST;
   }
 
   /** Whether to serve a caller that greeted with this version. Any thread. */

@@ -25,6 +25,11 @@ public enum Role {
     return this == BOARD || this == LOG || this == LEDGER;
   }
 
+  /** Whether it is one of the roles whose nodes must all run one release. */
+  public boolean isUpgradedTogether() {
+    return this == LOG || this == LEDGER || this == GATEWAY;
+  }
+
   public static Optional<Role> labelled(String label) {
     return Arrays.stream(values()).filter(role -> role.label().equals(label)).findFirst();
   }

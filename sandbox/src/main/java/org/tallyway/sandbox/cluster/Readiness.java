@@ -8,6 +8,7 @@ import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
@@ -18,7 +19,8 @@ import org.tallyway.runtime.json.JsonValue;
  * @param reachable whether it answered at all; if not, the health's detail says why
  * @param voters its group's, if it is a log or ledger node that has a log
  */
-public record Readiness(Node node, boolean reachable, Health health, List<String> voters) {
+public record Readiness(
+    Node node, boolean reachable, Health health, List<String> voters, long peerVersion) {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Asks all the nodes at once, and waits for each to answer or time out. */
@@ -51,7 +53,8 @@ public record Readiness(Node node, boolean reachable, Health health, List<String
               node,
               true,
               new Health(body.bool("ready"), body.bool("leader"), detail, concerns),
-              body.has("voters") ? body.list("voters", JsonValue::text) : List.of());
+              body.has("voters") ? body.list("voters", JsonValue::text) : List.of(),
+              body.has(SameRelease.FIELD) ? body.number(SameRelease.FIELD) : 0);
         } catch (JsonException e) {
           yield unreachable(
               node, "its answer, HTTP " + response.status() + ", was no health report");
@@ -61,6 +64,6 @@ public record Readiness(Node node, boolean reachable, Health health, List<String
   }
 
   private static Readiness unreachable(Node node, String why) {
-    return new Readiness(node, false, new Health(false, false, why), List.of());
+    return new Readiness(node, false, new Health(false, false, why), List.of(), 0);
   }
 }

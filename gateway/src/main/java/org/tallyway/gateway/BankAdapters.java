@@ -67,6 +67,7 @@ import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.BankSettings;
 import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Tokens;
 import org.tallyway.runtime.flow.Greeter;
@@ -234,7 +235,12 @@ final class BankAdapters {
 
         IntSupplier gateways = () -> context.trust().nodes(Role.GATEWAY).size();
         int atOnce = requestsAtOnce(bank, StripeLimits.transfersAtOnce(gateways.getAsInt()));
-        var keyed = new Keyed(bank, atOnce, StripeLimits.onReads(atOnce, gateways));
+        int place =
+            context.trust().nodes(Role.GATEWAY).stream()
+                .map(Node::name)
+                .toList()
+                .indexOf(context.config().name());
+        var keyed = new Keyed(bank, atOnce, StripeLimits.onReads(atOnce, gateways, place));
         var options = new StripeProvider.Options(isSet(bank, TEST_MODE), isSet(bank, NEVER_RESENT));
         var account =
             new StripeAccount(

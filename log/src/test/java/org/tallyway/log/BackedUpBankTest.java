@@ -1,21 +1,24 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.flow.Urgency;
 
@@ -67,26 +70,55 @@ class BackedUpBankTest {
     assertThat(rig.gateway.presented).as("no storm of retries").isLessThan(5 * file.size());
   }
 
-  /** Expected to fail: {@code bank_down} does not say whether the bank or one payment waits. */
-  @Test
-  void rowsThatWaitForTheirOwnReasonHoldUpNoLaterFile() {
+  @ParameterizedTest
+  @EnumSource(OwnWait.class)
+  void rowsThatWaitForTheirOwnReasonHoldUpNoLaterFile(OwnWait why) {
     var engine = new RigEngine(rig, rig.node(2));
-    rig.gateway.script =
-        receipt -> {
-          boolean sound = receipt.open().id().startsWith("sound");
-          var why = sound ? PaymentResult.Delay.OVERLOADED : PaymentResult.Delay.BANK_DOWN;
-          return sound && joinsLine(25)
-              ? Optional.empty()
-              : Optional.of(new PaymentReply(new PaymentResult.Retry(why, "", 500)));
-        };
+    keepWaiting(why, row -> !row.id().startsWith("sound"), 25);
     engine.send(RigEngine.decisions(Rig.BANK, 10_000));
     rig.run(5);
     engine.send(IntStream.range(0, 300).mapToObj(i -> Rig.decision("sound" + i)).toList());
-    rig.run(30);
+    rig.run(15);
+    assertThat(rig.gateway.paidSlots).hasSize(300);
 
-    assertThat(rig.gateway.paidSlots).isNotEmpty();
-    assertThatThrownBy(() -> assertThat(rig.gateway.paidSlots).hasSize(300))
-        .isInstanceOf(AssertionError.class);
+    long before = rig.gateway.presented;
+    rig.run(10);
+    assertThat(rig.gateway.presented - before).as("no storm of retries").isBetween(1L, 2000L);
+
+    keepWaiting(why, _ -> false, 2000);
+    rig.run(10);
+    assertThat(rig.gateway.paidSlots).hasSize(10_300);
+  }
+
+  @Test
+  void aCurrencyThatIsFundedAgainWaitsForNoOther() {
+    var engine = new RigEngine(rig, rig.node(2));
+    keepWaiting(OwnWait.UNFUNDED, _ -> true, 100);
+    engine.send(RigEngine.decisions(Rig.BANK, 10_000));
+    engine.send(
+        IntStream.range(0, 300)
+            .mapToObj(
+                i ->
+                    new Decision(
+                        "usd" + i, "w", Kind.PAY, 100, "USD", Rig.BANK, "A1", null, null, null))
+            .toList());
+    rig.run(5);
+
+    keepWaiting(OwnWait.UNFUNDED, row -> row.currency().equals("EUR"), 100);
+    rig.run(8);
+
+    assertThat(rig.gateway.paidSlots).hasSize(300);
+  }
+
+  private void keepWaiting(OwnWait why, Predicate<Decision> waits, int limit) {
+    rig.gateway.script =
+        receipt ->
+            waits.test(receipt.open())
+                ? Optional.of(new PaymentReply(why.answer()))
+                : Optional.of(
+                        new PaymentReply(
+                            new PaymentResult.Retry(PaymentResult.Delay.OVERLOADED, "", 500)))
+                    .filter(_ -> !joinsLine(limit));
   }
 
   @Test

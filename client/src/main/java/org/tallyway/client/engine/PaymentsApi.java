@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
+import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -84,7 +85,7 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
         from.avoid();
       } else if (retry.reason() == PaymentResult.Delay.OVERLOADED) {
         from.turnedWorkAway();
-      } else if (retry.reason() == PaymentResult.Delay.BANK_DOWN) {
+      } else if (retry.reason() == PaymentResult.Delay.BANK_DOWN && OwnWait.in(retry).isEmpty()) {
         detours.bankDown(receipt.receipt(), from);
       }
       return Optional.of(new Again(Codes.of(retry.reason()), retry.afterMillis(), false));

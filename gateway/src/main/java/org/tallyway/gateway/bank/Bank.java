@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Halt;
@@ -118,6 +119,11 @@ public interface Bank {
   /** Whether this decision is not to be claimed for now, because of what the bank has refused. */
   default boolean holdsBack(Decision decision) {
     return awaitsFunds();
+  }
+
+  /** Why it is held back, if that holds for no decision but it and its like. */
+  default Optional<OwnWait> ownWaitOf(Decision decision) {
+    return Optional.empty();
   }
 
   /**

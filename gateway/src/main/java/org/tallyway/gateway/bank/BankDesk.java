@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.protocol.crypto.Sha256;
@@ -181,6 +182,11 @@ public final class BankDesk {
   /** Whether nothing should be claimed for this decision for now. */
   public boolean holdsBack(Decision decision) {
     return lacking.isPresent() || bankHealth.isDown() || bank.holdsBack(asCarried(decision));
+  }
+
+  /** See {@link Bank#ownWaitOf}. */
+  public Optional<OwnWait> ownWaitOf(Decision decision) {
+    return bank.ownWaitOf(asCarried(decision));
   }
 
   /** See {@link Bank#payerFaults}. */

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
@@ -158,6 +159,11 @@ public final class HttpBank implements Bank {
   @Override
   public boolean holdsBack(Decision decision) {
     return refusals.holdsBack(decision, http.loop().nanoTime());
+  }
+
+  @Override
+  public Optional<OwnWait> ownWaitOf(Decision decision) {
+    return refusals.ownWaitOf(decision, http.loop().nanoTime());
   }
 
   @Override

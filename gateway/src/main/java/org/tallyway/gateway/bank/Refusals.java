@@ -8,9 +8,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.gateway.bank.Undecided.Interest;
 import org.tallyway.gateway.bank.Undecided.Sent;
 import org.tallyway.protocol.decision.Decision;
@@ -32,7 +34,7 @@ public final class Refusals {
   /** With this many payees refused in a row, the account at fault is probably the payer's. */
   public static final int PAYEES_TO_DOUBT = 3;
 
-  /** Each time that so many more are refused for no clear reason, the bank is paused. */
+  /** Each time that so many more are left in doubt by unknown codes, the bank is paused. */
   private static final int PAYEES_TO_PAUSE = 10;
 
   private static final int MOST_ATTEMPTS_REMEMBERED = 20_000;
@@ -290,8 +292,18 @@ public final class Refusals {
   }
 
   public boolean holdsBack(Decision decision, long now) {
-    return !calm
-        && (pausesAll(now) || payments.isWaiting(decision.id(), now) || isUnfunded(decision, now));
+    return pausesAll(now) || ownWaitOf(decision, now).isPresent();
+  }
+
+  /** See {@link Bank#ownWaitOf}. */
+  public Optional<OwnWait> ownWaitOf(Decision decision, long now) {
+    if (calm) {
+      return Optional.empty();
+    }
+    if (isUnfunded(decision, now)) {
+      return Optional.of(OwnWait.UNFUNDED);
+    }
+    return Optional.of(OwnWait.REFUSED).filter(_ -> payments.isWaiting(decision.id(), now));
   }
 
   /** After a pause one transfer goes at a time, so that few are claimed only to be given back. */
@@ -359,12 +371,15 @@ public final class Refusals {
     purses.failed(purse, now);
   }
 
-  /** A payment that is refused again while others are taken never pauses those. */
+  /**
+   * However many are refused, the next may be sound. So only a code that names the payer pauses the
+   * bank, unless that very payment drew it while others were taken.
+   */
   private void waitForRepair(String payment, String payee, Purse purse, Fault fault, long now) {
-    boolean another = countsAnotherPayee(payment, payee, purse, now);
+    var _ = countsAnotherPayee(payment, payee, purse, now);
     payments.failed(
         payment, now, fault == Fault.UNKNOWN ? LONGEST_WAIT_UNEXPLAINED : LONGEST_WAIT_OF_ONE);
-    if (fault == Fault.PAYER ? payeesInARow(purse) > 0 : another && reachesPause(purse)) {
+    if (fault == Fault.PAYER && payeesInARow(purse) > 0) {
       whole.failed(ALL, now);
     }
   }
@@ -431,6 +446,10 @@ public final class Refusals {
     }
     Streak streak = streaks.get(Purse.of(accepted));
     if (streak != null) {
+      if (streak.payees >= PAYEES_TO_PAUSE) {
+        // So many probably had one cause, which is now gone.
+        payments.endWaits(now);
+      }
       streak.payees = 0;
       streak.lastPayee = "";
       // A transfer that is answered any sooner may have been taken before the block.

@@ -2,6 +2,7 @@ package org.tallyway.log.payout;
 
 import java.util.Optional;
 import org.tallyway.client.engine.Outcome;
+import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Remarks;
@@ -16,13 +17,13 @@ import org.tallyway.protocol.decision.PaymentReport;
  * @param outcome {@code UNKNOWN} if none answered
  * @param remarks a receipt that is refused and unspent needs a person
  * @param refusal a gateway's refusal, if that is how it ended
- * @param delay why a gateway put it off, if one did
+ * @param retry a gateway's answer, if it put it off
  */
 record Delivered(
     PaymentOutcome outcome,
     Remarks remarks,
     Optional<PaymentResult.Refused> refusal,
-    Optional<PaymentResult.Delay> delay) {
+    Optional<PaymentResult.Retry> retry) {
   static final Delivered NOT_SENT = new Delivered(PaymentOutcome.NOT_SENT);
 
   Delivered(PaymentOutcome outcome) {
@@ -45,7 +46,7 @@ record Delivered(
       case PaymentResult.Cancelled _ -> new Delivered(PaymentOutcome.CANCELLED);
       case PaymentResult.Retry retry ->
           new Delivered(
-              PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.empty(), Optional.of(retry.reason()));
+              PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.empty(), Optional.of(retry));
       case PaymentResult.Barred _ -> NOT_SENT;
       // It keeps the reason for which it was listed.
       case PaymentResult.Refused refused when refused.reason() == PaymentResult.Refusal.PARKED ->
@@ -71,9 +72,17 @@ record Delivered(
     };
   }
 
+  Optional<PaymentResult.Delay> delay() {
+    return retry.map(PaymentResult.Retry::reason);
+  }
+
+  Optional<OwnWait> ownWait() {
+    return retry.flatMap(OwnWait::in);
+  }
+
   /** Whether it was put off for its own window's sake, and not its bank's. */
   boolean awaitsAudit() {
-    return delay.equals(Optional.of(PaymentResult.Delay.AWAITING_AUDIT));
+    return delay().equals(Optional.of(PaymentResult.Delay.AWAITING_AUDIT));
   }
 
   /** Whether a gateway has dealt with it, so that sending it again would add nothing. */

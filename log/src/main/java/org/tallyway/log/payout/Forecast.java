@@ -37,15 +37,16 @@ final class Forecast implements Errand {
     this.sending = sending;
   }
 
-  /** Empty unless the bank has lately taken some. */
+  /** Empty unless the bank has lately taken some, and would take this one. */
   Optional<Long> leavesAtUtcMs(long slot) {
     return reading
+        .filter(_ -> !isBankDown(slot))
         .map(last -> last.utcMs() + Math.round(last.places().before(slot) * last.msForEach()))
         .map(at -> Math.max(at, world.rules().clock().millis()));
   }
 
-  boolean isBankDown() {
-    return sending.isBankDown();
+  boolean isBankDown(long slot) {
+    return sending.isBankDown(slot);
   }
 
   @Override

@@ -95,7 +95,9 @@ final class Reconciler {
   Optional<BankDelay> delayOf(Tracked payout) {
     return world.rules().clock().isFrozen(payout.bank())
         ? Optional.of(BankDelay.BANK_FROZEN)
-        : queueOf(payout).filter(Forecast::isBankDown).map(_ -> BankDelay.BANK_DOWN);
+        : queueOf(payout)
+            .filter(queue -> queue.isBankDown(payout.slot()))
+            .map(_ -> BankDelay.BANK_DOWN);
   }
 
   private Optional<Forecast> queueOf(Tracked payout) {
@@ -196,7 +198,16 @@ final class Reconciler {
                 group,
                 new Checking.Takeover(inheritedBelow, inheritedUtcMs)));
         if (group.stage().isCarried()) {
-          var sending = new Sending(world, lane, courier, notes, sifting, awaited, group);
+          var sending =
+              new Sending(
+                  world,
+                  lane,
+                  courier,
+                  notes,
+                  sifting,
+                  awaited,
+                  group,
+                  round -> tries.add(new Try(beat + 1, round, 0, tour)));
           errands.add(sending);
           if (group.stage() == Stage.TO_CARRY || group.stage() == Stage.TO_HURRY) {
             tour.forecast = Optional.of(new Forecast(world, lane, group, sending));

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
@@ -14,7 +15,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.log.book.Group;
 import org.tallyway.log.book.Note;
@@ -32,6 +36,9 @@ import org.tallyway.spend.PayerRule.Step;
 /**
  * Goes round one group, oldest first, and takes its payouts to the gateways. It holds in memory
  * only what is on its way, and sends more as fast as the bank takes them.
+ *
+ * <p>A round slows down while its payouts fail. So those that wait for reasons of their own go to
+ * {@link WaitingRows}, where each line has a round of its own.
  */
 final class Sending implements Errand {
   private static final int LEAST_ON_THE_WAY = 32;
@@ -59,6 +66,16 @@ final class Sending implements Errand {
   private final RefSifting sifting;
   private final AwaitedFacts awaited;
   private final Group group;
+  private final WaitingRows waiting;
+
+  /** The line that it goes round, unless that is the rest of the group. */
+  private final Optional<WaitingRows.Line> line;
+
+  /** The rounds of the group's lines, and how one is started. */
+  private final Map<WaitingRows.Line, Sending> lines;
+
+  private final Consumer<Errand> start;
+
   private final Set<Long> onTheWay = ConcurrentHashMap.newKeySet();
 
   /** By slot, when each left. The book has them as unsent until their news reaches it. */
@@ -95,7 +112,12 @@ final class Sending implements Errand {
       Notes notes,
       RefSifting sifting,
       AwaitedFacts awaited,
-      Group group) {
+      Group group,
+      Consumer<Errand> start) {
+    this.start = start;
+    waiting = new WaitingRows();
+    line = Optional.empty();
+    lines = new LinkedHashMap<>();
     this.awaited = awaited;
     this.sifting = sifting;
     this.world = world;
@@ -107,14 +129,30 @@ final class Sending implements Errand {
     this.group = group;
   }
 
-  /** How many the bank has taken. */
-  long taken() {
-    return taken;
+  private Sending(Sending ofGroup, WaitingRows.Line line) {
+    this.line = Optional.of(line);
+    world = ofGroup.world;
+    lane = ofGroup.lane;
+    courier = ofGroup.courier;
+    notes = ofGroup.notes;
+    sifting = ofGroup.sifting;
+    awaited = ofGroup.awaited;
+    group = ofGroup.group;
+    waiting = ofGroup.waiting;
+    lines = ofGroup.lines;
+    start = ofGroup.start;
+    lookedBackAt = world.loop().nanoTime();
+    enteredTurnAt = lookedBackAt;
   }
 
-  /** By the last answer that it had. */
-  boolean isBankDown() {
-    return bankDown;
+  /** How many of the group the bank has taken. */
+  long taken() {
+    return taken + lines.values().stream().mapToLong(its -> its.taken).sum();
+  }
+
+  /** By the last answer in the round that has this slot. */
+  boolean isBankDown(long slot) {
+    return waiting.lineOf(slot).map(lines::get).orElse(this).bankDown;
   }
 
   @Override
@@ -125,7 +163,14 @@ final class Sending implements Errand {
       return FROZEN;
     }
     boolean back = nextSlot > 0 && world.loop().nanoTime() - lookedBackAt >= LOOK_BACK_NANOS;
-    long from = back ? nextPassedSlot : nextSlot;
+    long reached = back ? nextPassedSlot : nextSlot;
+    OptionalLong first =
+        line.map(own -> waiting.next(own, reached)).orElse(OptionalLong.of(reached));
+    if (first.isEmpty()) {
+      advance(0, back);
+      return NOTHING;
+    }
+    long from = first.getAsLong();
     while (!justTaken.isEmpty()
         && world.loop().nanoTime() - justTaken.firstEntry().getValue() > NEWS_NANOS) {
       justTaken.pollFirstEntry();
@@ -143,7 +188,25 @@ final class Sending implements Errand {
         .thenComposeAsync(
             read -> sift(read.orElse(new Read(List.of(), OptionalLong.empty(), false)), room),
             world.loop())
-        .thenComposeAsync(read -> send(read, back), world.loop());
+        .thenComposeAsync(
+            read -> {
+              forgetThoseGone(from, read);
+              return send(read, back);
+            },
+            world.loop());
+  }
+
+  private void forgetThoseGone(long from, Read read) {
+    line.ifPresent(
+        own -> {
+          Set<Long> due =
+              read.due().stream().map(each -> each.payout().slot()).collect(Collectors.toSet());
+          waiting.retain(
+              own,
+              from,
+              read.next().orElse(Long.MAX_VALUE),
+              slot -> due.contains(slot) || onTheWay.contains(slot) || justTaken.containsKey(slot));
+        });
   }
 
   private CompletableFuture<Read> sift(Read read, int room) {
@@ -164,6 +227,7 @@ final class Sending implements Errand {
 
   private boolean isDue(Tracked payout) {
     return payout.asked()
+        && waiting.lineOf(payout.slot()).equals(line)
         && !world.rules().isBarred(payout)
         && !onTheWay.contains(payout.slot())
         && !awaited.has(payout.slot());
@@ -260,6 +324,7 @@ final class Sending implements Errand {
           new Courier.Listener() {
             @Override
             public void ended(int index, Delivered delivered) {
+              delivered.ownWait().ifPresent(why -> setAside(due.get(index), why));
               Sending.this.ended(slots.get(index), delivered, back);
             }
 
@@ -282,14 +347,25 @@ final class Sending implements Errand {
     }
   }
 
+  private void setAside(Due row, OwnWait why) {
+    var its = new WaitingRows.Line(why, row.decision());
+    waiting.put(row.payout().slot(), its);
+    if (!lines.containsKey(its)) {
+      var round = new Sending(this, its);
+      lines.put(its, round);
+      start.accept(round);
+    }
+  }
+
   private void ended(long slot, Delivered delivered, boolean back) {
     onTheWay.remove(slot);
     turnedAway.remove(slot);
     boolean moved = delivered.isTaken() && delivered.outcome() != PaymentOutcome.IN_DOUBT;
     allowed = Math.clamp(allowed + (moved ? 1 : -1), LEAST_ON_THE_WAY, MOST_ON_THE_WAY);
-    failed |= !moved && !delivered.awaitsAudit();
+    boolean leftQueue = line.isEmpty() && delivered.ownWait().isPresent();
+    failed |= !moved && !delivered.awaitsAudit() && !leftQueue;
     awaitsAudit |= delivered.awaitsAudit();
-    bankDown = delivered.delay().equals(Optional.of(PaymentResult.Delay.BANK_DOWN));
+    bankDown = !leftQueue && delivered.delay().equals(Optional.of(PaymentResult.Delay.BANK_DOWN));
     if (moved) {
       justTaken.putLast(slot, world.loop().nanoTime());
     }

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BackOffs;
@@ -43,6 +44,7 @@ import org.tallyway.spend.PayerRule;
  */
 public final class KeyedBank implements Bank, Resends {
   private static final Word NO_TURN = new Word.NotTaken("was given no turn", true);
+  private static final String LOOKING_UP = "look transfers up";
   private static final Attempt NOBODYS = new Attempt("TW-PROBE", 0);
   private static final Duration BETWEEN_CHECKS_OF_RIGHTS = Duration.ofMinutes(1);
   private static final Duration WAIT_FOR_BOARD = Duration.ofMinutes(1);
@@ -168,6 +170,11 @@ public final class KeyedBank implements Bank, Resends {
   @Override
   public boolean holdsBack(Decision decision) {
     return standing.boardUtcMillis.get().isEmpty() || refusals.holdsBack(decision, loop.nanoTime());
+  }
+
+  @Override
+  public Optional<OwnWait> ownWaitOf(Decision decision) {
+    return refusals.ownWaitOf(decision, loop.nanoTime());
   }
 
   @Override
@@ -306,7 +313,7 @@ public final class KeyedBank implements Bank, Resends {
         told -> provider.lookUp(attempt, told),
         word -> {
           if (word instanceof Word.Denied || word instanceof Word.NotFound) {
-            refusals.noteRight("look transfers up", word instanceof Word.Denied);
+            refusals.noteRight(LOOKING_UP, word instanceof Word.Denied);
           }
           done.accept(word);
         });
@@ -389,7 +396,8 @@ public final class KeyedBank implements Bank, Resends {
           troubles.note(why, loop.nanoTime());
         }
       }
-      case Word.Limited(Duration pause) -> standing.requests.pause(pause, loop.nanoTime());
+      case Word.Limited limited -> standing.requests.pause(limited.pause(), loop.nanoTime());
+      case Word.LookUpDenied _ -> refusals.noteRight(LOOKING_UP, true);
       case Word.NotTaken notTaken -> troubles.note(notTaken.why(), loop.nanoTime());
       case Word.Unknown(String why) -> troubles.note(why, loop.nanoTime());
     }
@@ -420,7 +428,7 @@ public final class KeyedBank implements Bank, Resends {
         && switch (word) {
           case Word.NotTaken notTaken -> !notTaken.ofEveryCopy();
           case Word.Denied denied -> !denied.ofEveryCopy();
-          case Word.Limited _ -> true;
+          case Word.Limited limited -> !limited.ofEveryCopy();
           default -> false;
         };
   }
@@ -485,6 +493,7 @@ public final class KeyedBank implements Bank, Resends {
           refusal(attempt, Fault.of(code), code, words, judge);
       case Word.NoFunds _ -> judge.apply(Fault.FUNDS, "the funding account is short");
       case Word.Denied denied -> judge.apply(Fault.PAYER, "it " + denied.why());
+      case Word.LookUpDenied _ -> judge.apply(Fault.FORM, "the key may not " + LOOKING_UP);
       case Word.NotTaken _, Word.Limited _ -> BankAnswer.NOT_EXECUTED;
       case Word.Unrecognised _, Word.Unknown _, Word.Locked _, Word.KeptFailure _ ->
           BankAnswer.UNKNOWN;
@@ -513,7 +522,7 @@ public final class KeyedBank implements Bank, Resends {
           case Word.Refused refused -> refused.kept();
           case Word.NoFunds noFunds -> noFunds.kept();
           case Word.Executed _, Word.Returned _, Word.Pending _, Word.NotFound _ -> false;
-          case Word.NotTaken _, Word.Denied _, Word.Limited _ -> false;
+          case Word.NotTaken _, Word.Denied _, Word.Limited _, Word.LookUpDenied _ -> false;
           case Word.Unrecognised _, Word.Unknown _, Word.Locked _, Word.KeptFailure _ -> false;
         };
     return KeyRule.holdsForAll(ofOneRequest.word(), kept) ? ofOneRequest : BankAnswer.UNKNOWN;

@@ -13,14 +13,17 @@ public final class Polls {
   private final int perTransfer;
   private final int mostSaved;
   private final IntSupplier gateways;
+  private final int place;
   private int earned;
-  private OptionalLong lastAt = OptionalLong.empty();
+  private OptionalLong nextIdleAt = OptionalLong.empty();
 
   /**
    * @param idleGap between the polls that no transfer has earned, of all gateways together
    * @param mostSaved by all gateways together, since an old transfer counts no more
+   * @param place this gateway's among them, so that those which start together then take turns
    */
-  public Polls(Duration idleGap, int perTransfer, int mostSaved, IntSupplier gateways) {
+  public Polls(Duration idleGap, int perTransfer, int mostSaved, IntSupplier gateways, int place) {
+    this.place = place;
     this.idleGap = idleGap;
     this.perTransfer = perTransfer;
     this.mostSaved = mostSaved;
@@ -28,7 +31,7 @@ public final class Polls {
   }
 
   static Polls unlimited() {
-    return new Polls(Duration.ZERO, 0, 0, () -> 1);
+    return new Polls(Duration.ZERO, 0, 0, () -> 1, 0);
   }
 
   void transferred() {
@@ -38,18 +41,22 @@ public final class Polls {
   }
 
   private synchronized void earn() {
-    earned = Math.min(earned + perTransfer, mostSaved / gateways.getAsInt());
+    earned = Math.min(earned + perTransfer, Math.max(1, mostSaved / gateways.getAsInt()));
   }
 
   /** Whether one may be made now, in which case it is counted. */
   synchronized boolean take(long now) {
-    if (earned > 0) {
-      earned--;
-    } else if (lastAt.isPresent()
-        && now - lastAt.getAsLong() < idleGap.toNanos() * gateways.getAsInt()) {
+    long late = now - nextIdleAt.orElse(now);
+    if (late >= 0) {
+      long round = Math.max(1, idleGap.toNanos() * gateways.getAsInt());
+      long wait = nextIdleAt.isEmpty() ? idleGap.toNanos() * (place + 1) : round - late % round;
+      nextIdleAt = OptionalLong.of(idleGap.isZero() ? now : now + wait);
+      return true;
+    }
+    if (earned == 0) {
       return false;
     }
-    lastAt = OptionalLong.of(now);
+    earned--;
     return true;
   }
 }

@@ -62,8 +62,22 @@ public sealed interface Word {
     }
   }
 
-  /** The same, because of a rate limit. */
-  record Limited(Duration pause) implements Word {}
+  /**
+   * The same, because of a rate limit.
+   *
+   * @param ofEveryCopy as for {@link NotTaken}
+   */
+  record Limited(Duration pause, boolean ofEveryCopy) implements Word {
+    public Limited(Duration pause) {
+      this(pause, false);
+    }
+  }
+
+  /**
+   * No copy of this transfer has left, since it needs a look-up that the payer's key may not make.
+   * Others need none.
+   */
+  record LookUpDenied() implements Word {}
 
   /** Something that this one request needs is locked. That says nothing of other requests. */
   record Locked() implements Word {}

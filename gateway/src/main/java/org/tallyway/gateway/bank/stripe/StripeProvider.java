@@ -165,11 +165,7 @@ public final class StripeProvider implements Provider {
           stripe -> TransferGroup.read(stripe, transfer.reverses()),
           () -> true,
           group -> reverse(secret, transfer, group, key, mayLeave, done),
-          word ->
-              done.accept(
-                  word instanceof Word.Denied denied
-                      ? new Word.Denied(denied.why(), true)
-                      : new Word.NotTaken("did not show the transfer to reverse", true)));
+          word -> done.accept(ofUnsentReversal(word)));
       return;
     }
     call(
@@ -181,6 +177,15 @@ public final class StripeProvider implements Provider {
           done.accept(word);
         },
         done);
+  }
+
+  /** Its look-up has failed, so no copy of the reversal has left. */
+  private static Word ofUnsentReversal(Word failure) {
+    return switch (failure) {
+      case Word.Denied _ -> new Word.LookUpDenied();
+      case Word.Limited limited -> new Word.Limited(limited.pause(), true);
+      default -> new Word.NotTaken("did not show the transfer to reverse", true);
+    };
   }
 
   @Override

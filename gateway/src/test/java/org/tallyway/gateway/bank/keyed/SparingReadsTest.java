@@ -139,6 +139,47 @@ class SparingReadsTest {
   }
 
   @Test
+  void hundredsOfIdleGatewaysThatStartedTogetherTakeTurns() {
+    Duration gap = Duration.ofMinutes(11);
+    List<Polls> all =
+        IntStream.range(0, 300)
+            .mapToObj(place -> new Polls(gap, 10, 200, () -> 300, place))
+            .toList();
+    assertThat(all).allMatch(each -> each.take(0));
+    for (int turn = 1; turn < 700; turn++) {
+      long now = turn * gap.toNanos();
+      assertThat(all.stream().filter(each -> each.take(now)).count()).isOne();
+    }
+  }
+
+  @Test
+  void aTransferEarnsAReadAmongHundredsOfGateways() {
+    var polls = new Polls(Duration.ofMinutes(11), 10, 200, () -> 300, 0);
+    assertThat(polls.take(0)).isTrue();
+    polls.transferred();
+    assertThat(List.of(polls.take(1), polls.take(2))).containsExactly(true, false);
+  }
+
+  @Test
+  void aDeniedLookUpForAClawBackDelaysNoPayment() {
+    KeyedBank bank = start();
+    answer = new Word.LookUpDenied();
+    IntStream.range(0, 30)
+        .forEach(i -> assertThat(pay(bank, i)).containsExactly(BankAnswer.NOT_EXECUTED));
+    assertThat(bank.payerFaults()).anyMatch(fault -> fault.contains("look transfers up"));
+    answer = new Word.Executed();
+    assertThat(pay(bank, 30)).containsExactly(BankAnswer.EXECUTED);
+  }
+
+  @Test
+  void aLimitedLookUpForAClawBackPausesRequestsAndLeavesNoDoubt() {
+    KeyedBank bank = start();
+    answer = new Word.Limited(Duration.ofSeconds(5), true);
+    assertThat(pay(bank, 1)).containsExactly(BankAnswer.NOT_EXECUTED);
+    assertThat(bank.isBusy()).isTrue();
+  }
+
+  @Test
   void aLockDelaysNoOtherTransfer() {
     KeyedBank bank = start();
     answer = new Word.Locked();
@@ -172,7 +213,7 @@ class SparingReadsTest {
             "bank",
             new Ledger(),
             () -> perSecond,
-            StripeLimits.onReads(atOnce, () -> GATEWAYS),
+            StripeLimits.onReads(atOnce, () -> GATEWAYS, 0),
             () -> OptionalLong.of(loop.utcMillis() + elapsedBefore.toMillis()),
             loop.nanoTime());
     var bank = new KeyedBank(loop, new Stripe(), standing, atOnce);

@@ -1,7 +1,6 @@
 package org.tallyway.gateway.bank.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -241,15 +240,18 @@ class StripeProviderTest {
     assertThat(returns(early.next()).references()).containsExactly(ATTEMPT.reference());
   }
 
-  /** Expected to fail: no word says both "wait" and "no copy of the reversal has left". */
   @Test
   void aRateLimitOnAClawBacksLookUpAsksForAPause() {
     send();
     stripe.limited = true;
-    Word word = clawBack(0, 250);
+    assertThat(clawBack(0, 250)).isEqualTo(new Word.Limited(Duration.ofSeconds(1), true));
+  }
 
-    assertThatThrownBy(() -> assertThat(word).isInstanceOf(Word.Limited.class))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void aClawBackWhoseLookUpIsDeniedBlamesNoPayment() {
+    send();
+    stripe.forbidden = true;
+    assertThat(clawBack(0, 250)).isEqualTo(new Word.LookUpDenied());
   }
 
   @Test

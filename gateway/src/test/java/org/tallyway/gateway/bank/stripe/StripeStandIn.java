@@ -63,6 +63,7 @@ final class StripeStandIn implements AutoCloseable {
   volatile boolean funded = true;
   volatile boolean live = true;
   volatile boolean limited;
+  volatile boolean forbidden;
   volatile boolean dropsReplies;
 
   /** Answers each transfer with this, before its key is looked at. */
@@ -132,6 +133,9 @@ final class StripeStandIn implements AutoCloseable {
   }
 
   private Reply answer(HttpExchange call, String body) {
+    if (forbidden) {
+      return error(403, "invalid_request_error", "more_permissions_required");
+    }
     if (limited) {
       call.getResponseHeaders().set("Stripe-Should-Retry", "true");
       return error(429, "invalid_request_error", "rate_limit");

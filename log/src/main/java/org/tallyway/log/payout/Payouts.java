@@ -435,7 +435,7 @@ public final class Payouts {
     }
     return courier.isRefused()
         ? List.of(
-            "The gateways refuse the log's token, so payouts wait. Copy their newest token to keys/gateway.token on each log node.")
+            "The gateways refuse the log's token, so payouts wait. Copy their newest token to keys/gateway.token on each log node, and see that both run the same release.")
         : List.of();
   }
 

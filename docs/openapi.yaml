@@ -613,7 +613,7 @@ paths:
       operationId: postPaymentsBatch
       tags: [gateway]
       summary: Pay a batch that the log has just signed
-      description: The log makes this call by itself, and its formats may change with any release. A payment may be answered for before the ledger has recorded it.
+      description: The log makes this call by itself, and its formats may change with any release. It gives its token under the scheme `Tallyway-N`, where N is its `peer_version`, and any other is refused. A payment may be answered for before the ledger has recorded it.
       security: [gateway: []]
       requestBody:
         required: true
@@ -1722,6 +1722,7 @@ components:
       properties:
         ready: {type: boolean}
         leader: {type: boolean}
+        peer_version: {type: integer, description: "It must be the same on every log, ledger and gateway node."}
         detail: {type: string}
         concerns: {type: array, items: {type: string}, description: "What needs a person's attention, whether or not the node is ready."}
         voters: {type: array, items: {type: string}, description: "From a log or ledger replica that has a log: the voters of its group."}

@@ -11,9 +11,9 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Hidden decisions | Idle accounts, dropped searches, roots after a loss, and `slash` | [Designed, and the design was broken](pace-of-the-audit.md): starved watches. Receipts of an unknown lane or a retired key wait for the same new level of the board. |
 | `reconcile` | Bookings, accounts, gaps, `--record` and `--settle` | Three cases, in the README. |
 | Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows | Passbooks across payee banks. |
-| Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check` | A payee named like a duplicate. |
-| Stalls | See the entries on gateways, instant rejections and callbacks | Not reached: rows that wait hold up their bank's others, a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). |
-| Mixed releases | | Not reached: a new log beside older gateways. |
+| Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check`, payees' names | |
+| Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | Not reached: a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). |
+| Mixed releases | A new log beside older gateways | |
 
 ## What the fixes cost
 
@@ -42,7 +42,6 @@ Each was seen once or only read, and has no test.
 - `slash` compares a receipt with a void or another account's leaf only through a server, and one statement that does not verify keeps all other files from the board.
 - A missed demand for a future ordinal makes that entry free under every later bond. A free missed range is left out of an account's convictions. `watch clear` gives up windows in all lanes at once.
 - After all seven seats have moved, a new watch from the founding trust file mirrored nothing in 10 s, and `verify --report` names the founding parties.
-- The Java client retries a revoked token's `unknown`, and then fails the whole call with 401.
 - `--check` reads `125⁺`, `E125UR` and `125𝟏` as amounts.
 
 ## Promises that no record has checked

@@ -480,7 +480,7 @@ paths:
       operationId: getAuditEvents
       tags: [log]
       summary: What callers have ordered, from a cursor on
-      description: "Needs `read`. Each event also names what it acted on. `complete` is false if a lane or shard gave no answer, and its events then come in a later page."
+      description: "Needs `read`. Each event also names what it acted on. `complete` is false if a lane or shard gave no answer, and its events then come in a later page. It is also false if the page has a `resume_shard`, since that shard's last events before it may be lost."
       security: [log: []]
       parameters:
         - $ref: "#/components/parameters/Cursor"
@@ -1938,6 +1938,7 @@ components:
         leader: {type: string}
         paused: {type: boolean}
         sealed: {type: boolean}
+        copied: {type: boolean, description: "It is sealed, and a watch is known to have its whole journal."}
         obstacle: {type: string, description: "Why it issues nothing, or empty."}
         counts_from: {$ref: "#/components/schemas/Count", description: "No demand can name the seal of an earlier window."}
     Keys:
@@ -2444,6 +2445,7 @@ components:
         mirrored_windows: {$ref: "#/components/schemas/Count", description: "Copied, rebuilt and synced, whether or not they passed."}
         lacks_entries: {type: boolean, description: "It has gone past entries that nobody gave it, or cannot read old history from its own disk or stores."}
         counts_from: {$ref: "#/components/schemas/Count", description: "It cannot answer a demand that names the seal of an earlier window."}
+        hears_board: {type: boolean}
         audited_windows: {$ref: "#/components/schemas/Count", description: "Spanned by the vouch."}
         lag_ms: {$ref: "#/components/schemas/Count", description: "How long, in board time, the oldest sealed window has waited for a vouch."}
         stopped_at_window: {$ref: "#/components/schemas/Count", description: "Present while a wrong root stops the vouching."}

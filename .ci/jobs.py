@@ -194,7 +194,9 @@ def _junit(name: str, classes: list[TestClass], cores: int, timed: bool = False,
 def _old_release(commit: str) -> Job:
     home = f"e2e/target/release-{commit}"
     unpack = f"mkdir -p {home} && git archive {commit} | tar -xC {home}"
-    return Job(f"build.{commit}", f"[[ -e {home}/tallyway ]] || ({unpack}); {home}/tallyway --version", 0)
+    command = f"[[ -e {home}/tallyway ]] || ({unpack}); {home}/tallyway --version"
+    # A first start runs a cluster. These two releases pick its ports from one range, so they take turns.
+    return Job(f"build.{commit}", command, 0, ("build.7a7aeed",) if commit == "0b5e62a" else ())
 
 
 def _old_commits() -> list[str]:

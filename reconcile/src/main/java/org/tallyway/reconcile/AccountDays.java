@@ -58,7 +58,9 @@ final class AccountDays {
                 span ->
                     span.own().is(named)
                         || joinsOwn(span)
-                        || (isAlone && withPayments.contains(span.account())))
+                        || (isAlone
+                            && withPayments.contains(span.account())
+                            && !contradictsOwn(span)))
             .toList();
     var unbridged =
         new DayRuns(
@@ -129,12 +131,20 @@ final class AccountDays {
     Span span = own.get(place);
     Span before = span.opening().isEmpty() ? null : before(place).orElse(null);
     if (before != null && !opensWhereAnotherCloses(span, before.last())) {
+      if (areOfTwoAccounts(before, span)) {
+        return Optional.empty();
+      }
       return Optional.of(
           new Joint(
               before,
               span,
-              "%s does not open with the balance that %s closes with"
-                  .formatted(span.describe(), before.describe())));
+              "%s does not open with the balance that %s closes with%s"
+                  .formatted(
+                      span.describe(),
+                      before.describe(),
+                      span.own().name().isEmpty()
+                          ? ", unless they are of two accounts, which they do not name"
+                          : "")));
     }
     Optional<Joint> skipped = skippedNumber(span);
     if (before == null || skipped.isPresent()) {
@@ -145,6 +155,37 @@ final class AccountDays {
         (before.number() > 0 && span.number() > 0) || span.opening().orElseThrow().signum() != 0;
     return Optional.of(new Joint(before, span, ""))
         .filter(joint -> carriesOver && joint.hasDaysBetween());
+  }
+
+  /** Statements that name no account are of two if the balances of one run on past the other. */
+  private boolean areOfTwoAccounts(Span before, Span span) {
+    if (!span.own().name().isEmpty()) {
+      return false;
+    }
+    List<Span> looseEnds =
+        own.stream()
+            .filter(its -> !its.equals(span) && its.closing().isPresent())
+            .filter(its -> !its.last().isAfter(span.first()))
+            .filter(its -> own.stream().noneMatch(next -> !next.equals(span) && runsOn(its, next)))
+            .toList();
+    return looseEnds.isEmpty() || looseEnds.stream().anyMatch(its -> runsOn(its, span));
+  }
+
+  /** Any swept account has a balance of zero. */
+  private static boolean runsOn(Span span, Span next) {
+    return !span.equals(next) && span.leadsTo(next) && next.opening().orElseThrow().signum() != 0;
+  }
+
+  /** Whether its balances show that a statement which names no account is another's. */
+  private boolean contradictsOwn(Span span) {
+    return own.stream().anyMatch(its -> breaksOff(its, span) || breaksOff(span, its));
+  }
+
+  private static boolean breaksOff(Span span, Span next) {
+    return span.last().plusDays(1).equals(next.first())
+        && span.closing().isPresent()
+        && next.opening().isPresent()
+        && !next.opensWhereCloses(span);
   }
 
   /** Numbers may start again, and daily and weekly statements may each have their own. */

@@ -3,7 +3,6 @@ package org.tallyway.reconcile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.Writer;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.csv.Columns;
 import org.tallyway.csv.UnusableFileException;
@@ -25,9 +23,6 @@ import org.tallyway.runtime.text.Terminal;
 
 /** A bank's statement, as camt or as a table, with the way in which it is to be read. */
 public final class BankStatement implements AutoCloseable {
-  private static final int BYTES_TO_TELL_XML = 256;
-  private static final Pattern XML_START = Pattern.compile("\uFEFF?\\s*<");
-
   private final Path file;
   private final Profile profile;
   private final Answers answers;
@@ -51,7 +46,7 @@ public final class BankStatement implements AutoCloseable {
   public static BankStatement open(Path file, Profile profile, Answers answers) throws IOException {
     var statement = new BankStatement(file, profile, answers);
     try {
-      if (!isXml(file)) {
+      if (!XmlFile.isXml(file)) {
         statement.openTable();
       }
       return statement;
@@ -87,11 +82,18 @@ public final class BankStatement implements AutoCloseable {
    * @param otherBanks a table's rows that name one of these are passed over
    */
   public Coverage read(Set<String> otherBanks, Consumer<Booking> bookings) throws IOException {
+    return read(otherBanks, bookings, _ -> {});
+  }
+
+  /** The same, and shows what is passed over. */
+  public Coverage read(
+      Set<String> otherBanks, Consumer<Booking> bookings, Consumer<PassedRows.Row> passed)
+      throws IOException {
     if (table == null || layout == null) {
       return Camt.read(file, bookings);
     }
     return Coverage.ofTable(
-        StatementTable.read(table, layout, otherBanks, bookings), profile.zone());
+        StatementTable.read(table, layout, otherBanks, bookings, passed), profile.zone());
   }
 
   @Override
@@ -137,11 +139,5 @@ public final class BankStatement implements AutoCloseable {
       in.transferTo(out);
     }
     return recoded;
-  }
-
-  private static boolean isXml(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      return XML_START.matcher(new String(in.readNBytes(BYTES_TO_TELL_XML), UTF_8)).lookingAt();
-    }
   }
 }

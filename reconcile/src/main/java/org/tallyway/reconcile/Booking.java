@@ -82,7 +82,9 @@ public record Booking(
     UNDELIVERABLE,
     UNSURE,
     /** In, but as a reversal, for an unknown reason, or perhaps for another transfer. */
-    DOUBTED
+    DOUBTED,
+    /** Out, but to another account than that of the payment which it names. */
+    ELSEWHERE
   }
 
   /** Whether it moves this amount, with or without its fee. */
@@ -94,6 +96,10 @@ public record Booking(
     return movement.fits(decided.kind())
         && currency.equals(decided.currency())
         && isFor(decided.amountMinor());
+  }
+
+  boolean mayBeFeeFor(Decision decided) {
+    return (isClearDebit() || flow == Flow.ELSEWHERE) && amountMinor < decided.amountMinor() / 2;
   }
 
   boolean cameBack() {
@@ -183,6 +189,18 @@ public record Booking(
   String describe() {
     String amount = Money.words(amountMinor, currency);
     return account.isEmpty() ? amount : amount + ", account " + account;
+  }
+
+  /** Its direction and amount, which are the same on each statement that shows the booking. */
+  String money() {
+    return (cameBack() && flow != Flow.OUT ? "a credit of " : "a debit of ")
+        + Money.words(amountMinor, currency);
+  }
+
+  String facts() {
+    return money()
+        + day.map(" on %s"::formatted).orElse("")
+        + (flow == Flow.ELSEWHERE ? " to another account" : "");
   }
 
   /** How it was read, for a person to check. */

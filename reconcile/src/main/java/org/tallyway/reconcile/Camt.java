@@ -3,11 +3,8 @@ package org.tallyway.reconcile;
 import static java.util.Objects.requireNonNull;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -96,8 +93,8 @@ final class Camt {
   }
 
   private static Coverage walk(Path file, Camt statement) throws IOException {
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
-      XmlWalk.read(in, "", statement::take);
+    try {
+      XmlFile.read(file, statement::take);
       require(statement.hasStatement, "it is another kind of document");
     } catch (InvalidException unreadable) {
       throw new UnusableFileException(
@@ -304,9 +301,9 @@ final class Camt {
       Amount amount = facts.comparable();
       long fee = amount.equals(facts.booked) ? facts.feeWithin().longValue() : 0;
       String account = facts.otherAccount(ownAccount);
-      var origin = new Origin(inHand().map(Statement::id).orElse(0L), facts.name, facts.time);
+      var origin = new Origin(inHand().map(Statement::id).orElse(0L), facts.name, facts.time, 0);
       Optional<LocalDate> day = facts.day.or(() -> likelyDay(facts));
-      facts.day.ifPresent(its -> fingerprint.sample(its, text + " " + facts.file));
+      day.ifPresent(its -> fingerprint.sample(its, text + " " + facts.file));
       accept(
           new Booking(
               facts.line,

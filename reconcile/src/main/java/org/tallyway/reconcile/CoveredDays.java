@@ -64,6 +64,13 @@ final class CoveredDays {
     return gaps;
   }
 
+  /** The gaps that no current statement touches. */
+  Stream<AccountDays.Joint> earlierGaps() {
+    return accounts.stream()
+        .flatMap(account -> of(account).joints().stream())
+        .filter(joint -> !joint.gap().isEmpty() && !gaps.contains(joint.gap()));
+  }
+
   /** Whether any account is known to lack a statement of these days. */
   boolean haveGapWithin(LocalDate from, LocalDate to) {
     return accounts.stream().anyMatch(account -> of(account).firstGap(from, to).isPresent());

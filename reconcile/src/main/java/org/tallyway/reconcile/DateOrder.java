@@ -46,6 +46,7 @@ public enum DateOrder {
   private static final String PART = "(\\p{L}++|[0-9]{1,4}+)";
   private static final Pattern PARTS = Pattern.compile(String.join("[\\s./,-]*", PART, PART, PART));
   private static final Pattern DOTTED = Pattern.compile("[0-9]{1,2}\\. ?[0-9]{1,2}\\. ?[0-9]+");
+  private static final Pattern YEAR_LAST = Pattern.compile("[0-9]{1,2}[-/ ][0-9]{1,2}[-/ ][0-9]+");
   private static final Pattern PACKED = Pattern.compile("[0-9]{8}");
 
   /** The day that a cell names in this order. A time beside it is ignored. */
@@ -81,6 +82,11 @@ public enum DateOrder {
     return days.size() == 1 || date.chars().anyMatch(Character::isLetter)
         ? days.stream().findFirst()
         : Optional.empty();
+  }
+
+  /** Whether another date of the same form could have two readings. */
+  static boolean isNeededFor(String cell) {
+    return YEAR_LAST.matcher(withoutTime(cell)).matches();
   }
 
   static boolean isDate(String cell) {

@@ -22,6 +22,7 @@ final class FileSums {
   private final Opener opener;
   private final StatementMemory memory;
   private final Strays strays;
+  private final UnexplainedLines unexplained;
   private final Consumer<Finding> findings;
   private final Map<String, Long> lines = new HashMap<>();
 
@@ -32,11 +33,13 @@ final class FileSums {
       Opener opener,
       StatementMemory memory,
       Strays strays,
+      UnexplainedLines unexplained,
       Consumer<Finding> findings) {
     this.mentions = mentions;
     this.opener = opener;
     this.memory = memory;
     this.strays = strays;
+    this.unexplained = unexplained;
     this.findings = findings;
   }
 
@@ -50,7 +53,7 @@ final class FileSums {
     Booking stray = earlier == null ? sum : sum.as(sum.movement(), Booking.Flow.UNSURE);
     if (earlier != null && !file.isEmpty()) {
       strays.add(stray);
-      report(Finding.Type.REPEATED, sum, "as line " + earlier + " was already");
+      report(Finding.Type.REPEATED, stray, "as line " + earlier + " was already");
       return Map.of();
     }
     Map<SlotId, Booking> transfers = file.isEmpty() ? Map.of() : transfersIn(file, sum);
@@ -132,6 +135,9 @@ final class FileSums {
   private void report(Finding.Type type, Booking sum, String rest) {
     String detail =
         "%s was booked as one sum for the file %s, %s".formatted(sum.describe(), sum.file(), rest);
+    if (type.severity == Finding.Severity.MISMATCH) {
+      unexplained.add(sum);
+    }
     findings.accept(new Finding(type, null, sum.line(), null, detail));
   }
 }

@@ -3,20 +3,15 @@ package org.tallyway.reconcile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.LocalDate;
-import java.util.HashMap;
-import java.util.IntSummaryStatistics;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Matcher;
-import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.Sha256;
 
 /** Gathers a {@link Statement}'s id and samples while it is read. */
 final class Fingerprint {
   private Hash content = Hash.ZERO;
-  private final Map<LocalDate, IntSummaryStatistics> references = new HashMap<>();
+  private final Samples samples = Samples.none();
 
   void add(String text) {
     content = Sha256.of(content.raw(), text.getBytes(UTF_8));
@@ -27,9 +22,7 @@ final class Fingerprint {
     String named =
         reference.find() ? reference.group().toUpperCase(Locale.ROOT) : Mentions.fileIn(text);
     if (!named.isEmpty()) {
-      references
-          .computeIfAbsent(day, _ -> new IntSummaryStatistics())
-          .accept((int) Sha256.of((day + named).getBytes(UTF_8)).w0());
+      samples.add(day, (int) Sha256.of((day + named).getBytes(UTF_8)).w0());
     }
   }
 
@@ -37,14 +30,7 @@ final class Fingerprint {
     return content.w0();
   }
 
-  /**
-   * Each day's least and greatest hash, which two listings of that day are all but sure to share.
-   */
-  List<Integer> samples() {
-    return references.values().stream()
-        .flatMap(day -> Stream.of(day.getMin(), day.getMax()))
-        .distinct()
-        .sorted()
-        .toList();
+  Samples samples() {
+    return samples;
   }
 }

@@ -23,6 +23,8 @@ record History(
     CoveredDays days,
     CoveredDays daysBefore,
     Strays strays,
+    UnexplainedLines unexplained,
+    StandingFindings standing,
     Period period,
     Optional<Period> listed,
     boolean isKept) {

@@ -90,6 +90,9 @@ enum Likeness {
     if (one.isTimedOtherwiseThan(other)) {
       return tables ? UNSURE : DIFFERENT; // Two exports may be in different time zones.
     }
+    if (mayBeOfOtherHours(one, other)) {
+      return UNSURE;
+    }
     if (one.statement.relists(other.statement, one.day)
         || other.statement.relists(one.statement, one.day)) {
       return SAME_DAY;
@@ -104,6 +107,20 @@ enum Likeness {
             && (its.opensOtherwiseThan(others) || its.isNumberedOtherwiseThan(others))
         ? UNSURE
         : SAME_DAY;
+  }
+
+  /** A table may begin or end within a day. Then only its rows tell it from that day's rest. */
+  private static boolean mayBeOfOtherHours(Line one, Line other) {
+    Span its = one.statement.span();
+    Span others = other.statement.span();
+    boolean meetOnThatDay =
+        (its.last().equals(one.day) && others.first().equals(one.day))
+            || (others.last().equals(one.day) && its.first().equals(one.day));
+    return meetOnThatDay
+        && (one.statement.form() == Statement.Form.TABLE
+            || other.statement.form() == Statement.Form.TABLE)
+        && (one.origin.isWordedOtherwiseThan(other.origin)
+            || one.statement.samples().areOfOtherHours(other.statement.samples(), one.day));
   }
 
   private static Likeness ofAdvices(Line one, Line other) {

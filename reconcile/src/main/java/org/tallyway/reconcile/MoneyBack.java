@@ -47,7 +47,7 @@ final class MoneyBack {
     switch (line.flow()) {
       case IN, DOUBTED, RETURNED, UNDELIVERABLE -> {}
       case NO_MINUS -> onlyBySign |= line.movement() != Booking.Movement.RETURN;
-      case OUT, UNSURE -> unsure = true;
+      case OUT, UNSURE, ELSEWHERE -> unsure = true;
     }
     credits.add(line.flow());
     credited = credited.add(BigInteger.valueOf(line.amountMinor()));

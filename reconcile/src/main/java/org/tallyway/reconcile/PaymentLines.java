@@ -2,11 +2,13 @@ package org.tallyway.reconcile;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.HandOvers;
@@ -55,9 +57,12 @@ final class PaymentLines {
   /** For each statement in hand, its first line that debits the payment. */
   private final Map<Long, Long> firstTransferLines = new HashMap<>();
 
+  private final Set<Finding.Type> reported = EnumSet.noneOf(Finding.Type.class);
   private long matched;
   private long lineCount;
   private long fees;
+  private int bookingCount;
+  private boolean wentElsewhere;
   private boolean withdrawn;
 
   /** Whether some line could not be weighed, and so may contradict the others. */
@@ -70,7 +75,7 @@ final class PaymentLines {
     books = opener.books();
     this.opener = opener;
     this.history = history;
-    this.findings = findings;
+    this.findings = findings.andThen(finding -> reported.add(finding.finding()));
   }
 
   SlotId slot() {
@@ -83,6 +88,29 @@ final class PaymentLines {
 
   Optional<Instant> sealedAt() {
     return Optional.ofNullable(sealedAt);
+  }
+
+  Optional<Decision> decision() {
+    return Optional.ofNullable(decision);
+  }
+
+  Tally tally() {
+    return history.tally(lines, slot);
+  }
+
+  /** Whether no statement shows more of it than its one transfer. */
+  boolean isPlain() {
+    return lines.isEmpty()
+        || (bookingCount <= 1
+            && debits.size() + unopened.size() + fees == lines.size()
+            && !wentElsewhere);
+  }
+
+  /** A repeat is named beside whatever else is wrong. */
+  boolean hasReportedAsMuchAs(Finding.Type type) {
+    return type == Finding.Type.REPEATED || type == Finding.Type.POSSIBLE_REPEAT
+        ? reported.contains(type) || reported.contains(Finding.Type.REPEATED)
+        : reported.stream().anyMatch(its -> its.severity.compareTo(type.severity) >= 0);
   }
 
   /** The tags of the account that it paid, in each spelling. */
@@ -135,10 +163,14 @@ final class PaymentLines {
     if (claim != null && line.fault().isEmpty()) {
       boolean unweighed =
           line.cameBack() ? opened == null && line.flow() != Booking.Flow.OUT : isAnothers;
-      lines.add(unweighed ? line.as(line.movement(), Booking.Flow.UNSURE) : line);
+      Booking.Flow doubt = line.cameBack() ? Booking.Flow.UNSURE : Booking.Flow.ELSEWHERE;
+      lines.add(unweighed ? line.as(line.movement(), doubt) : line);
     }
     if (claim == null || isAnothers || !line.fault().isEmpty()) {
       history.strays().add(line); // Its reference may be another payment's, mangled.
+    }
+    if (claim == null && line.fault().isEmpty()) {
+      history.unexplained().add(line);
     }
     if (opened == null) {
       incomplete = true;
@@ -172,6 +204,8 @@ final class PaymentLines {
     if (decision != null && sealedAt != null) {
       verdict = new Verdict(reference, decision, sealedAt, tally, history);
     }
+    bookingCount = tally.all().size();
+    wentElsewhere = all.stream().anyMatch(line -> line.flow() == Booking.Flow.ELSEWHERE);
     withdrawn = !tally.all().isEmpty() && tally.all().stream().allMatch(Tally.Booked::isWithdrawn);
     for (Map.Entry<Booking, String> line : unopened) {
       // A repeat shows without the decision.
@@ -189,6 +223,7 @@ final class PaymentLines {
       otherDebits.forEach(
           line -> reportOddDebit(line, "but the decision is for " + amountOf(decided)));
     }
+    history.standing().add(this);
     if (history.isKept() && !lines.isEmpty()) {
       history.memory().keep(slot, all);
     }
@@ -213,7 +248,8 @@ final class PaymentLines {
     }
     long paid = payment.amountMinor();
     long recorded = claim().map(item -> item.returned() ? paid : item.returnedMinor()).orElse(0L);
-    boolean debitedElsewhere = !debits.isEmpty() && mayRepeatAnUnseenDebit(debits.getFirst());
+    boolean debitedElsewhere =
+        !debits.isEmpty() && mayRepeatAnUnseenDebit(debits.getFirst()) && !shown.provesReturn();
     OptionalLong sure = incomplete ? OptionalLong.empty() : shown.returnedMinor(debitedElsewhere);
     if (credits.isEmpty()) {
       if (recorded > sure.orElse(0) && !debits.isEmpty()) {
@@ -253,11 +289,7 @@ final class PaymentLines {
       reportCredits(
           Finding.Type.ALTERED, "as a credit that may only undo a repeat, so nothing is recorded");
     } else if (shown > recorded) {
-      // One running total under one id, so that the ledger counts nothing twice.
-      Return.Extent extent =
-          shown == paid
-              ? Return.WHOLE
-              : new Return.Part(Return.Source.STATEMENT, "total", shown, paid);
+      Return.Extent extent = proof.extentOf(shown);
       if (proof.provesReturn()) {
         reportCredits(Finding.Type.ALTERED, shown == paid ? "so the payment came back" : part);
         return Optional.of(extent);
@@ -355,13 +387,8 @@ final class PaymentLines {
     return opened;
   }
 
-  /** It must be less than the payment, and a fee by the bank's own mark or by its profile. */
   private boolean passesAsFee(Booking line, Decision decided) {
-    boolean fee =
-        line.isClearDebit()
-            && line.currency().equals(decided.currency())
-            && line.amountMinor() < decided.amountMinor()
-            && (line.feeMinor() == line.amountMinor() || history.profile().passesAsFee(line));
+    boolean fee = history.profile().isFeeFor(decided, line);
     if (fee) {
       fees++;
       lines.replaceAll(its -> its.equals(line) ? its.as(Booking.Movement.FEE, its.flow()) : its);
@@ -375,8 +402,7 @@ final class PaymentLines {
     Decision decided = decision;
     boolean beside =
         decided != null
-            && line.isClearDebit()
-            && line.amountMinor() < decided.amountMinor() / 2
+            && line.mayBeFeeFor(decided)
             && verdict != null
             && !verdict.transfers().isEmpty();
     if (beside) {

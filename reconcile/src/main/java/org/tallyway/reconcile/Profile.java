@@ -13,6 +13,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.Stream;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.InvalidException;
 
 /**
@@ -70,6 +71,14 @@ public record Profile(
       left -= day.getDayOfWeek().compareTo(DayOfWeek.FRIDAY) <= 0 ? 1 : 0;
     }
     return day;
+  }
+
+  /** It must be less than the payment, and a fee by the bank's own mark or by its size. */
+  boolean isFeeFor(Decision payment, Booking line) {
+    return line.isClearDebit()
+        && line.currency().equals(payment.currency())
+        && line.amountMinor() < payment.amountMinor()
+        && (line.feeMinor() == line.amountMinor() || passesAsFee(line));
   }
 
   boolean passesAsFee(Booking debit) {

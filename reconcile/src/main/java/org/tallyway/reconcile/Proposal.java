@@ -47,6 +47,7 @@ public final class Proposal {
   private boolean someDebitHasMinus;
   private boolean firstStatedDebitIsPlain;
   private boolean hasTransfers;
+  private boolean datesNeedOrder;
 
   /** The first date that names its day only by the order of the others; empty if none does. */
   private String unclearDate = "";
@@ -89,7 +90,10 @@ public final class Proposal {
   }
 
   private TableLayout layout(@Nullable DecimalMark shown) {
-    DateOrder order = unclearDate.isEmpty() || orders.size() != 1 ? null : orders.iterator().next();
+    DateOrder order =
+        (unclearDate.isEmpty() && !datesNeedOrder) || orders.size() != 1
+            ? null
+            : orders.iterator().next();
     Debits debits = someDebitHasMinus && !firstStatedDebitIsPlain ? Debits.MINUS : Debits.PLAIN;
     return new TableLayout(
         columns.all(),
@@ -162,6 +166,7 @@ public final class Proposal {
     if (cell.isEmpty() || answers.dateOrder() != null) {
       return;
     }
+    datesNeedOrder |= DateOrder.isNeededFor(cell);
     orders.removeIf(order -> order.read(cell).isEmpty());
     if (unclearDate.isEmpty() && DateOrder.plainDay(cell).isEmpty()) {
       unclearDate = cell;

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.Return;
@@ -42,6 +43,10 @@ public final class Reconciliation {
   private final Consumer<Finding> findings;
   private final FileSums sums;
   private final Strays strays;
+  private final UnexplainedLines unexplained;
+  private final StandingFindings standing;
+  private final Charges charges;
+  private final PassedRows passed;
   private final List<Return> returns = new ArrayList<>();
   private final NavigableMap<SlotId, Strays.Payment> unsettled = new TreeMap<>();
   private final List<PaymentLines> withCredits = new ArrayList<>();
@@ -87,19 +92,35 @@ public final class Reconciliation {
     bookings = new SortedBookings(scratch, 0);
     perhapsCut = new SortedBookings(scratch, 1);
     strays = new Strays(books);
-    sums = new FileSums(mentions, opener, memory, strays, findings);
+    unexplained = new UnexplainedLines(opener, memory);
+    standing = new StandingFindings(genesis, opener, memory, findings);
+    sums = new FileSums(mentions, opener, memory, strays, unexplained, findings);
+    charges = new Charges(genesis, opener, profile, strays, findings);
+    passed = new PassedRows(genesis, books, this::slotsIn, strays, findings);
+  }
+
+  /** Takes a person's word that what stands under this reference or day is dealt with. */
+  public void close(String name) {
+    standing.close(name);
+  }
+
+  /** Those of these names under which nothing stood. */
+  public List<String> notClosed() {
+    return standing.notClosed();
+  }
+
+  public void passOver(PassedRows.Row row) {
+    passed.add(row);
   }
 
   public void add(Booking booking) {
-    List<SlotId> slots = mentions.in(booking.text()).stream().filter(this::isInALane).toList();
+    List<SlotId> slots = slotsIn(booking);
     someLineIsUnreadable |= !booking.fault().isEmpty();
     if (booking.isClearDebit() && booking.namesFile()) {
       debitedFiles.add(booking.file());
     }
     if (booking.movement() == Booking.Movement.FEE) {
-      String reference = slots.isEmpty() ? null : slots.getFirst().reference(genesis);
-      String detail = booking.describe() + " is the bank's fee";
-      findings.accept(new Finding(Finding.Type.FEE, reference, booking.line(), null, detail));
+      charges.add(booking, slots.stream().findFirst());
     } else if (!slots.isEmpty()) {
       boolean runsOn =
           slots.size() > 1
@@ -121,6 +142,7 @@ public final class Reconciliation {
    * @return the time whose payments were expected
    */
   public Period finish(Coverage coverage, Optional<Instant> from, Optional<Instant> to) {
+    charges.finish();
     boolean listsAll = !someLineIsUnreadable && sums.areAllExplained();
     List<Span> spans =
         (from.isPresent() && to.isPresent()
@@ -138,11 +160,16 @@ public final class Reconciliation {
             covered,
             new CoveredDays(earlier, List.of(), statements),
             strays,
+            unexplained,
+            standing,
             coverage.stated().orElse(Period.ALWAYS).between(from, to),
             coverage.listed(),
             !someLineIsUndated);
-    keepStatements(statements, false);
+    keepStatements(statements, its -> !memory.has(its), false);
+    passed.check(history, slot -> bookings.has(slot) || perhapsCut.has(slot));
     checkBookings(history);
+    memory.write();
+    returns.addAll(standing.check(history));
     covered
         .gaps()
         .forEach(gap -> findings.accept(new Finding(Finding.Type.GAP, null, null, null, gap)));
@@ -160,7 +187,7 @@ public final class Reconciliation {
             slot -> bookings.has(slot) && !namedAndNotShown.contains(slot),
             findings)
         .check(period);
-    keepStatements(statements, namesPayments == namesThisBanksPayments);
+    keepStatements(statements, _ -> true, namesPayments == namesThisBanksPayments);
     memory.commit(spans.stream().filter(span -> isWorthKeeping(span, coverage)).toList());
     return period;
   }
@@ -184,12 +211,18 @@ public final class Reconciliation {
   }
 
   /** A statement is noted before its lines, and counts as listing its days only after them. */
-  private void keepStatements(Statements statements, boolean withAllLines) {
+  private void keepStatements(
+      Statements statements, Predicate<Statement> wanted, boolean withAllLines) {
     statements
         .all()
         .filter(its -> statements.isInHand(its) && !someLineIsUndated)
+        .filter(wanted)
         .forEach(
-            its -> memory.keepStatement(its.found(withAllLines, its.reading()), strays.of(its)));
+            its ->
+                memory.keepStatement(
+                    its.found(withAllLines, its.reading()),
+                    strays.of(its),
+                    withAllLines ? unexplained.of(its) : List.of()));
   }
 
   public long matched() {
@@ -209,6 +242,9 @@ public final class Reconciliation {
   private void addTo(SortedBookings sorted, SlotId slot, Booking booking) {
     someLineIsUndated |= booking.fault().isEmpty() && booking.day().isEmpty();
     sorted.add(slot, booking);
+    if (booking.isClearDebit()) {
+      charges.addPayment(booking);
+    }
   }
 
   private void addUnreferenced(Booking booking) {
@@ -264,6 +300,9 @@ public final class Reconciliation {
   private void judgeCredit(Booking credit, boolean isFromPayee) {
     if (isFromPayee) {
       unreferenced(Finding.Type.RETURNED, credit, "came from an account that was paid, with");
+    } else if (BankWords.tellOfReturn(credit.text())
+        && memory.wasPaid(credit.amountMinor(), credit.currency())) {
+      unreferenced(Finding.Type.UNCHECKED, credit, "may be a return, with a payment's amount and");
     } else {
       unreferenced(Finding.Type.CREDIT, credit, "has");
     }
@@ -274,6 +313,11 @@ public final class Reconciliation {
         "%s %s no reference of this deployment: \"%s\""
             .formatted(booking.describe(), verb, Booking.shortened(booking.text()));
     findings.accept(new Finding(type, null, booking.line(), null, detail));
+    if (type.severity == Finding.Severity.MISMATCH) {
+      unexplained.add(booking);
+    } else {
+      unexplained.addFunding(booking);
+    }
   }
 
   private void checkBookings(History history) {
@@ -320,6 +364,7 @@ public final class Reconciliation {
     if (payment.showsNothing()) {
       namedAndNotShown.add(payment.slot());
     }
+    payment.decision().ifPresent(its -> memory.keepAmount(its.amountMinor(), its.currency()));
     payment.payee().forEach(this::notePayee);
     Optional<Period> day = payment.sealedAt().map(Period::dayOf);
     if (payment.hasTransfer()) {
@@ -333,6 +378,10 @@ public final class Reconciliation {
     memory.keepPayee(tag);
     requireNonNullElse(credits.remove(tag), List.<Booking>of())
         .forEach(credit -> judgeCredit(credit, true));
+  }
+
+  private List<SlotId> slotsIn(Booking booking) {
+    return mentions.in(booking.text()).stream().filter(this::isInALane).toList();
   }
 
   private boolean isInALane(SlotId slot) {

@@ -2,8 +2,6 @@ package org.tallyway.reconcile;
 
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -23,13 +21,13 @@ public record Statement(
     Form form,
     Span span,
     Optional<Period> hours,
-    List<Integer> samples,
+    Samples samples,
     boolean lastDayIsEven,
     long reading)
     implements Wire {
   /** Stands for the statements of lines that release 0.3.0 remembered. */
   static final Statement UNKNOWN =
-      new Statement(0, Form.UNKNOWN, Span.NO_DAYS, Optional.empty(), List.of(), false, 0);
+      new Statement(0, Form.UNKNOWN, Span.NO_DAYS, Optional.empty(), Samples.none(), false, 0);
 
   /** The weightiest comes first. The order is part of the stored format. */
   enum Form {
@@ -90,6 +88,11 @@ public record Statement(
                 && !span.hasBalancesOf(next.span));
   }
 
+  /** A camt that names no period may be one of several of its day. */
+  boolean mayBePartOf(Statement table) {
+    return form != Form.TABLE && hours.isEmpty() && !span.hasBalancesOf(table.span);
+  }
+
   /** Whether it is shown to list again what another statement has on a day. */
   boolean relists(Statement other, LocalDate day) {
     if (!span.whole() || !span.contains(day) || isApartFrom(other)) {
@@ -99,7 +102,8 @@ public record Statement(
       // A table may begin within a day, or reach back to one by a single row.
       return (span.first().isBefore(day) || !span.first().isAfter(other.span.first()))
           && !(span.first().equals(other.span.first()) && span.opensOtherwiseThan(other.span))
-          && !Collections.disjoint(samples, other.samples);
+          && samples.overlap(other.samples)
+          && !samples.areOfOtherHours(other.samples, day);
     }
     if (!span.own().is(other.span.own())) {
       return false;
@@ -125,7 +129,7 @@ public record Statement(
         .optional(
             hours.<Wire>map(
                 its -> to -> to.i64(its.from().toEpochMilli()).i64(its.to().toEpochMilli())))
-        .list(samples, Encoder::i32)
+        .put(samples)
         .bool(lastDayIsEven)
         .number(reading);
   }
@@ -137,7 +141,7 @@ public record Statement(
         Span.decode(in),
         in.optional(
             its -> new Period(Instant.ofEpochMilli(its.i64()), Instant.ofEpochMilli(its.i64()))),
-        in.list(in.remaining(), Decoder::i32),
+        Samples.decode(in),
         in.bool(),
         in.number());
   }

@@ -7,9 +7,11 @@ import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -38,13 +40,18 @@ public final class StatementMemory {
   private static final byte FILES = 'f';
   private static final byte OPEN = 'o';
   private static final byte PAYEES = 'p';
+  private static final byte AMOUNTS = 'a';
   private static final byte SPANS = 's';
   private static final byte STATEMENTS = 't';
   private static final byte STRAYS = 'u';
+  private static final byte WATCHED = 'w';
+  private static final byte UNEXPLAINED = 'x';
+  private static final byte CLOSED = 'c';
   private static final int CHANGES_IN_WRITE = 4096;
 
   private final KeyValue store;
   private final boolean learns;
+  private final Set<String> amountsInHand = new HashSet<>();
   private Batch unwritten = new Batch();
 
   /**
@@ -79,7 +86,39 @@ public final class StatementMemory {
     return statements;
   }
 
-  void keepStatement(Statement statement, List<Booking> strays) {
+  /** The lines that moved money which no payment accounts for. */
+  List<Booking> unexplainedOn(Statement statement) {
+    return lines(key(UNEXPLAINED, statement), Booking::decode).orElse(List.of());
+  }
+
+  /** Has later runs judge a payment, whether or not their statements name it. */
+  void watch(SlotId slot) {
+    put(key(WATCHED, SortedBookings.key(slot)), new byte[0]);
+  }
+
+  void unwatch(SlotId slot) {
+    delete(WATCHED, slot);
+  }
+
+  void forEachWatched(Consumer<SlotId> visitor) {
+    forEachSlot(WATCHED, visitor);
+  }
+
+  /** Notes a person's word that these facts are dealt with. */
+  void keepClosed(Hash facts) {
+    put(key(CLOSED, facts.raw()), new byte[0]);
+  }
+
+  boolean isClosed(Hash facts) {
+    return store.get(key(CLOSED, facts.raw())) != null;
+  }
+
+  boolean has(Statement statement) {
+    return store.get(key(STATEMENTS, statement)) != null;
+  }
+
+  void keepStatement(Statement statement, List<Booking> strays, List<Booking> unexplained) {
+    put(key(UNEXPLAINED, statement), bytes(out -> out.list(unexplained)));
     put(key(STRAYS, statement), bytes(out -> out.list(strays)));
     put(key(STATEMENTS, statement), statement.toBytes());
   }
@@ -127,6 +166,18 @@ public final class StatementMemory {
     put(key(PAYEES, tag.raw()), new byte[0]);
   }
 
+  /** Notes an amount that was paid. */
+  void keepAmount(long minor, String currency) {
+    if (amountsInHand.add(currency + minor)) {
+      put(key(AMOUNTS, (currency + minor).getBytes(UTF_8)), new byte[0]);
+    }
+  }
+
+  boolean wasPaid(long minor, String currency) {
+    return amountsInHand.contains(currency + minor)
+        || store.get(key(AMOUNTS, (currency + minor).getBytes(UTF_8))) != null;
+  }
+
   boolean isPayee(Hash tag) {
     return store.get(key(PAYEES, tag.raw())) != null;
   }
@@ -142,14 +193,22 @@ public final class StatementMemory {
   }
 
   void close(SlotId slot) {
-    if (learns) {
-      unwritten.delete(key(OPEN, SortedBookings.key(slot)));
-    }
+    delete(OPEN, slot);
   }
 
   void forEachOpen(Consumer<SlotId> visitor) {
+    forEachSlot(OPEN, visitor);
+  }
+
+  private void delete(byte kind, SlotId slot) {
+    if (learns) {
+      unwritten.delete(key(kind, SortedBookings.key(slot)));
+    }
+  }
+
+  private void forEachSlot(byte kind, Consumer<SlotId> visitor) {
     scan(
-        new byte[] {OPEN},
+        new byte[] {kind},
         (key, _) -> visitor.accept(SortedBookings.slot(Arrays.copyOfRange(key, 1, key.length))));
   }
 
@@ -175,8 +234,11 @@ public final class StatementMemory {
     }
   }
 
-  private void write() {
-    store.write(unwritten);
+  /** What is kept can be read only after this. */
+  void write() {
+    if (learns) {
+      store.write(unwritten);
+    }
     unwritten = new Batch();
   }
 

@@ -35,6 +35,7 @@ final class StatementTable {
 
   private final TableLayout layout;
   private final Set<String> otherBanks;
+  private final Consumer<PassedRows.Row> passed;
   private final BalanceRows balances;
   private final long fileId;
   private final Map<String, Fingerprint> byAccount = new HashMap<>();
@@ -43,7 +44,9 @@ final class StatementTable {
   /** That of a payment's row. Another row with more cells has had them slip. */
   private final int width;
 
-  private StatementTable(TableLayout layout, Set<String> otherBanks, TableFile file) {
+  private StatementTable(
+      TableLayout layout, Set<String> otherBanks, Consumer<PassedRows.Row> passed, TableFile file) {
+    this.passed = passed;
     List<String> firstPayment = file.firstPayment();
     fileId = file.id();
     this.layout = layout;
@@ -59,9 +62,13 @@ final class StatementTable {
    * @return one for each of its own accounts
    */
   static List<Statement> read(
-      TableFile file, TableLayout layout, Set<String> otherBanks, Consumer<Booking> bookings)
+      TableFile file,
+      TableLayout layout,
+      Set<String> otherBanks,
+      Consumer<Booking> bookings,
+      Consumer<PassedRows.Row> passed)
       throws IOException {
-    var table = new StatementTable(layout, otherBanks, file);
+    var table = new StatementTable(layout, otherBanks, passed, file);
     file.forEach(
         cells -> {
           table.read(cells).ifPresent(bookings);
@@ -113,9 +120,14 @@ final class StatementTable {
       Fingerprint statement = fingerprintOf(balances.accountOf(row));
       // A row that has failed shows too which bookings the table is about.
       row.dayIn(row.first(Role.DATE)).ifPresent(day -> statement.sample(day, row.text()));
-      boolean isOtherBanks = otherBanks.contains(TableLayout.valueKey(row.first(Role.BANK)));
+      String bank = TableLayout.valueKey(row.first(Role.BANK));
+      boolean isOtherBanks = otherBanks.contains(bank);
       if (isOtherBanks || isNotBooked(row)) {
-        balances.passOver(row, !isOtherBanks && row.meanings().contains(Meaning.FAILED));
+        boolean failed = !isOtherBanks && row.meanings().contains(Meaning.FAILED);
+        balances.passOver(row, failed);
+        if (isOtherBanks || (failed && row.first(Role.DATE).isEmpty())) {
+          passOver(row, statement.id(), isOtherBanks ? bank : "");
+        }
         return Optional.empty();
       }
       Booking booking = booking(row, statement.id());
@@ -131,6 +143,19 @@ final class StatementTable {
       balances.giveUp();
       return Optional.of(Booking.unreadable(row.line(), row.text(), fault));
     }
+  }
+
+  private void passOver(TableRow row, long statement, String bank) {
+    Booking line;
+    try {
+      if (!bank.isEmpty() && isNotBooked(row)) {
+        return;
+      }
+      line = booking(row, statement);
+    } catch (InvalidException fault) {
+      line = Booking.unreadable(row.line(), row.text(), fault);
+    }
+    passed.accept(new PassedRows.Row(line, bank));
   }
 
   private static boolean isNotBooked(TableRow row) {
@@ -180,7 +205,7 @@ final class StatementTable {
         row.day(),
         Mentions.fileIn(text),
         "",
-        new Origin(statement, "", row.time()));
+        new Origin(statement, "", row.time(), row.wording()));
   }
 
   private static Flow flow(TableRow row, String amount) {

@@ -38,6 +38,19 @@ final class Statements {
     return byId.values().stream();
   }
 
+  /** Whether a statement lists a line's day again, and has the later word on it. */
+  boolean supersedes(Statement later, Booking line) {
+    Statement own = of(line);
+    int order = later.span().last().compareTo(own.span().last());
+    return (order > 0 || (order == 0 && later.reading() > own.reading()))
+        && relists(later, line)
+        && !(own.form() == Statement.Form.TABLE && later.mayBePartOf(own));
+  }
+
+  boolean relists(Statement other, Booking line) {
+    return line.day().filter(day -> other.relists(of(line), day)).isPresent();
+  }
+
   /** Those that list a day's bookings one by one. */
   List<Statement> covering(LocalDate day) {
     return wholeByDay.computeIfAbsent(

@@ -20,7 +20,7 @@ import org.tallyway.protocol.wire.InvalidException;
  * the same whether it is written whole, bare, padded or masked.
  */
 final class Strays {
-  private static final int MAX_IN_STATEMENT = 10_000;
+  static final int MAX_IN_STATEMENT = 10_000;
   private static final int END_CHARS = 4;
   private static final Booking ANY_LINE =
       Booking.unreadable(0, "", new InvalidException("unreadable"));
@@ -54,6 +54,9 @@ final class Strays {
         || line.namesFile()
         || line.flow() == Booking.Flow.DOUBTED) {
       keep(line);
+    }
+    if (plainCredit && !line.account().isEmpty() && BankWords.tellOfReturn(line.text())) {
+      keep(line.doubted().withAccount("")); // The account may be the bank's own.
     }
   }
 

@@ -32,6 +32,7 @@ record TableRow(TableLayout layout, long line, List<String> cells) {
   private static final Pattern NO_LETTERS = Pattern.compile("\\P{L}+");
   private static final Pattern WITH_SIDE = Pattern.compile("(?i)([^-(]*[0-9]) ?([CD])R?");
   private static final Pattern DECIMALS = Pattern.compile("[.,][0-9]{1,2}(?![0-9])");
+  private static final Pattern ROW_NUMBER = Pattern.compile("[0-9]{1,9}");
 
   private static final Pattern TIME = Pattern.compile("[T\\s]([01]?[0-9]|2[0-3]):([0-5][0-9])");
 
@@ -58,6 +59,18 @@ record TableRow(TableLayout layout, long line, List<String> cells) {
 
   String text() {
     return Cells.word(String.join(Booking.NEXT_FIELD, cells));
+  }
+
+  /** See {@link Origin#wording}. A row's number and an export's date say nothing of a booking. */
+  long wording() {
+    List<String> words =
+        filled(Role.TEXT)
+            .filter(cell -> !DateOrder.isDate(cell))
+            .map(Columns::key)
+            .filter(cell -> !ROW_NUMBER.matcher(cell).matches() || Long.parseLong(cell) > line)
+            .toList();
+    return ((long) layout.header().hashCode() << Integer.SIZE)
+        | Integer.toUnsignedLong(words.hashCode());
   }
 
   boolean hasReference() {

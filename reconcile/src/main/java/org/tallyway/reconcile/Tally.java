@@ -1,5 +1,6 @@
 package org.tallyway.reconcile;
 
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ final class Tally {
    */
   private static final List<Booking.Flow> BY_WEIGHT =
       List.of(
+          Booking.Flow.ELSEWHERE,
           Booking.Flow.UNSURE,
           Booking.Flow.OUT,
           Booking.Flow.DOUBTED,
@@ -84,7 +86,9 @@ final class Tally {
                 statements::of, () -> new TreeMap<>(weightiestFirst), Collectors.toList()))
         .values()
         .forEach(this::addStatement);
+    joinThoseWithACommonLine();
     for (Booked booked : all) {
+      booked.lines.removeAll(booked.lines.stream().filter(its -> isMended(its, booked)).toList());
       booked.withdrawn = isLeftOut(booked.lines);
       booked.onlyInTables =
           booked.lines.stream().allMatch(its -> statements.of(its).form() == Statement.Form.TABLE);
@@ -97,7 +101,7 @@ final class Tally {
               .anyMatch(
                   earlier ->
                       !earlier.isReplaced()
-                          && likeness(booked.lines.getFirst(), earlier) == Likeness.UNSURE
+                          && likeness(booked.lines.getFirst(), earlier) != Likeness.DIFFERENT
                           && booked.lines.stream()
                               .noneMatch(line -> earlier.isOn(line.origin().statement())));
     }
@@ -119,7 +123,7 @@ final class Tally {
           line ->
               all.stream()
                   .filter(booked -> likeness(line, booked) == wanted)
-                  .findFirst()
+                  .min(Comparator.comparingLong(booked -> distance(line, booked)))
                   .map(booked -> booked.lines.add(line))
                   .isPresent());
     }
@@ -128,6 +132,16 @@ final class Tally {
       booked.lines.add(line);
       all.add(booked);
     }
+  }
+
+  /** Of two bookings that are as many days from an advice, the later is nearer. */
+  private static long distance(Booking line, Booked booked) {
+    long days =
+        line.day()
+            .flatMap(
+                day -> booked.lines.getFirst().day().map(its -> ChronoUnit.DAYS.between(day, its)))
+            .orElse(0L);
+    return days < 0 ? 1 - 2 * days : 2 * days;
   }
 
   private Likeness likeness(Booking line, Booked booked) {
@@ -140,7 +154,7 @@ final class Tally {
     Booking first = lines.getFirst();
     return first.day().stream()
         .flatMap(day -> statements.covering(day).stream())
-        .filter(later -> lines.stream().allMatch(line -> supersedes(later, line)))
+        .filter(later -> lines.stream().allMatch(line -> statements.supersedes(later, line)))
         .anyMatch(later -> !mayShow(later, first));
   }
 
@@ -155,10 +169,46 @@ final class Tally {
                     && its.day().equals(line.day()));
   }
 
-  private boolean supersedes(Statement later, Booking line) {
-    Statement own = statements.of(line);
-    int order = later.span().last().compareTo(own.span().last());
-    return (order > 0 || (order == 0 && later.reading() > own.reading()))
-        && line.day().filter(day -> later.relists(own, day)).isPresent();
+  /** A later listing of its own kind may mend a line's account. A sum shows none. */
+  private boolean isMended(Booking line, Booked booked) {
+    return line.flow() == Booking.Flow.ELSEWHERE
+        && booked.lines.stream()
+            .map(statements::of)
+            .anyMatch(
+                later ->
+                    later.form() == statements.of(line).form()
+                        && statements.supersedes(later, line));
+  }
+
+  /** Two lines that may be one booking are so, once a third line can only be both. */
+  private void joinThoseWithACommonLine() {
+    for (Booked booked : List.copyOf(all)) {
+      all.stream()
+          .takeWhile(earlier -> !earlier.equals(booked))
+          .filter(
+              earlier ->
+                  booked.lines.stream()
+                      .allMatch(
+                          line ->
+                              statements.of(line).form() == Statement.Form.TABLE
+                                  && likeness(line, earlier) == Likeness.SAME_DAY))
+          .filter(
+              earlier -> earlier.lines.stream().anyMatch(line -> listsBoth(line, earlier, booked)))
+          .findFirst()
+          .ifPresent(
+              earlier -> {
+                earlier.lines.addAll(booked.lines);
+                all.remove(booked);
+              });
+    }
+  }
+
+  private boolean listsBoth(Booking common, Booked one, Booked other) {
+    return Stream.concat(one.lines.stream(), other.lines.stream())
+        .allMatch(
+            line ->
+                line.equals(common)
+                    || (statements.relists(statements.of(common), line)
+                        && Likeness.of(common, line, statements) != Likeness.UNSURE));
   }
 }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.tallyway.ledgerapi.HandOvers;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 
 /**
@@ -54,6 +56,29 @@ final class Verdict {
   /** See {@link MoneyBack#amountMinor}. */
   OptionalLong returnedMinor(boolean debitedElsewhere) {
     return back.amountMinor(debitedElsewhere);
+  }
+
+  /** See {@link Discrepancy#against}. */
+  Optional<Finding.Type> faultAgainst(HandOvers.Item claim) {
+    return new Discrepancy(payment, tally, history.profile()).against(claim);
+  }
+
+  /** What has surely come back, if the ledger has less. */
+  Optional<Return.Extent> returnBeyond(HandOvers.Item claim) {
+    long shown = returnedMinor(false).orElse(0);
+    return payment.kind().paysWorker()
+            && !claim.returned()
+            && shown > claim.returnedMinor()
+            && provesReturn()
+        ? Optional.of(extentOf(shown))
+        : Optional.empty();
+  }
+
+  /** Parts are one running total under one id, so that the ledger counts nothing twice. */
+  Return.Extent extentOf(long minor) {
+    return minor == payment.amountMinor()
+        ? Return.WHOLE
+        : new Return.Part(Return.Source.STATEMENT, "total", minor, payment.amountMinor());
   }
 
   /** A day whose statement must be read again, since too little of it is remembered. */

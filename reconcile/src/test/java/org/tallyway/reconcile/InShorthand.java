@@ -197,6 +197,7 @@ abstract class InShorthand extends OnPaper {
                 + tag("Sts", "BOOK")
                 + tag("BookgDt", entry.has("undated") ? "" : booked)
                 + tag("AcctSvcrRef", entry.get("id", "E" + names++))
+                + tag("BkTxCd/Domn/Fmly/SubFmlyCd", entry.get("code", ""))
                 + tag(
                     "NtryDtls",
                     tag("Btch/PmtInfId", entry.get("batch", "").replace("FILE", FILE))

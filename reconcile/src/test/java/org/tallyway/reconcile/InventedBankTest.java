@@ -3,6 +3,8 @@ package org.tallyway.reconcile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,15 +12,20 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tallyway.protocol.payment.Fate;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.testkit.MemoryKeyValue;
 
 /**
  * Invents what a bank truly booked on two accounts, prints it as statements in mixed forms, orders
@@ -73,22 +80,82 @@ class InventedBankTest extends InShorthand {
     for (int round = 0; round < 2; round++) {
       Collections.shuffle(printed, random);
       for (Printed file : printed) {
-        List<String> findings = run(file);
-        for (Booked booking : file.bookings()) {
-          String slot = " @" + booking.slot();
-          if (shownOf(booking.slot()).filter(Booked::isTransfer).count() == 1) {
-            assertThat(findings).as(this::told).doesNotContain("repeated" + slot);
-          } else if (booking.isTransfer()
-              && shownOf(booking.slot())
-                  .filter(Booked::isTransfer)
-                  .allMatch(shownOnItsDay::contains)) {
-            assertThat(findings)
-                .as(this::told)
-                .containsAnyOf("repeated" + slot, "possible_repeat" + slot);
-          }
+        if (seed % 3 == 0 && random.nextInt(3) == 0) {
+          runUntilKilled(round == 0 ? file : printed.get(random.nextInt(printed.size())));
         }
+        List<String> findings = run(file);
+        truth.forEach(its -> assertFaultIsNamed(its, file, findings));
       }
     }
+  }
+
+  private void assertFaultIsNamed(Booked booking, Printed file, List<String> findings) {
+    String slot = " @" + booking.slot();
+    List<Booked> transfers = shownOf(booking.slot()).filter(Booked::isTransfer).toList();
+    boolean isUndone = shownOf(booking.slot()).anyMatch(its -> its.cents() > 0);
+    if (transfers.size() <= 1) {
+      assertThat(findings).as(this::told).doesNotContain("repeated" + slot);
+    } else if (shownOnItsDay.containsAll(transfers)
+        && (!isUndone || (booking.isTransfer() && file.bookings().contains(booking)))) {
+      assertThat(findings)
+          .as(this::told)
+          .containsAnyOf("repeated" + slot, "possible_repeat" + slot);
+    }
+    // A table has no code for a return, so only a debit shows that the credit is a payee's.
+    if (shown.contains(booking)
+        && booking.marks().contains("noref")
+        && (booking.cents() < 0 || !transfers.isEmpty())) {
+      assertThat(findings).as(this::told).contains(booking.cents() < 0 ? "unbacked" : "returned");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theSameBookingsLeaveTheSameFindingsInAnyOrderAndAnyFiles(long seed) throws IOException {
+    invent(seed, true);
+    var mixed = new ArrayList<>(printed);
+    printed.clear();
+    for (int own = 1; own <= 2; own++) {
+      add("053", own, 1, DAYS, List.of(), on(own, 1, DAYS));
+    }
+    List<String> ofTwoFiles = leftBy(printed);
+
+    mixed.addAll(mixed.stream().filter(_ -> random.nextInt(4) == 0).toList());
+    Collections.shuffle(mixed, random);
+    assertThat(leftBy(mixed)).as(this::told).containsExactlyInAnyOrderElementsOf(ofTwoFiles);
+  }
+
+  /** The findings and returns of a later run whose statement is empty. */
+  private List<String> leftBy(List<Printed> statements) throws IOException {
+    memory = new MemoryKeyValue();
+    for (Printed file : statements) {
+      story.add(file.shorthand() + " -> " + reconcile(file.text()));
+    }
+    List<String> findings = reconcile(print("052 until=08:00:00 day=" + (DAYS + 1)));
+    return Stream.concat(findings.stream(), returns.stream()).toList();
+  }
+
+  /** Leaves the memory with only the first of a run's writes. */
+  private void runUntilKilled(Printed file) throws IOException {
+    KeyValue store = Objects.requireNonNull(memory);
+    var left = new AtomicInteger(random.nextInt(12));
+    InvocationHandler losesTheRest =
+        (_, method, arguments) -> {
+          if (arguments != null && arguments[0] instanceof Batch batch) {
+            var kept = new Batch();
+            batch.changes().stream()
+                .filter(_ -> left.getAndDecrement() > 0)
+                .forEach(kept.changes()::add);
+            return method.invoke(store, kept);
+          }
+          return method.invoke(store, arguments);
+        };
+    memory =
+        (KeyValue)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {KeyValue.class}, losesTheRest);
+    story.add("killed: " + file.shorthand() + " -> " + reconcile(file.text()));
+    memory = store;
   }
 
   @ParameterizedTest

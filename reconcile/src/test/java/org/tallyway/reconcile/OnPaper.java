@@ -75,6 +75,9 @@ abstract class OnPaper {
 
   boolean learns = true;
 
+  /** What a person closes in the next run. */
+  List<String> closing = List.of();
+
   // The rest are of the last run.
   List<String> returns = List.of();
 
@@ -166,7 +169,10 @@ abstract class OnPaper {
             findings::add);
     try (var statement = BankStatement.open(file, by, answers)) {
       assertThat(statement.guesses()).isEmpty();
-      Coverage coverage = statement.read(Set.of("bank-1"), reconciliation::add);
+      closing.forEach(name -> reconciliation.close(name.replace("@", PREFIX)));
+      closing = List.of();
+      Coverage coverage =
+          statement.read(Set.of("bank-1"), reconciliation::add, reconciliation::passOver);
       var _ = reconciliation.finish(coverage, asked.map(Period::from), asked.map(Period::to));
     }
     matched = reconciliation.matched();

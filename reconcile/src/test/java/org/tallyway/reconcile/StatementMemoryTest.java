@@ -276,7 +276,8 @@ class StatementMemoryTest extends OnPaper {
     assertThat(camt("BkToCstmrDbtCdtNtfctn", "Ntfctn", on(1, details))).isEmpty();
     assertThat(camt(day(1, 9, 6, sum))).isEmpty();
     assertThat(camt(day(1, 9, 3, sum, sum))).containsExactly("repeated 3 null");
-    assertThat(camt(day(1, 9, 5, entry("4", "BOOK", batch)))).containsExactly("batch 2 null");
+    assertThat(camt(day(1, 9, 5, entry("4", "BOOK", batch))))
+        .containsExactly("batch 2 null", "repeated null null");
     assertThat(csv("Date,Text,Amount EUR\n1970-01-01,Bulk " + FILE + ",-3")).isEmpty();
   }
 

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
@@ -118,7 +122,7 @@ class StoriesTest extends InShorthand {
           053; debit 2 / 053 day=2; credit 2 reason=MS03 text=Recall | altered @2 |
           053; debit 2 / 053 day=2; credit 2 reason=MS03 text=Duplikat | altered @2 |
           053; debit 2 / 053 day=2; credit 2 reversal / 054 day=2; credit 2 reason=AC04 | altered @2 |
-          053; debit 2 / 053 day=2; credit 2 reason=AC06; debit 2 noref / 054 day=2; credit 2 reason=AC06 | altered @2 |
+          053; debit 2 / 053 day=2; credit 2 reason=AC06; debit 2 noref / 054 day=2; credit 2 reason=AC06 | altered @2, unbacked |
           053; debit 5 sum batch=A / 053 day=2 to=6; credit 2 reason=BE04 day=3; debit 2 day=4 | altered @2, other_period @2 |
           053; debit 5 sum batch=A / 053 day=2 noperiod; credit 2 reason=BE04; debit 2 | altered @2 |
           053 to=6; credit 2 reason=BE04 day=3; debit 2 day=4 | altered @2 |
@@ -163,11 +167,11 @@ class StoriesTest extends InShorthand {
       textBlock =
           """
           053; debit 2 sum batch=FILE; credit 2 sum batch=FILE | whole_file, returned, in_doubt @2 |
-          053 day=2 opening=7; credit 2 sum batch=FILE / 053 opening=9; debit 2 | in_doubt @2 |
+          053 day=2 opening=7; credit 2 sum batch=FILE / 053 opening=9; debit 2 | returned, in_doubt @2 |
           053; debit 2 batch=A; credit 2 sum batch=A | returned, in_doubt @2 |
           053; debit 2; credit 2 reason=AC04 noref | returned, in_doubt @2 |
-          054 day=2; credit 2 reason=AC04 noref noaccount / 053; debit 2 | in_doubt @2 |
-          054; debit 2 account=777 / 053; debit 2 sum batch=FILE | whole_file, in_doubt @2 |
+          054 day=2; credit 2 reason=AC04 noref noaccount / 053; debit 2 | returned, in_doubt @2 |
+          054; debit 2 account=777 / 053; debit 2 sum batch=FILE | whole_file, altered @2, in_doubt @2 |
           053; debit 2 sum batch=FILE; credit 2 noref noaccount | whole_file, credit, in_doubt @2 | 2 paid
           """)
   void onlyAProvenPaymentIsSettled(String story, @Nullable String findings, @Nullable String writes)
@@ -278,33 +282,170 @@ class StoriesTest extends InShorthand {
     play("054; credit 2 reason=AC04", "altered @2", null);
   }
 
-  /**
-   * Expected to fail: a repeat is named only by the runs whose statements show one of its debits.
-   */
-  @Test
-  void aRepeatIsNamedInEveryLaterRun() throws IOException {
-    List<String> findings = read("053; debit 2; debit 2", "053 day=2");
-    assertThatThrownBy(() -> assertThat(findings).contains("repeated @2"))
-        .isInstanceOf(AssertionError.class);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2; debit 2 / 053 day=2 | repeated @2 |
+          053; debit 2; debit 2 / 053 day=2; credit 2 reason=FOCR / 053 day=3 | |
+          053; debit 2; debit 2; debit 2 / 053 day=2; credit 2 reason=FOCR / 053 day=3 | repeated @2 |
+          054; debit 2 id=NONREF / 054; debit 2 id=NONREF / 053 day=9 | possible_repeat @2 |
+          053; debit 2 amount=3 / 053 day=2 | altered @2 |
+          053; debit 2 account=777 / 053 day=2 | altered @2 |
+          table; debit 2 account=777 / table; debit 2 / 053 day=2 | |
+          053 day=2 opening=7; debit 2 amount=3 / 053 opening=9; debit 2 | altered @2 |
+          053; debit 2 / 053 day=2; credit 2 reason=NARR / 053 day=3 | altered @2 |
+          053; debit 2; debit 2 noref / 054; debit 2 noref / 053 day=2 | unbacked |
+          053 day=2 opening=7; credit 2 noref / 053 opening=9; debit 2 | returned |
+          054; debit 2 noref / 053; debit 2 | unbacked |
+          053; debit 2 / table day=2; debit 2; debit 77 / 053 day=2 noperiod; debit 77 | unbacked @77, repeated @2 |
+          053 / 053 day=2; debit 2 / 053 day=3 to=8; debit 2 day=5; credit 2 reason=FOCR day=6 / 054; debit 2 / 054 day=5; debit 2 / 053 day=9 | |
+          053; debit 2; debit 77 / 053 day=2 | unbacked |
+          table; debit 2; debit 2 noref / table; debit 2 / 053 day=2 | |
+          053; debit 2; credit 2 noref reason=AC04 / 053 day=2 | returned |
+          053 opening=9; debit 2 / 053 day=3 opening=8 / 053 day=4 | gap |
+          053 opening=9; debit 2 / 053 day=3 opening=8 / 053 day=2 opening=7; credit 1 noref / 053 day=4 | |
+          053 number=1; debit 2 / 053 day=3 number=3; credit 2 reason=MS03 / 053 day=2 number=2 opening=898 | altered @2 | 2 whole
+          """)
+  void aFindingStaysUntilAStatementEndsIt(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
   }
 
-  /** Expected to fail: with no times or balances, two exports of one day are taken to overlap. */
   @Test
-  void twoExportsOfOneDayMayEachHaveADebit() throws IOException {
-    List<String> findings = read("table; debit 2 text=T1", "table; debit 2 text=T2");
-    assertThatThrownBy(() -> assertThat(findings).isNotEmpty()).isInstanceOf(AssertionError.class);
+  void aPersonClosesAFindingUntilThereIsOneMoreBooking() throws IOException {
+    play(
+        "053; debit 2; debit 2; debit 9 noref / 053 day=3 opening=50 / 053 day=4",
+        "repeated @2, unbacked, gap",
+        null);
+    closing = List.of("@2", "1970-01-02");
+    play("053 day=5", "unbacked", null);
+    closing = List.of("1970-01-01");
+    play("053 day=6 / 053 day=7", null, null);
+    play("053 day=8; debit 2 / 053 day=9", "repeated @2", null);
   }
 
-  /** Expected to fail: tables that name no own account are taken to be of one. */
   @Test
-  void tablesOfTwoUnnamedAccountsHaveNoGap() throws IOException {
-    List<String> findings =
-        read(
-            "table opening=9; debit 2",
-            "table day=2 opening=70; credit 5 noref",
-            "table day=3 opening=7; credit 5 noref");
-    assertThatThrownBy(() -> assertThat(findings).doesNotContain("gap"))
-        .isInstanceOf(AssertionError.class);
+  void aReturnIsNamedUntilTheLedgerHasItAndAgainOnceItIsReversed() throws IOException {
+    play("053; debit 2; credit 2 reason=NARR / 053 day=2", "altered @2", null);
+    cameBack.put(2L, 200L);
+    play("053 day=3", null, null);
+    play("053 day=4; debit 2 reversal / 053 day=5", "unconfirmed_return @2", null);
+    cameBack.clear();
+    play("053 day=6", null, null);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table; debit 2 text=T1 / table; debit 2 text=T2 | possible_repeat @2 |
+          table; debit 2 text=T1 / table; debit 2 text=T2; credit 5 noref day=2 | possible_repeat @2, credit |
+          table; debit 2 text=T1 / table; debit 2 text=T1; credit 5 noref | credit |
+          table; debit 2 text=T1 / table; debit 2 text=T2 / 054; debit 2 | possible_repeat @2 |
+          table; debit 2 text=T1 / table; debit 2 text=T2 / 053; debit 2 | |
+          table; debit 2 text=T1 / table; debit 2 text=T2 / table; debit 2 text=T1; debit 2 text=T2 | repeated @2 |
+          """)
+  void twoExportsOfOneDayMayEachHaveADebit(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @Test
+  void equalRowsAmongOtherPaymentsMayBeTwoUntilTheWholeDayIsRead() throws IOException {
+    execute(3, 4);
+    play("table; debit 2; debit 3 / table; debit 2; debit 4", "possible_repeat @2", null);
+    play("table; debit 2; debit 3; debit 4", null, null);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table opening=9; debit 2 / table day=2 opening=70; credit 5 noref / table day=3 opening=7; credit 5 noref | credit |
+          table opening=9; debit 2 / table opening=70; credit 5 noref / table day=2 opening=7; credit 5 noref / table day=3 opening=75; credit 5 noref | credit |
+          table opening=9; debit 2 / table day=2 opening=70; credit 5 noref / table day=3 opening=7; credit 5 noref / table day=4 opening=73; credit 5 noref | credit, gap |
+          table opening=9; debit 2 / table day=2 opening=7; credit 5 noref / table day=4 opening=7; credit 5 noref | credit, gap |
+          table opening=2; debit 2 / table day=3 opening=70; credit 5 noref / table day=5 opening=0; credit 5 noref | credit, gap, gap |
+          """)
+  void tablesOfTwoUnnamedAccountsHaveNoGap(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @Test
+  void anUnnamedTableWithOtherBalancesFillsNoGap() throws IOException {
+    execute(3);
+    play(
+        "053; debit 2 / 053 day=2 unread; debit 2 / table day=2 opening=70; debit 3 / 053 day=3; credit 2 reason=MS03",
+        "altered @2, gap",
+        null);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2; debit 25 noref noaccount code=CHRG | fee |
+          053; debit 2; debit 9000 noref noaccount code=CHRG | possible_fee |
+          053; debit 2; debit 2 amount=0.30 noaccount code=CHRG | fee @2 |
+          053; debit 2; debit 2 noaccount code=CHRG; credit 2 reason=MS03 | possible_fee @2, altered @2 |
+          053; debit 2; credit 2 noref account=777 text=Returned | unchecked |
+          053; debit 2; credit 2 noref account=777 text=Funding | credit |
+          """)
+  void aChargeOrACreditPassesOnlyIfItIsLikely(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @Test
+  void aLargeChargePassesBesideFarLargerPayments() throws IOException {
+    amounts.put(2L, 5_000_000L);
+    play("053; debit 2 amount=50000; debit 500 noref noaccount code=CHRG", "fee", null);
+  }
+
+  @Test
+  void aRowThatNamesAnotherBankIsPassedOverOnlyIfItIsThatBanks() throws IOException {
+    String table = "bank,reference,account,amount,currency\nbank-0,@2,002,-2.00,EUR\n";
+    String stray = "bank-1,rent,777,-9000.00,EUR\n";
+    assertThat(reconcile(table + stray)).containsExactly("unchecked");
+    assertThat(reconcile(table + "bank-1,@2,002,-2.00,EUR")).containsExactly("unchecked @2");
+    assertThat(reconcile(table + stray + "bank-1,@77,0077,-77.00,EUR")).isEmpty();
+  }
+
+  @Test
+  void aFailedRowWithNoDateQuestionsAnEarlierDebit() throws IOException {
+    play("053; debit 2", null, null);
+    assertThat(reconcile("reference,account,amount,currency,status\n@2,002,-2.00,EUR,DECLINED"))
+        .containsExactly("unchecked @2");
+  }
+
+  @Test
+  void aCamtIsReadAsItWasSavedOrRefusedWithTheCause() throws IOException {
+    String camt = print("053; debit 2 text=Müller").replace("@", PREFIX);
+    assertThat(reconcile("\r\n<?xml version='1.0'?>" + camt)).isEmpty();
+    assertThatThrownBy(() -> reconcile(camt + camt)).hasMessageContaining("its first document");
+
+    Path file = directory.resolve("saved");
+    for (Charset wide : List.of(StandardCharsets.UTF_16BE, StandardCharsets.UTF_16LE)) {
+      Files.writeString(file, "\uFEFF<?xml version='1.0' encoding='UTF-16'?>" + camt, wide);
+      assertThat(findings(file, profile)).isEmpty();
+    }
+    Files.writeString(file, camt, StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> findings(file, profile)).hasMessageContaining("not UTF-8");
+  }
+
+  @Test
+  void aProfileKeepsTheOrderThatItsDatesShowed() throws IOException {
+    String table = "date,reference,account,amount,currency\n13/01/1970,@2,002,-2.00,EUR\n";
+    try (var statement = BankStatement.open(save(table), profile, answers)) {
+      profile = profile.with(statement.proposal().orElseThrow().layout());
+    }
+    assertThat(reconcile(table.replace("13/01", "02/01"))).isEmpty();
   }
 
   @BeforeEach

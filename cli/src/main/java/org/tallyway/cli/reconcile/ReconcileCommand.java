@@ -108,6 +108,14 @@ public final class ReconcileCommand extends Subcommand {
           "Record as paid each payment that is still at the bank or in doubt, and whose sole line is a clear debit of what was decided. Needs the admin token.")
   boolean settle;
 
+  @Option(
+      names = "--close",
+      order = 3,
+      paramLabel = "NAME",
+      description =
+          "Stop naming in later runs what you have dealt with: a payment, by its reference, or a day's gap and lines with no payment, by its date.")
+  List<String> close = new ArrayList<>();
+
   @Option(names = "--check", order = 3, description = "Do not remember the statement.")
   boolean check;
 
@@ -124,9 +132,11 @@ public final class ReconcileCommand extends Subcommand {
 
   @Override
   protected Exit run() throws IOException {
-    if (check && (record || settle)) {
+    if (check && (record || settle || !close.isEmpty())) {
       throw new Failure(
-          Exit.USAGE, "--check changes nothing, and --record and --settle do", "Give one.");
+          Exit.USAGE,
+          "--check changes nothing, and --record, --settle and --close do",
+          "Give one.");
     }
     var _ = forPeriod(() -> Period.ALWAYS.between(start(), end()));
     Trust trust = target.canvass().trust();
@@ -145,18 +155,13 @@ public final class ReconcileCommand extends Subcommand {
                 + guess(statement),
             "Check the file and --bank. To confirm another layout, run " + confirmingCommand());
       }
-      List<Return> returns = reconcile(statement, profile, folder, network);
+      reconcile(statement, profile, folder, network);
       if (guessed) {
         err()
             .printf(
                 "This reading is a guess, since %s. Nothing is proven or remembered until you confirm it: %s%n",
                 guess(statement), confirmingCommand());
         return Exit.UNKNOWN;
-      }
-      if (record && !returns.isEmpty()) {
-        record(returns, network);
-      } else {
-        returns.forEach(this::offer);
       }
     } catch (Problem problem) {
       throw Failure.of(problem);
@@ -170,8 +175,8 @@ public final class ReconcileCommand extends Subcommand {
     return exitFor(counts.keySet());
   }
 
-  private List<Return> reconcile(
-      BankStatement statement, Profile profile, Path folder, Network network) throws IOException {
+  private void reconcile(BankStatement statement, Profile profile, Path folder, Network network)
+      throws IOException {
     boolean confirmed = statement.guesses().isEmpty();
     var otherBanks = new HashSet<>(target.trust().bankNames());
     otherBanks.remove(options.bank);
@@ -195,7 +200,8 @@ public final class ReconcileCommand extends Subcommand {
                   print(finding);
                 }
               });
-      Coverage coverage = statement.read(otherBanks, reconciliation::add);
+      close.forEach(reconciliation::close);
+      Coverage coverage = statement.read(otherBanks, reconciliation::add, reconciliation::passOver);
       Period period = forPeriod(() -> reconciliation.finish(coverage, start(), end()));
       settle(settle && confirmed ? reconciliation.unsettled() : new TreeSet<>(), network);
       summarise(reconciliation.matched(), period, confirmed);
@@ -207,7 +213,17 @@ public final class ReconcileCommand extends Subcommand {
             .println(
                 "The log gave no keys, so a hold may show as missing, and a line with no account was not compared. See `tallyway status`.");
       }
-      return reconciliation.returns();
+      reconciliation
+          .notClosed()
+          .forEach(
+              name -> err().println("No finding stands for " + Terminal.printable(name) + "."));
+      // Under the lock, so that the next run sees the ledger as this one leaves it.
+      List<Return> returns = confirmed ? reconciliation.returns() : List.of();
+      if (record && !returns.isEmpty()) {
+        record(returns, network);
+      } else {
+        returns.forEach(this::offer);
+      }
     } finally {
       FileTrees.delete(scratch);
     }

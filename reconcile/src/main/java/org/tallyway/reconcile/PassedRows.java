@@ -1,0 +1,75 @@
+package org.tallyway.reconcile;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.payment.SlotId;
+
+/** Finds those of a table's rows that it says to pass over, and that may matter all the same. */
+public final class PassedRows {
+  /**
+   * A row that is no booking of this bank, by its table's word.
+   *
+   * @param bank the other bank that it names; empty for a row that failed, and has no date
+   */
+  public record Row(Booking line, String bank) {}
+
+  private final Genesis genesis;
+  private final Books books;
+  private final Function<Booking, List<SlotId>> slotsIn;
+  private final Strays strays;
+  private final Consumer<Finding> findings;
+  private final List<Row> doubtful = new ArrayList<>();
+
+  /** Without one of its payments, nothing shows that a bank is the payer's and not a payee's. */
+  private final Set<String> banksWithPayments = new HashSet<>();
+
+  PassedRows(
+      Genesis genesis,
+      Books books,
+      Function<Booking, List<SlotId>> slotsIn,
+      Strays strays,
+      Consumer<Finding> findings) {
+    this.genesis = genesis;
+    this.books = books;
+    this.slotsIn = slotsIn;
+    this.strays = strays;
+    this.findings = findings;
+  }
+
+  void add(Row row) {
+    List<SlotId> slots = slotsIn.apply(row.line);
+    if (!slots.isEmpty() && books.handOver(slots.getFirst()).isEmpty()) {
+      banksWithPayments.add(row.bank);
+    } else if (!slots.isEmpty() || (!row.bank.isEmpty() && row.line.isClearDebit())) {
+      doubtful.add(row);
+    }
+  }
+
+  void check(History history, Predicate<SlotId> isListed) {
+    for (Row row : doubtful) {
+      SlotId slot = slotsIn.apply(row.line).stream().findFirst().orElse(null);
+      String detail;
+      if (!row.bank.isEmpty() && (slot != null || !banksWithPayments.contains(row.bank))) {
+        strays.add(row.line);
+        detail =
+            "the row names %s, which may be the payee's bank; delete it if it is from that bank's statement, or else give `tallyway profile` that column as text"
+                .formatted(row.bank);
+      } else if (slot != null
+          && !isListed.test(slot)
+          && history.tally(List.of(), slot).counted().count() == 1) {
+        detail = "a row with no date says that it failed, and another statement has it as booked";
+      } else {
+        continue;
+      }
+      String reference = slot == null ? null : slot.reference(genesis);
+      findings.accept(
+          new Finding(Finding.Type.UNCHECKED, reference, row.line.line(), null, detail));
+    }
+  }
+}

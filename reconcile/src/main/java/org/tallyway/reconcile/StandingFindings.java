@@ -1,0 +1,149 @@
+package org.tallyway.reconcile;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.ledgerapi.HandOvers;
+import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.Sha256;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.payment.Fate;
+import org.tallyway.protocol.payment.SlotId;
+
+/**
+ * Names in every run what is still wrong on any statement, until a statement puts it right or a
+ * person closes it. The memory only lists where to look, and each run judges the lines anew.
+ */
+final class StandingFindings {
+  private final Genesis genesis;
+  private final Opener opener;
+  private final StatementMemory memory;
+  private final Consumer<Finding> findings;
+  private final Set<SlotId> watched = new TreeSet<>();
+
+  /** The watched payments that the file in hand names. The memory may not keep their lines. */
+  private final Map<SlotId, PaymentLines> inHand = new TreeMap<>();
+
+  private final Set<String> toClose = new TreeSet<>();
+  private final Set<String> closed = new HashSet<>();
+
+  StandingFindings(
+      Genesis genesis, Opener opener, StatementMemory memory, Consumer<Finding> findings) {
+    this.genesis = genesis;
+    this.opener = opener;
+    this.memory = memory;
+    this.findings = findings;
+    memory.forEachWatched(watched::add);
+  }
+
+  /** Takes a payment's reference, or the day of a gap or of lines that have no payment. */
+  void close(String name) {
+    toClose.add(name);
+  }
+
+  List<String> notClosed() {
+    return toClose.stream().filter(name -> !closed.contains(name)).toList();
+  }
+
+  /** Takes each payment in hand before its lines are kept, so that no crash parts the two. */
+  void add(PaymentLines payment) {
+    if (!payment.isPlain() && watched.add(payment.slot())) {
+      memory.watch(payment.slot());
+    }
+    if (watched.contains(payment.slot())) {
+      inHand.put(payment.slot(), payment);
+    }
+  }
+
+  /** Call it after all other checks of lines. Gives the returns that are only now proved. */
+  List<Return> check(History history) {
+    var returns = new ArrayList<Return>();
+    watched.forEach(slot -> checkPayment(slot, history).ifPresent(returns::add));
+    for (UnexplainedLines.Line line : history.unexplained().standing(history.statements())) {
+      String day = line.day().toString();
+      if (!isClosed(day, line.shown()) && !line.isInHand()) {
+        report(line.type(), day, null, null, line.shown());
+      }
+    }
+    history
+        .days()
+        .earlierGaps()
+        .forEach(
+            joint ->
+                report(Finding.Type.GAP, joint.days().first().toString(), null, null, joint.gap()));
+    return returns;
+  }
+
+  private Optional<Return> checkPayment(SlotId slot, History history) {
+    Books books = opener.books();
+    Optional<PaymentLines> named = Optional.ofNullable(inHand.get(slot));
+    Tally tally = named.map(PaymentLines::tally).orElseGet(() -> history.tally(List.of(), slot));
+    String reference = slot.reference(genesis);
+    String shown =
+        tally.all().stream()
+            .filter(its -> !its.isWithdrawn())
+            .map(Tally.Booked::booking)
+            .map(Booking::facts)
+            .sorted(Comparator.reverseOrder())
+            .collect(Collectors.joining(", ", "the statements show ", ""));
+    Decision decision =
+        named.flatMap(PaymentLines::decision).or(() -> opener.byLoggedKey(slot)).orElse(null);
+    HandOvers.Item claim =
+        books.handOver(slot).or(() -> books.executedAtAnyBank(slot)).orElse(null);
+    if (decision == null
+        || claim == null
+        || !(books.logged(slot) instanceof Books.Logged.Sealed(var _, var sealedAt))) {
+      if (named.isEmpty()) {
+        report(Finding.Type.UNCHECKED, reference, reference, null, shown);
+      }
+      return Optional.empty();
+    }
+    var verdict = new Verdict(reference, decision, sealedAt, tally, history);
+    Optional<Finding.Type> fault = verdict.faultAgainst(claim);
+    boolean stands = fault.isPresent() && !isClosed(reference, shown);
+    if (stands && named.filter(lines -> lines.hasReportedAsMuchAs(fault.get())).isEmpty()) {
+      report(fault.get(), reference, reference, decision.id(), shown);
+    }
+    // A later listing may yet take back the credit that undid a repeat.
+    if (fault.isEmpty() && history.isKept() && verdict.transfers().size() <= 1) {
+      memory.unwatch(slot);
+    }
+    return named.isPresent() || !stands || claim.fate().equals(Optional.of(Fate.REJECTED))
+        ? Optional.empty()
+        : verdict.returnBeyond(claim).map(extent -> Return.onStatement(slot, extent));
+  }
+
+  private void report(
+      Finding.Type type,
+      String name,
+      @Nullable String reference,
+      @Nullable String id,
+      String shown) {
+    if (!isClosed(name, shown)) {
+      String detail = "%s. Once that is dealt with, give --close %s".formatted(shown, name);
+      findings.accept(new Finding(type, reference, null, id, detail));
+    }
+  }
+
+  /** A person closes just what was shown, so one more booking opens it again. */
+  private boolean isClosed(String name, String shown) {
+    Hash facts = Sha256.of((name + " " + shown).getBytes(StandardCharsets.UTF_8));
+    if (toClose.contains(name)) {
+      closed.add(name);
+      memory.keepClosed(facts);
+    }
+    return toClose.contains(name) || memory.isClosed(facts);
+  }
+}

@@ -106,12 +106,13 @@ class CancelledDoubtsTest {
     assertThat(engine.lookUp(wage.id()).outcome()).isEqualTo(PaymentOutcome.CANCELLED);
   }
 
-  @Test
-  void aCancellationThatCanStopNoTryIsNotConfirmed() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCancellationThatCanStopNoTryIsNotConfirmed(boolean byId) {
     fallIntoDoubt();
     rig.gateway.takesNoParking = true;
 
-    var answer = engine.lookUps().cancel(engine.node().loop, List.of(wage.id()));
+    CompletableFuture<?> answer = byId ? engine.lookUps().cancel(engine.node().loop, List.of(wage.id())) : cancelBatch(BATCH);
     rig.run(30);
 
     assertThat(answer).isCompletedExceptionally();
@@ -145,6 +146,16 @@ class CancelledDoubtsTest {
 
     assertThat(engine.events()).isEmpty();
     assertThat(engine.lookUp(wage.id()).outcome()).isEqualTo(PaymentOutcome.NOT_SENT);
+  }
+
+  @Test
+  void twoCancellationsOfABatchAtOnceAreBothConfirmed() {
+    goOut(PaymentOutcome.AT_BANK);
+
+    var both = List.of(cancelBatch(BATCH), cancelBatch(BATCH));
+    rig.run(5);
+
+    assertThat(both).allSatisfy(answer -> assertThat(answer).isCompleted());
   }
 
   private long fallIntoDoubt() {

@@ -166,10 +166,21 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
                 orUnknown(
                     tellAll(name, BatchStanding.CANCELLED)
                         .thenCompose(
-                            parts -> inLanes(0, parts.size(), lanes::park).thenApply(_ -> parts))
+                            parts -> whenParked(parts).thenApply(_ -> parts))
                         .thenCompose(parts -> whenLasting(name, parts))
                         .thenCompose(_ -> whenSettled(name, deadline)),
-                    "The batch may be cancelled" + UNCONFIRMED));
+                    "The batch may be cancelled, but a lane, the ledger, the board or the watches have not confirmed it."));
+  }
+
+  /** Only the ledger can stop a try that is under way. */
+  private CompletableFuture<?> whenParked(List<Part> parts) {
+    return inLanes(0, parts.size(), lanes::park)
+        .thenAccept(
+            parked -> {
+              if (parked.contains(false)) {
+                throw Problem.unavailable("No gateway reaches the ledger.");
+              }
+            });
   }
 
   private CompletableFuture<?> whenLasting(String name, List<Part> parts) {

@@ -1,5 +1,7 @@
 package org.tallyway.log.payout;
 
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -21,11 +23,14 @@ final class BatchParking {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final Duration PAUSE = Duration.ofMillis(250);
 
-  private static final Wire DONE = out -> out.bool(true);
 
   private final PayoutWorld world;
   private final Lane lane;
   private final Parking parking;
+
+  /** A new round ends the last, and answers for it. */
+  private final List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
+
   private long lastRound;
 
   BatchParking(PayoutWorld world, Lane lane) {
@@ -37,23 +42,28 @@ final class BatchParking {
   void serveOn(Leaders leaders) {
     leaders.serve(
         LaneBatches.PARK,
-        request -> parkAll().thenRunAsync(() -> request.reply(DONE.toBytes()), leaders.loop()));
+        request -> parkAll().thenAcceptAsync(parked -> {
+Wire answer = out -> out.bool(parked);
+request.reply(answer.toBytes());
+}, leaders.loop()));
   }
 
-  /** Goes on while this node leads, but completes after a few seconds at the latest. Any thread. */
-  private CompletableFuture<?> parkAll() {
+  /** Says within a few seconds whether all are parked, and goes on while this node leads. Any thread. */
+  private CompletableFuture<Boolean> parkAll() {
     var done = new CompletableFuture<Boolean>();
     world
         .loop()
         .execute(
             () -> {
               world.loop().schedule(PATIENCE, () -> done.complete(false));
-              parkFrom(0, ++lastRound, done);
+              waiting.removeIf(CompletableFuture::isDone);
+              waiting.add(done);
+              parkFrom(0, ++lastRound);
             });
     return done;
   }
 
-  private void parkFrom(long slot, long round, CompletableFuture<Boolean> done) {
+  private void parkFrom(long slot, long round) {
     if (round != lastRound || !lane.replica().leading()) {
       return;
     }
@@ -62,13 +72,13 @@ final class BatchParking {
             .thenAcceptAsync(
                 parked -> {
                   if (parked.isEmpty()) {
-                    world.loop().schedule(PAUSE, () -> parkFrom(slot, round, done));
+                    world.loop().schedule(PAUSE, () -> parkFrom(slot, round));
                   } else {
                     parked
                         .get()
                         .next()
                         .ifPresentOrElse(
-                            next -> parkFrom(next, round, done), () -> done.complete(true));
+                            next -> parkFrom(next, round), () -> waiting.forEach(done -> done.complete(true)));
                   }
                 },
                 world.loop());

@@ -112,7 +112,8 @@ class CancelledDoubtsTest {
     fallIntoDoubt();
     rig.gateway.takesNoParking = true;
 
-    CompletableFuture<?> answer = byId ? engine.lookUps().cancel(engine.node().loop, List.of(wage.id())) : cancelBatch(BATCH);
+    CompletableFuture<?> answer =
+        byId ? engine.lookUps().cancel(engine.node().loop, List.of(wage.id())) : cancelBatch(BATCH);
     rig.run(30);
 
     assertThat(answer).isCompletedExceptionally();

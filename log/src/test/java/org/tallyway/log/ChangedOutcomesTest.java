@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
@@ -148,6 +150,26 @@ class ChangedOutcomesTest {
     assertThatThrownBy(() -> assertThat(held.left().get("EUR")).contains(BigInteger.ZERO))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("60");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rejected", "cancelled", "returned", "barred", "conflicting"})
+  void aRowThatCanTakeNothingKeepsNothingFromTheNextInItsList(String how) {
+    Decision first = decision("first", Kind.CLAWBACK, 100, "wage");
+    switch (how) {
+      case "barred" -> new Caller(log.rig).cancel(log.rig.node(2), "first");
+      case "conflicting" -> log.pay("first", Kind.CLAWBACK, 10, "wage");
+      case "returned" -> {
+        log.pay(first);
+        log.giveBack("first");
+      }
+      default -> log.end(first, PaymentOutcome.of(how));
+    }
+
+    log.engine().send(List.of(first, BACK));
+
+    assertThat(log.listed()).isEmpty();
+    assertThat(log.executed).contains("back");
   }
 
   @Test

@@ -165,8 +165,7 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
             _ ->
                 orUnknown(
                     tellAll(name, BatchStanding.CANCELLED)
-                        .thenCompose(
-                            parts -> whenParked(parts).thenApply(_ -> parts))
+                        .thenCompose(parts -> whenParked(parts).thenApply(_ -> parts))
                         .thenCompose(parts -> whenLasting(name, parts))
                         .thenCompose(_ -> whenSettled(name, deadline)),
                     "The batch may be cancelled, but a lane, the ledger, the board or the watches have not confirmed it."));

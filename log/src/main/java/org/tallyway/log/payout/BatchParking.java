@@ -1,10 +1,10 @@
 package org.tallyway.log.payout;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.log.book.StoredBook;
@@ -22,7 +22,6 @@ final class BatchParking {
   private static final int AT_ONCE = 4096;
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final Duration PAUSE = Duration.ofMillis(250);
-
 
   private final PayoutWorld world;
   private final Lane lane;
@@ -42,13 +41,20 @@ final class BatchParking {
   void serveOn(Leaders leaders) {
     leaders.serve(
         LaneBatches.PARK,
-        request -> parkAll().thenAcceptAsync(parked -> {
-Wire answer = out -> out.bool(parked);
-request.reply(answer.toBytes());
-}, leaders.loop()));
+        request ->
+            parkAll()
+                .thenAcceptAsync(
+                    parked -> {
+                      Wire answer = out -> out.bool(parked);
+                      request.reply(answer.toBytes());
+                    },
+                    leaders.loop()));
   }
 
-  /** Says within a few seconds whether all are parked, and goes on while this node leads. Any thread. */
+  /**
+   * Says within a few seconds whether all are parked, and goes on while this node leads. Any
+   * thread.
+   */
   private CompletableFuture<Boolean> parkAll() {
     var done = new CompletableFuture<Boolean>();
     world
@@ -78,7 +84,8 @@ request.reply(answer.toBytes());
                         .get()
                         .next()
                         .ifPresentOrElse(
-                            next -> parkFrom(next, round), () -> waiting.forEach(done -> done.complete(true)));
+                            next -> parkFrom(next, round),
+                            () -> waiting.forEach(done -> done.complete(true)));
                   }
                 },
                 world.loop());

@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.log.ref.Chain;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.IdForms;
+import org.tallyway.spend.OutcomeRule;
 
 /**
  * What the lanes hold of some ids. An id that is in neither part was free when it was looked up.
@@ -23,6 +25,24 @@ public record FoundIds(Map<String, Payout> payouts, Set<String> barred) {
 
   boolean lacks(String id) {
     return !payouts.containsKey(id) && !barred.contains(id);
+  }
+
+  /** Whether its id is logged for another decision. */
+  boolean conflictsWith(Decision typed) {
+    return Optional.ofNullable(payouts.get(typed.id()))
+        .flatMap(Payout::decision)
+        .filter(logged -> !logged.equals(typed) && !logged.equals(typed.inCapitals()))
+        .isPresent();
+  }
+
+  /** Whether sending this decision can move no money, by what became of its id. */
+  boolean isVain(Decision typed) {
+    Payout own = payouts.get(typed.id());
+    // A bar on another Unicode form of the id does not bind this one.
+    return own == null
+        ? barred.contains(typed.id()) && IdForms.others(typed.id()).isEmpty()
+        : conflictsWith(typed)
+            || (OutcomeRule.hasEnded(own.outcome()) && !own.outcome().isCarriedOut());
   }
 
   /** It opens each decision once, and one thread at a time may use it. */

@@ -134,13 +134,12 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
     List<FirstReceipts.Repeat> repeats = new ArrayList<>();
     for (int i = 0; i < followers.size() && purpose != Purpose.PAYOUT; i++) {
       Decision typed = followers.get(i);
-      Payout own = verdicts.found().orElse(FoundIds.NONE).payouts().get(typed.id());
+      FoundIds found = verdicts.found().orElse(FoundIds.NONE);
+      Payout own = found.payouts().get(typed.id());
       if (own != null
           && !own.asked()
           && RefRule.withholdsReceipt(typed, own.outcome())
-          && own.decision()
-              .map(logged -> logged.equals(typed) || logged.equals(typed.inCapitals()))
-              .orElse(true)) {
+          && !found.conflictsWith(typed)) {
         repeats.add(new FirstReceipts.Repeat(own, verdicts.each().get(i)));
       }
     }

@@ -117,7 +117,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
       boolean wanted =
           verdict instanceof RefVerdict.Go
               || (evenIfWaiting && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
-      if (wanted && named != null && named.hasWholeReceipt()) {
+      if (wanted && named != null && named.hasWholeReceipt() && !found.isVain(followers.get(i))) {
         Decision follower = followers.get(i);
         long taken = chain.takenBy(follower, link, named.decision().orElseThrow());
         long held = link == Link.REF && follower.kind() == Kind.HOLD ? follower.amountMinor() : 0;

@@ -491,7 +491,14 @@ final class Reserving {
               Optional.empty());
       case AT_BANK, IN_DOUBT ->
           new Standings.Part(id, part.minor(), Progress.OUT_OF_REACH, Optional.empty());
-      case PAID, RECORDED, CANCELLED, REJECTED, RETURNED ->
+      // It has a part only if it was wanted as it failed, and the next attempt frees that.
+      case CANCELLED, REJECTED, RETURNED ->
+          new Standings.Part(
+              id,
+              part.minor(),
+              Progress.EXECUTED,
+              Optional.<RefVerdict>of(CONTESTED).filter(_ -> part.minor() > 0));
+      case PAID, RECORDED ->
           new Standings.Part(id, part.minor(), Progress.EXECUTED, Optional.empty());
     };
   }

@@ -199,8 +199,11 @@ public final class Book {
     if (isNew(index)) {
       notes.forEach(note -> take(note, utcMs));
       if (!notes.isEmpty() && notes.getFirst().next() == Note.Next.TURN) {
-        takeTurn(
-            notes.getFirst().slot(), notes.stream().skip(1).mapToLong(Note::slot).findAny(), utcMs);
+        addTurn(
+            notes.getFirst().slot(),
+            notes.stream().skip(1).mapToLong(Note::slot).findAny(),
+            Movement.UNBROKEN,
+            utcMs);
       }
       takeBackTurns(notes);
       publish();
@@ -277,15 +280,24 @@ public final class Book {
     }
   }
 
+  /** Makes a {@link Turn}. The news of its witness may not have come yet. */
+  public void takeTurn(long index, long slot, OptionalLong witness, Movement movement, long utcMs) {
+    if (isNew(index)) {
+      witness.ifPresent(
+          taken -> take(new Note(taken, PaymentOutcome.AT_BANK, Note.Next.WITNESS), utcMs));
+      addTurn(slot, witness, movement, utcMs);
+    }
+  }
+
   /** It is written out at once, since the next is added to what the store has. */
-  private void takeTurn(long slot, OptionalLong witness, long utcMs) {
+  private void addTurn(long slot, OptionalLong witness, Movement movement, long utcMs) {
     toChange(slot)
         .get(slot)
         .filter(payout -> !payout.isFinished() && !payout.stopped())
         .filter(_ -> witness.stream().allMatch(taken -> outcomeOf(taken).hasReachedBank()))
         .ifPresent(
             payout ->
-                new Turn(slot, payout.urgent(), payout.sinceUtcMs(), utcMs, witness)
+                new Turn(slot, payout.urgent(), payout.sinceUtcMs(), utcMs, witness, movement)
                     .addTo(unwritten, store, payout.bank()));
     publish();
     writeOut();

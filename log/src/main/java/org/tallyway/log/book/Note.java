@@ -39,8 +39,7 @@ public record Note(long slot, PaymentOutcome outcome, Next next, Remarks remarks
     /** As {@link #CARRY}, and someone is waiting for the money, though it may be logged as bulk. */
     HURRY,
     /**
-     * Its bank has just taken payouts that stood before it. It comes alone or with its witness, and
-     * makes a {@link Turn}.
+     * Its bank has just taken payouts that stood before it. Release 0.3.0 made a {@link Turn} so.
      */
     TURN,
     /**

@@ -24,6 +24,9 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
 
   static final int TURNS_IN_AGE_LIMIT = 16;
 
+  /** This makes the longest pause a minute, under the usual limit. */
+  private static final int PAUSES_IN_AGE_LIMIT = 360;
+
   /** This long after its first try, a node has reported unless it has died. */
   private static final Duration REPORTING = Duration.ofSeconds(3);
 
@@ -82,8 +85,9 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
         if (stoodMs + gapMs >= maxAge.toMillis()) {
           break;
         }
-        // The queue may have gone on moving until another turn was due.
-        stoodMs += gapMs - betweenTurns().toMillis();
+        // Its own queue would have had a turn by then, so any more was another's movement.
+        long movedMs = Math.min(turn.movement().msSince(from), 2 * betweenTurns().toMillis());
+        stoodMs += Math.max(0, gapMs - movedMs);
       }
       moved = Math.max(moved, turn.utcMs());
     }
@@ -100,7 +104,7 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
   /** A queue or a batch that moves on again within this time has not stood still. */
   public Duration longestPause() {
     Duration slowTrip = Collections.min(List.of(firstTry, maxAge.dividedBy(2)));
-    return Collections.max(List.of(betweenTurns().multipliedBy(2), slowTrip));
+    return Collections.max(List.of(maxAge.dividedBy(PAUSES_IN_AGE_LIMIT), slowTrip));
   }
 
   /** Whether a queue that has moved on to this payout should be given another {@link Turn}. */

@@ -19,8 +19,15 @@ import org.tallyway.spend.OutcomeRule;
  * @param hurried whether that was the queue of instant payouts, which no file holds up
  * @param sinceUtcMs when that payout had joined the queue
  * @param witness the slot whose acceptance showed that, unless the bank had settled it
+ * @param movement that of its bank, up to this moment
  */
-public record Turn(long slot, boolean hurried, long sinceUtcMs, long utcMs, OptionalLong witness) {
+public record Turn(
+    long slot,
+    boolean hurried,
+    long sinceUtcMs,
+    long utcMs,
+    OptionalLong witness,
+    Movement movement) {
   /** For each bank. Its three queues together make fewer within one age limit. */
   static final int KEPT = 4 * PayoutRules.TURNS_IN_AGE_LIMIT;
 
@@ -72,11 +79,12 @@ public record Turn(long slot, boolean hurried, long sinceUtcMs, long utcMs, Opti
                       .number(turn.sinceUtcMs)
                       .number(turn.utcMs));
           turns.forEach(turn -> out.list(turn.witness.stream().boxed().toList(), Encoder::number));
+          turns.forEach(turn -> out.put(turn.movement));
         };
     write.put(key(bank), all.toBytes());
   }
 
-  /** The witnesses come last, since release 0.3.0 stored none. */
+  /** The witnesses and movements come last, since release 0.3.0 stored none. */
   private static List<Turn> decodeAll(Decoder in) {
     List<Turn> turns = new ArrayList<>(in.list(KEPT, Turn::decode));
     if (in.remaining() > 0) {
@@ -87,13 +95,26 @@ public record Turn(long slot, boolean hurried, long sinceUtcMs, long utcMs, Opti
                   turn.hurried,
                   turn.sinceUtcMs,
                   turn.utcMs,
-                  in.list(1, Decoder::number).stream().mapToLong(Long::longValue).findAny()));
+                  in.list(1, Decoder::number).stream().mapToLong(Long::longValue).findAny(),
+                  turn.movement));
+    }
+    if (in.remaining() > 0) {
+      turns.replaceAll(
+          turn ->
+              new Turn(
+                  turn.slot,
+                  turn.hurried,
+                  turn.sinceUtcMs,
+                  turn.utcMs,
+                  turn.witness,
+                  Movement.decode(in)));
     }
     return turns;
   }
 
   private static Turn decode(Decoder in) {
-    return new Turn(in.number(), in.bool(), in.number(), in.number(), OptionalLong.empty());
+    return new Turn(
+        in.number(), in.bool(), in.number(), in.number(), OptionalLong.empty(), Movement.UNBROKEN);
   }
 
   private static byte[] key(String bank) {

@@ -48,6 +48,7 @@ final class Reconciler {
   private final FactFollower facts;
   private final PriorityQueue<Try> tries = new PriorityQueue<>(Comparator.comparingLong(Try::beat));
   private final Map<Group, Tour> tours = new HashMap<>();
+  private final Map<String, BankProgress> banks = new HashMap<>();
   private volatile Map<Group, Long> sizes = Map.of();
   private Tour term = new Tour();
   private long beat;
@@ -207,6 +208,7 @@ final class Reconciler {
                   sifting,
                   awaited,
                   group,
+                  banks.computeIfAbsent(group.bank(), _ -> new BankProgress(world.rules())),
                   round -> tries.add(new Try(beat + 1, round, 0, tour)));
           errands.add(sending);
           if (group.stage() == Stage.TO_CARRY || group.stage() == Stage.TO_HURRY) {

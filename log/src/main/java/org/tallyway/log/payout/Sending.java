@@ -1,7 +1,6 @@
 package org.tallyway.log.payout;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,10 +20,10 @@ import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.log.book.Group;
-import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stage;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
+import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
@@ -66,6 +65,7 @@ final class Sending implements Errand {
   private final RefSifting sifting;
   private final AwaitedFacts awaited;
   private final Group group;
+  private final BankProgress progress;
   private final WaitingRows waiting;
 
   /** The line that it goes round, unless that is the rest of the group. */
@@ -96,7 +96,7 @@ final class Sending implements Errand {
   private long takenSlot = Long.MAX_VALUE;
 
   /** The last that the bank has taken, unless it has settled that. */
-  private OptionalLong witness = OptionalLong.empty();
+  private Optional<Long> witness = Optional.empty();
 
   private CompletableFuture<?> enteringTurn = CompletableFuture.completedFuture(null);
   private boolean failed;
@@ -113,7 +113,9 @@ final class Sending implements Errand {
       RefSifting sifting,
       AwaitedFacts awaited,
       Group group,
+      BankProgress progress,
       Consumer<Errand> start) {
+    this.progress = progress;
     this.start = start;
     waiting = new WaitingRows();
     line = Optional.empty();
@@ -138,6 +140,7 @@ final class Sending implements Errand {
     sifting = ofGroup.sifting;
     awaited = ofGroup.awaited;
     group = ofGroup.group;
+    progress = ofGroup.progress;
     waiting = ofGroup.waiting;
     lines = ofGroup.lines;
     start = ofGroup.start;
@@ -265,6 +268,10 @@ final class Sending implements Errand {
               failed = false;
               return went;
             });
+    due.stream()
+        .map(Due::payout)
+        .filter(payout -> !payout.hasGoneOut() && !justTaken.containsKey(payout.slot()))
+        .forEach(payout -> progress.sawUnsent(payout.slot()));
     enterTurn(due);
     carry(due, back);
     noticeRoom();
@@ -298,9 +305,10 @@ final class Sending implements Errand {
 
   private void enterTurnAt(long slot) {
     enteredTurnAt = world.loop().nanoTime();
-    List<Note> turn = new ArrayList<>(List.of(new Note(slot, Note.Next.TURN)));
-    witness.ifPresent(last -> turn.add(new Note(last, PaymentOutcome.AT_BANK, Note.Next.WITNESS)));
-    enteringTurn = notes.enter(turn);
+    enteringTurn =
+        notes.submit(
+            new Command.TakeTurn(
+                world.rules().clock().millis(), slot, witness, progress.untilNow()));
   }
 
   /** It still heads the queue, unless it became overdue while this process stood still. */
@@ -371,10 +379,8 @@ final class Sending implements Errand {
     }
     if (delivered.isBanksWord()) {
       taken++;
-      witness =
-          delivered.outcome() == PaymentOutcome.AT_BANK
-              ? OptionalLong.of(slot)
-              : OptionalLong.empty();
+      progress.took(slot, delivered.outcome());
+      witness = Optional.of(slot).filter(_ -> delivered.outcome() == PaymentOutcome.AT_BANK);
       takenSlot = Math.min(takenSlot, slot);
       if (!turnedAway.isEmpty()
           && enteringTurn.isDone()

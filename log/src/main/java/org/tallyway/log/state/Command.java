@@ -2,6 +2,7 @@ package org.tallyway.log.state;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.tallyway.log.book.AmountCipher;
 import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Ask;
@@ -11,6 +12,7 @@ import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Figures.Form;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Listing;
+import org.tallyway.log.book.Movement;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.OlderSlots;
 import org.tallyway.log.book.Stamp;
@@ -70,6 +72,8 @@ public sealed interface Command extends Wire {
       case Reserve.KIND -> new Reserve(in.list(in.remaining(), StoredReservations::decode));
       case EndReviews.KIND -> new EndReviews(Change.decodeAll(in));
       case Relist.KIND -> new Relist(in.list(in.remaining(), Listing::decode));
+      case TakeTurn.KIND ->
+          new TakeTurn(in.number(), in.number(), in.optional(Decoder::number), Movement.decode(in));
       case Give.KIND -> new Give(in.list(in.remaining(), Decoder::number));
       case MarkOlder.KIND -> new MarkOlder(in.number());
       case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
@@ -482,6 +486,27 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       Note.encodeAll(out.u8(KIND).number(utcMs), notes);
+    }
+  }
+
+  /** See {@link Book#takeTurn}. */
+  record TakeTurn(long utcMs, long slot, Optional<Long> witness, Movement movement)
+      implements ForBook {
+    private static final int KIND = 59;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.takeTurn(
+          index, slot, witness.stream().mapToLong(Long::longValue).findAny(), movement, utcMs);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND)
+          .number(utcMs)
+          .number(slot)
+          .optional(witness.<Wire>map(taken -> to -> to.number(taken)))
+          .put(movement);
     }
   }
 

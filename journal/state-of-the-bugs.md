@@ -7,10 +7,10 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Halts | Long payouts, lists and texts; settings that pile up; older watches | |
 | Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | A shard's rollback loses the orders that the log had [not yet copied](bugs/rollback-takes-orders-from-the-audit-feed.md), and the feed says so. |
 | An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and six ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. |
-| Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | In part: ids in other letter case. A queue's pause of up to 45 minutes does not count as age, and a first try does not ask `PayoutRules.isBarred`. Several holds on one payment can exceed it together. |
+| Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | In part: ids in other letter case. A hold that is paid to another account [still shows as held](bugs/still-held-disagrees-with-the-log.md). |
 | Hidden decisions | Idle accounts, dropped searches, roots after a loss, and `slash` | [Designed, and the design was broken](pace-of-the-audit.md): starved watches. Receipts of an unknown lane or a retired key wait for the same new level of the board. |
 | `reconcile` | Bookings, accounts, gaps, `--record` and `--settle` | Three cases, in the README. |
-| Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows | Passbooks across payee banks. |
+| Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows, passbooks across payee banks | |
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check`, payees' names | |
 | Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | Not reached: a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). |
 | Mixed releases | A new log beside older gateways | |
@@ -29,15 +29,13 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Where | Seen |
 | --- | --- |
 | `AddedShardsTest`, `OutsideToolsTest`, `ObjectStoresTest`, the `payday` plan | Once each under 0.3.0. All passed in a run of CI on a machine with a load average of over 200. |
-| The plans `ageless`, and `far-apart:ledger,strand:gateway,overdue:bank` with seed 296829 | Payouts at healthy banks were `too_old`. Neither has run since ages were mended. |
+| The plans `ageless`, and `far-apart:ledger,strand:gateway,overdue:bank` with seed 296829 | Once each under 0.3.0, payouts at healthy banks were `too_old`. These plans cut the limit to 15 s, and the first run's median wait was 25 s. Both seeds have since passed at 200 a second on four cores. |
 | `DamageTest`, with entries cut short | "No sound record", under a trial change that made the lane owe a tenure. |
 
 ## Leads
 
 Each was seen once or only read, and has no test.
 
-- A claw-back that fits gets `retry` for as long as one that no longer fits waits in an unapproved batch. An undo after a refund that was resumed under 0.3.0 is not listed. A hold that is paid to another account still shows as held.
-- `batch cancel` counts doubts as `already_left`, though some then end cancelled. Under a rollback's bar, look-ups and search disagree on uncleared and cancelled payouts.
 - The test of restores lists its commands, so a new kind is not forced into it.
 - `slash` compares a receipt with a void or another account's leaf only through a server, and one statement that does not verify keeps all other files from the board.
 - A missed demand for a future ordinal makes that entry free under every later bond. A free missed range is left out of an account's convictions. `watch clear` gives up windows in all lanes at once.

@@ -16,13 +16,13 @@ The report proposed discounting every acceptance after one had come back. That w
 
 The last fix failed at first. The verdict that frees a rival's part is "contested", and only the next is "go".
 
-**What remains inexact.** A turn is entered every sixteenth of the age limit, so a pause of up to two such steps, 45 minutes as shipped, does not count. A bank keeps 64 turns, so a standstill is forgotten after a day of progress.
+**What remains inexact.** A pause of [up to a minute](short-pauses-kept-a-queue-young.md) does not count. A bank keeps 64 turns, so a standstill is forgotten after a day of progress.
 A payout can overstay by the time that its bank takes to give a transfer back. A freeze before a payout left still counts towards `long_at_bank`.
 
 **Cost.** A batch that stood for over 28 s is also offered by the backlog as it is released, so some receipts are presented twice. Stored turns have one more field.
 
 **Tests.** These fail without the fixes: the four new tests of `LongQueueTest` on progress and on a late doubt; `BatchesTest.rowsThatWereLoggedOverSomeTimeAllAgeFromTheApproval` and `theTimeForWhichAnApprovedBatchStoodIsPartOfItsAge`;
 and `NeedsPersonTest.oneBanksFreezeKeepsOnlyItsOwnRowsOfABatchYoung` and `aYoungPayThatWasStoppedGoesOnceItsRivalForAHoldIsCancelled`.
-`BatchesTest.aBatchAgesOnlyWhileItStandsStill` had required payment after two standstills of 40 s, under a limit of 60 s. It now requires a stop there, and payment if the second pause is 22 s, which counts as moving.
+`BatchesTest.aBatchAgesOnlyWhileItStandsStill` had required payment after two standstills of 40 s, under a limit of 60 s. It now requires a listing as `too_old` there, and payment if the second pause is 22 s, which counts as moving.
 
 **On real processes,** five of the six scripts show no bug. The one for a late doubt still reports one. Its transfer was sent seven times in 17 s and then no more, but its fault lasts 22 s under an age limit of 20 s. So the stop may be right, and that is not settled.

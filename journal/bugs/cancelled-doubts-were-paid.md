@@ -11,7 +11,7 @@ The repeat went by a check that could be seconds old, and presented a receipt wi
 **Fix.**
 
 - `PayoutRules.isBarred` bars whatever is being cancelled, with its batch or by its id. The backlog, reminders, repeats, batches and the follow-up of late facts ask it, under any leader and after any resume or ruling.
-  A first try has no entry in the book to ask about. It rests on the verdict that logged it.
+  First tries needed [a further fix](first-try-outlives-its-cancellation.md).
 - A cancellation by id that ends in doubt is replicated before it is answered. The leader cancels the payout once the ledger calls it unsent, and lists it as any other doubt until then.
 - A try that is under way is stopped at the ledger. It remembers any cancellation that meets a doubt, and takes the log's next claim as that cancellation. A batch's answer waits up to 3 s for all that it had let go to be parked.
   The log's resend under a key is now refused for either kind of slot.
@@ -21,7 +21,7 @@ The repeat went by a check that could be seconds old, and presented a receipt wi
 **Fixes that failed.** At first such a cancellation only parked its slot, so a doubt that proved unsent could be neither paid nor cancelled. Simulator seed 38 failed then, and passes now.
 Next, the log presented nothing at all for a cancelled doubt. In seed 40 a rollback had caused the doubt, and the ledger never listed it for a ruling. The leader now repeats the cancellation every 5 s.
 
-Seed 10 of `--keys` required a final outcome for a doubt that had been cancelled, which only sending it again could give. The simulator's engine now also accepts a listing, for just such payouts at a bank with keys.
+Seed 10 of `--keys` required a final outcome for a doubt that had been cancelled, which only sending it again could give. The simulator's engine now also accepts a listing, at a bank with keys, if its cancellation was answered `in_doubt` or has an unknown outcome.
 
 **Cost.** A batch with doubts takes the full 10 s to answer its cancellation. Three formats grew: a note, a page's tail, and the ledger's cancel and share. Earlier commands apply as they did.
 

@@ -19,7 +19,7 @@ Each kind may name only what the manual lists. Accounts are compared as the bank
 A hold may not exceed its payment.
 
 Letting a hold reserve its amount was the other choice. It would refuse a claw-back beside a hold, which the manual allows, and a hold's part would have to follow the outcome of each release.
-So several holds on one payment can still exceed it together, though no more than the payment can be clawed back through them.
+Holds are [bounded together](holds-exceed-their-payment-together.md) in another way.
 
 ## Cost
 

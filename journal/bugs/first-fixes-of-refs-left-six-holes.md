@@ -35,7 +35,7 @@ The first three had been foreseen, and wrongly accepted as costs.
 
 ## Cost
 
-The first new follower of an old decision reads its account's old entries. An undo after a refund that was made under 0.3.0 is still not listed. Each claw-back in another currency counts as the whole hold.
+The first new follower of an old decision reads its account's old entries. Each claw-back in another currency counts as the whole hold.
 
 ## Test
 

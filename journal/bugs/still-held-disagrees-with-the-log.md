@@ -21,7 +21,7 @@ A saved statement keeps its version, so that older pages still open the usual on
 ## Cost
 
 A verifier of 0.3.0 refuses a new file whose sum differs from its own. A CSV has an extra row for a hold that was paid out in another currency, and `held` can read `unknown`.
-A hold that is paid to another account still shows as held, since no passbook opens both.
+A hold that is paid to another account still shows as held, since no passbook opens both. Mending that needs a new kind of entry in the old account, which older verifiers could not read: a release there would be paid, and a claw-back would be false.
 
 ## Test
 

@@ -14,15 +14,19 @@ The rule for a `ref`, and the passbook, go by `account` alone.
 
 ## Fix
 
-A `ref` to a bare account number now needs the same `payee_bank`. **The passbook is still shared.** Two ways to part it were weighed, and neither was built.
+A `ref` to a bare account number needs the same `payee_bank`. A new decision with a `payee_bank` is refused unless its account says whose it is: an IBAN, a token, or `PAYEE_BANK/NUMBER`. Bank files already had such a rule.
+Logged decisions are still paid and repeated, and can be held, released and clawed back. No passbook changes, so what two workers already share stays shared.
+
+Two other ways were weighed.
 
 - Putting `payee_bank` into the passbook would move every such worker's new decisions out of a statement that still called itself complete.
-- Refusing `payee_bank` beside a bare number would stop payouts that the manual allows, and a number with a BIC has no other spelling.
+- Refusing only a number's second bank would need a record for each account that all lanes agree on, and a search of the old entries. That second worker would need the new spelling all the same.
 
 ## Cost
 
-An engine must give a hold, release or claw-back the `payee_bank` of the decision that it names, if the account is a bare number.
+An engine that gives a `payee_bank` beside a bare number must drop it, or write it into the account. The second needs a bank that takes that spelling, a new form, and a new passbook for the worker. `reconcile` knows `BIC/NUMBER` only as it is written.
+An engine must give a hold, release or claw-back the `payee_bank` of the older decision that it names.
 
 ## Test
 
-`PayeeBanksTest`. Its test of the passbook is expected to fail.
+`PayeeBanksTest`, and the protocol's `SlipsTest`.

@@ -11,6 +11,7 @@ import org.tallyway.client.engine.Collector;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Sender;
+import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
@@ -133,17 +134,37 @@ public final class PayoutEngine {
                 referee.receipts.issued(decision, receipt);
                 judge(receipt, logged.outcome());
                 if (dice.oneIn(6)) {
-                  cancelled.add(decision.id());
-                  byte[] ids = Json.list("ids", List.of(decision.id()), JsonGenerator::writeString);
-                  http.send(
-                      Request.post(dice.oneOf(logs).url(), "/v1/cancellations", ids, TIMEOUT),
-                      _ -> {});
+                  cancel(decision.id());
                 }
                 follow(receipt, done);
               } else {
                 loop.schedule(dice.millis(1, 200), () -> send(decision, done));
               }
             });
+  }
+
+  private void cancel(String id) {
+    byte[] ids = Json.list("ids", List.of(id), JsonGenerator::writeString);
+    http.send(
+        Request.post(dice.oneOf(logs).url(), "/v1/cancellations", ids, TIMEOUT),
+        result -> {
+          if (mayHaveMetADoubt(result)) {
+            cancelled.add(id);
+          }
+        });
+  }
+
+  /** Whether a cancellation was answered "in doubt", or may have been. */
+  private static boolean mayHaveMetADoubt(HttpResult result) {
+    return switch (result) {
+      case HttpResult.NotSent _ -> false;
+      case HttpResult.Unknown _ -> true;
+      case HttpResult.Answered(Response response) when response.status() == 200 ->
+          Json.parse(response.body()).list("results", PaymentJson::read).getFirst()
+              instanceof PaymentResult.InDoubt;
+      case HttpResult.Answered(Response response) ->
+          response.status() == 503 && Json.parse(response.body()).text("reason").equals("unknown");
+    };
   }
 
   private void follow(Receipt receipt, Runnable done) {

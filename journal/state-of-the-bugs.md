@@ -7,9 +7,9 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Halts | Long payouts, lists and texts; settings that pile up; older watches | |
 | Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | A shard's rollback loses the orders that the log had [not yet copied](bugs/rollback-takes-orders-from-the-audit-feed.md), and the feed says so. |
 | An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and six ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. |
-| Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | In part: ids in other letter case. A hold that is paid to another account [still shows as held](bugs/still-held-disagrees-with-the-log.md). |
+| Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | [In part](bugs/id-in-other-letter-case-paid-twice.md): irregular ids that no table of 0.4.0 sent. A hold that is paid to another account [still shows as held](bugs/still-held-disagrees-with-the-log.md). |
 | Hidden decisions | Idle accounts, dropped searches, roots after a loss, and `slash` | [Designed, and the design was broken](pace-of-the-audit.md): starved watches. Receipts of an unknown lane or a retired key wait for the same new level of the board. |
-| `reconcile` | Bookings, accounts, gaps, `--record` and `--settle` | Three cases, in the README. |
+| `reconcile` | Bookings, accounts, gaps, `--record`, `--settle`, lasting findings, charges, rows that are passed over | [No fix is possible](bugs/exports-of-one-day-hid-a-repeat.md) for two exports of one day in which nothing tells a repeat from a copy. |
 | Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows, passbooks across payee banks | |
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check`, payees' names | |
 | Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | Not reached: a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). |
@@ -40,8 +40,7 @@ Each was seen once or only read, and has no test.
 - `slash` compares a receipt with a void or another account's leaf only through a server, and one statement that does not verify keeps all other files from the board.
 - A missed demand for a future ordinal makes that entry free under every later bond. A free missed range is left out of an account's convictions. `watch clear` gives up windows in all lanes at once.
 - After all seven seats have moved, a new watch from the founding trust file mirrored nothing in 10 s, and `verify --report` names the founding parties.
-- `--check` reads `125⁺`, `E125UR` and `125𝟏` as amounts.
 
 ## Promises that no record has checked
 
-No checker under load judges scopes, revocation, the audit feed, the sliding hour or export. Nobody has tried a backup or restore under load with several lanes, a finished withdrawal, or two runs of `reconcile` at once.
+No checker under load judges scopes, revocation, the audit feed, the sliding hour or export. Nobody has tried a backup or restore under load with several lanes, or a finished withdrawal.

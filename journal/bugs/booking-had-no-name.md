@@ -8,6 +8,6 @@
 The seeded test caught three faults of the first version. It took balances that joined by chance for proof of two bookings. A scan of the memory skipped each statement whose id began with the byte 255. And it trusted a first statement that was the second of its day. An extra pass over each table also broke the limit on memory of `BankFileFuzzTest`.
 
 **Cost.** The memory has new kinds of record, and one line for each statement that shows a booking. Older lines still show a repeat, but prove nothing until they are read again.
-Still open: two exports of one day with no times or balances are taken to overlap, and a repeat is named only by runs that show one of its debits.
+[Two exports of one day](exports-of-one-day-hid-a-repeat.md) and [findings that lasted one run](finding-lasted-one-run.md) have entries of their own.
 
 **Test.** `InventedBankTest`, and the first three tables of `StoriesTest`. They fail at e795ae19. The nine original stories now pass on a real cluster.

@@ -19,8 +19,7 @@ Twins were looked for only in the log, and letter case made no twin.
 Refusing only the later would pay the row that was commented out.
 
 The log is also asked for an id with each word small, in capitals or with a first capital. A first fix tried only five spellings, and
-independent testing paid `pay-2027-W01-17` again in capitals. The log knows ids by their hashes, so `payRun-7` is still not found from
-`PAYRUN-7`. That needs a second, case-folded index, across lanes and for all history. Within a table, any two cases of one worker's id are
+independent testing paid `pay-2027-W01-17` again in capitals. [Other cases](id-in-other-letter-case-paid-twice.md) need more than guesses. Within a table, any two cases of one worker's id are
 twins.
 
 ## Cost

@@ -16,6 +16,13 @@
     </dependency>
     <dependency>
       <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-board</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
       <artifactId>tallyway-testkit</artifactId>
     </dependency>
     <dependency>

@@ -280,9 +280,13 @@ public final class Archive implements AutoCloseable {
     counts.abandon();
   }
 
-  /** Lets undo records go once no demand can name their seals. Until then, all are kept. */
-  public void keepCountsFor(Timing timing) {
-    reach.set(timing);
+  /**
+   * Lets undo records go once no demand can name their seals. Until then, all are kept.
+   *
+   * @param neededFrom the first window whose counts the board may ask for, if it has been heard
+   */
+  public void keepCountsFor(Timing timing, Supplier<Optional<Long>> neededFrom) {
+    reach.set(timing, neededFrom);
   }
 
   /**

@@ -1,13 +1,16 @@
 package org.tallyway.archive;
 
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.tallyway.archive.window.WindowStore;
 import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.wire.Bisection;
 import org.tallyway.runtime.store.DamagedException;
 
 /** Decides how far back an archive keeps the undo records of its counts. Any thread may use it. */
 final class CountsReach {
-  /** A demand that is filed at the last moment has a deadline to run, and a second is slack. */
-  private static final int DEADLINES_AFTER_FILING = 2;
+  /** Covers a complaint that was delivered at the last moment, for when the board is not heard. */
+  private static final int REACHES_TO_REBUILD_UNHEARD = 3;
 
   /** Requests that began under the last certificates may still be proving counts. */
   private static final int ALWAYS_KEPT_WINDOWS = Prover.MAX_DISPUTED_WINDOWS + 2;
@@ -15,42 +18,44 @@ final class CountsReach {
   private final Mirror mirror;
   private final WindowStore windows;
   private volatile long keptMs = Long.MAX_VALUE;
+  private volatile Supplier<Optional<Long>> neededFrom = Optional::empty;
 
   CountsReach(Mirror mirror, WindowStore windows) {
     this.mirror = mirror;
     this.windows = windows;
   }
 
-  void set(Timing timing) {
-    keptMs = timing.countsReachMs() + DEADLINES_AFTER_FILING * timing.demandMs();
+  void set(Timing timing, Supplier<Optional<Long>> neededByBoardFrom) {
+    neededFrom = neededByBoardFrom;
+    keptMs = timing.searchMs() + timing.lastAnswerMs();
   }
 
   /** Whether no count is wanted as of this window, or an earlier one. When unsure, it says no. */
   boolean hasExpired(long window) {
+    return window < neededFrom.get().orElse(0L) && ageMs(window) > keptMs;
+  }
+
+  /** The first window whose undo records a repair must make again. */
+  long firstKept() {
+    return Bisection.first(
+        windows.sealedWindows(),
+        neededFrom.get().isPresent()
+            ? window -> !hasExpired(window)
+            : window -> ageMs(window) / REACHES_TO_REBUILD_UNHEARD <= keptMs);
+  }
+
+  /** It is 0 for the last few windows, and when unsure. */
+  private long ageMs(long window) {
     Mirror.Mark mark = mirror.mark();
     if (mark.certified().isEmpty()
         || window + ALWAYS_KEPT_WINDOWS >= Math.min(mark.windows(), windows.sealedWindows())) {
-      return false;
+      return 0;
     }
     try {
       long nowMs = mark.certified().get().certificate().status().timeMs();
-      return nowMs - mirror.records.get(window).sealedAtMs() > keptMs;
+      return nowMs - mirror.records.get(window).sealedAtMs();
     } catch (DamagedException nowAmongTheFlaws) {
-      return false;
+      return 0;
     }
-  }
-
-  /** The first window that has not expired. */
-  long firstKept() {
-    long low = 0;
-    for (long high = windows.sealedWindows(); low < high; ) {
-      long middle = (low + high) >>> 1;
-      if (hasExpired(middle)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 }

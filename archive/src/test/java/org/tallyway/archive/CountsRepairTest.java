@@ -6,6 +6,7 @@ import static org.tallyway.archive.TestLane.tag;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -296,12 +297,16 @@ class CountsRepairTest {
 
   @Test
   void countsAreProvedForAsLongAsADemandCanNameTheirSeal() {
-    log.archive.keepCountsFor(Timing.DEFAULT);
-    long lastAnswerMs = 1 + Timing.DEFAULT.countsReachMs() + Timing.DEFAULT.demandMs();
+    log.archive.keepCountsFor(Timing.DEFAULT, () -> Optional.of(400L));
+    long lastAnswerMs = 1 + Timing.DEFAULT.searchMs() + Timing.DEFAULT.demandMs();
     sealWindows(log, 400);
 
     assertThat(provesFirstWindowAt(lastAnswerMs)).isTrue();
-    log.archive.keepCountsFor(Timing.DEFAULT);
+    log.archive.keepCountsFor(Timing.DEFAULT, Optional::empty);
+    assertThat(provesFirstWindowAt(2 * lastAnswerMs - 2)).as("with the board unheard").isTrue();
+    log.archive.keepCountsFor(Timing.DEFAULT, () -> Optional.of(0L));
+    assertThat(provesFirstWindowAt(2 * lastAnswerMs - 1)).as("under a complaint").isTrue();
+    log.archive.keepCountsFor(Timing.DEFAULT, () -> Optional.of(400L));
     assertThat(provesFirstWindowAt(2 * lastAnswerMs)).isFalse();
     assertThat(log.archive.countProof(tag(0), 400 - Prover.MAX_DISPUTED_WINDOWS)).isPresent();
   }

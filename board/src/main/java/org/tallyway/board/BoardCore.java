@@ -26,9 +26,11 @@ import org.tallyway.board.lead.RestartGrace;
 import org.tallyway.board.lead.SharedCalendar;
 import org.tallyway.board.seat.Roster;
 import org.tallyway.board.serve.BoardService;
+import org.tallyway.board.serve.Depot;
 import org.tallyway.board.serve.Desk;
 import org.tallyway.board.serve.FoundingService;
 import org.tallyway.board.serve.MarkService;
+import org.tallyway.board.serve.ParcelStore;
 import org.tallyway.board.serve.Peers;
 import org.tallyway.board.serve.Relay;
 import org.tallyway.board.serve.Submissions;
@@ -95,6 +97,8 @@ public final class BoardCore implements Member {
   private final BoardService service;
   private final MarkService marks;
   private final Loop.Timer repeats;
+  private final ParcelStore parcels;
+  private final Loop.Timer tidying;
   private volatile @Nullable BoardStore store;
 
   /** Call it on the loop. */
@@ -146,7 +150,11 @@ public final class BoardCore implements Member {
             onAdmitted);
     Desk desk = new Desk(loop, replica, tips, () -> store, world.workers());
     Relay relay = new Relay(desk, replica, intake, censorshipGuard, peers, onAdmitted);
-    service = new BoardService(desk, new Submissions(world.genesis(), desk, relay), peers);
+    parcels = new ParcelStore(world.storage(), world.dataDir().resolve("parcels"));
+    var depot = new Depot(world.genesis(), world.key(), parcels);
+    tidying =
+        loop.every(Duration.ofMillis(world.genesis().timing().demandMs()), () -> depot.tidy(desk));
+    service = new BoardService(desk, new Submissions(world.genesis(), desk, relay), depot, peers);
     marks = new MarkService(world.trust(), world.key(), desk, relay);
     new FoundingService(
             world.genesis(), desk, relay, founding -> loop.execute(() -> foundings.heard(founding)))
@@ -195,6 +203,8 @@ public final class BoardCore implements Member {
     world.loop().execute(repeats::cancel);
     world.loop().execute(censorshipGuard::stop);
     world.loop().execute(calendar::stop);
+    world.loop().execute(tidying::cancel);
+    parcels.close();
     replica.close();
   }
 

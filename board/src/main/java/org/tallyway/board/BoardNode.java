@@ -27,6 +27,9 @@ import org.tallyway.runtime.store.RocksKeyValue;
 
 /** Runs a {@link BoardCore} on real disks, sockets and threads. */
 public final class BoardNode {
+  /** Twice what the kept blocks may take. */
+  private static final long SPARED_BYTES = 1L << 30;
+
   /** The state in RocksDB. */
   public static final Storage ON_DISK =
       new Storage() {
@@ -48,6 +51,11 @@ public final class BoardNode {
         @Override
         public Disk disk() {
           return Disk.REAL;
+        }
+
+        @Override
+        public boolean hasRoomIn(Path directory) {
+          return directory.toFile().getUsableSpace() > SPARED_BYTES;
         }
       };
 

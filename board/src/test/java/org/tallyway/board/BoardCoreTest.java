@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.board.audit.Replay;
@@ -33,6 +34,12 @@ class BoardCoreTest {
   @Test
   void aDemandSentToAFollowerIsQueuedThenOpenThenAnswered() {
     rig.elect(4);
+    assertThat(
+            rig.clock.runUntil(
+                () -> rig.nodes.getFirst().core().replica().leader().equals(Optional.of("board-4")),
+                Duration.ofMillis(100)))
+        .as("the follower hears of the leader")
+        .isTrue();
     Cast.Filled window = cast.fill(rig.reserve(0), 9);
     rig.seal(window.seal());
     List<Filing> filings = List.of(window.demand(3));

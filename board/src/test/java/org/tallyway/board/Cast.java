@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.client.board.DemandAnswer;
 import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
@@ -84,6 +85,13 @@ public final class Cast {
 
   public Filing byUnion(Demand demand) {
     return Filing.byAccount(demand, "union", Decoder.MAX_NUMBER, union, genesis);
+  }
+
+  /** A complaint of the first lane, by the union or the operator. */
+  public ComplaintItem complaint(String name, long from) {
+    var lack = new ComplaintItem.Lack(0, name, from, Decoder.MAX_NUMBER);
+    return new ComplaintItem.Lodge(
+        Signed.sign(lack, genesis, name.equals("union") ? union : account));
   }
 
   /** Fills a reserved window with leaves of distinct tags. Filling it twice gives other leaves. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.CountsRepair;
+import org.tallyway.archive.board.ReachFeed;
 import org.tallyway.log.state.Lane;
 import org.tallyway.runtime.Halt;
 
@@ -23,6 +24,7 @@ final class CountsMending {
 
   private final LogCore.World world;
   private final Lane lane;
+  private final ReachFeed reach;
   private @Nullable Archive archive;
   private boolean busy;
   private boolean lacked;
@@ -30,13 +32,14 @@ final class CountsMending {
   private boolean counted;
   private long helpedAtNanos;
 
-  private CountsMending(LogCore.World world, Lane lane) {
+  private CountsMending(LogCore.World world, Lane lane, ReachFeed reach) {
+    this.reach = reach;
     this.world = world;
     this.lane = lane;
   }
 
-  static void start(LogCore.World world, Lane lane) {
-    world.threads().replica().every(PERIOD, new CountsMending(world, lane)::review);
+  static void start(LogCore.World world, Lane lane, ReachFeed reach) {
+    world.threads().replica().every(PERIOD, new CountsMending(world, lane, reach)::review);
   }
 
   private void review() {
@@ -48,7 +51,8 @@ final class CountsMending {
       reported = false;
       counted = false;
       Optional.ofNullable(newest)
-          .ifPresent(its -> its.keepCountsFor(world.operator().genesis().timing()));
+          .ifPresent(
+              its -> its.keepCountsFor(world.operator().genesis().timing(), reach::firstKept));
     }
     if (newest == null || busy) {
       return;

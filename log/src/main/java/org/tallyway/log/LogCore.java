@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.tallyway.archive.board.ReachFeed;
 import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.client.board.BoardApi;
@@ -256,9 +257,15 @@ public final class LogCore {
             world.metrics());
 
     control = new Control(world.name(), working, lane, keeper, recovery, leaders, loop);
-    Publishing.start(world, lane, feed);
+    var reach =
+        new ReachFeed(
+            world.board(),
+            world.threads().board(),
+            lane.number(),
+            world.operator().genesis().timing());
+    Publishing.start(world, lane, feed, reach);
     recovery.start();
-    CountsMending.start(world, lane);
+    CountsMending.start(world, lane, reach);
     keeper.start();
   }
 

@@ -7,7 +7,9 @@ import java.util.function.Function;
 import org.tallyway.archive.Answerer;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.board.AnswerTurns;
+import org.tallyway.archive.board.Courier;
 import org.tallyway.archive.board.DemandResponder;
+import org.tallyway.archive.board.ReachFeed;
 import org.tallyway.archive.board.RecordFollower;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.log.state.Lane;
@@ -19,7 +21,7 @@ import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.store.DamagedException;
 
-/** Keeps this replica able to prove what the board has sealed, and answers the board's demands. */
+/** Keeps this replica able to prove what the board has sealed, and meets demands and complaints. */
 final class Publishing {
   private static final System.Logger LOG = System.getLogger(Publishing.class.getName());
 
@@ -34,7 +36,7 @@ final class Publishing {
   }
 
   /** It goes on until the feed is closed. */
-  static void start(LogCore.World world, Lane lane, StatusFeed feed) {
+  static void start(LogCore.World world, Lane lane, StatusFeed feed, ReachFeed reach) {
     var publishing = new Publishing(world, lane, feed);
     LogCore.Threads threads = world.threads();
     new RecordFollower(
@@ -47,6 +49,15 @@ final class Publishing {
         publishing::mirror);
     new DemandResponder(
         world.board(), feed, threads.board(), threads.publisher(), publishing::answer);
+    var courier =
+        new Courier(
+            world.operator().genesis(),
+            world.board(),
+            threads.board(),
+            threads.readers(),
+            use -> publishing.withArchive(lane.archive(), use));
+    reach.follow(
+        feed, (report, status) -> courier.review(report, status, publishing.replicasAhead()));
   }
 
   /** Lost entries are checked against these records as they are refilled. */
@@ -74,15 +85,18 @@ final class Publishing {
   }
 
   /** Followers go first, by name, and the leader last, so that a flood does not slow receipts. */
-  private boolean hasComeToThisNode(OpenDemand open) {
+  private long replicasAhead() {
     String leader = lane.replica().leader().orElse("");
     List<String> nodes = world.nodesOfLane().apply(lane.number());
-    long ahead =
-        leader.equals(world.name())
-            ? nodes.size() - 1
-            : nodes.stream()
-                .filter(node -> node.compareTo(world.name()) < 0 && !node.equals(leader))
-                .count();
+    return leader.equals(world.name())
+        ? nodes.size() - 1
+        : nodes.stream()
+            .filter(node -> node.compareTo(world.name()) < 0 && !node.equals(leader))
+            .count();
+  }
+
+  private boolean hasComeToThisNode(OpenDemand open) {
+    long ahead = replicasAhead();
     long demandMs = world.operator().genesis().timing().demandMs();
     return ahead == 0
         || feed.latest()

@@ -2,6 +2,7 @@ package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,7 +130,10 @@ final class StandInBoard {
         Proxy.newProxyInstance(
             BoardApi.class.getClassLoader(),
             new Class<?>[] {BoardApi.class},
-            (_, method, arguments) -> {
+            (self, method, arguments) -> {
+              if (List.of("reach", "askAll", "askParty").contains(method.getName())) {
+                return InvocationHandler.invokeDefault(self, method, arguments);
+              }
               if (method.getName().equals("ready")) {
                 return saidReady.add(node);
               }

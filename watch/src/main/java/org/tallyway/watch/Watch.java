@@ -18,7 +18,9 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tallyway.archive.Answerer;
 import org.tallyway.archive.board.AnswerTurns;
+import org.tallyway.archive.board.Courier;
 import org.tallyway.archive.board.DemandResponder;
+import org.tallyway.archive.board.ReachFeed;
 import org.tallyway.archive.board.RecordFollower;
 import org.tallyway.archive.journal.JournalCopy;
 import org.tallyway.archive.journal.PackedPieces;
@@ -48,16 +50,21 @@ import org.tallyway.watch.audit.HistoryCheck;
 import org.tallyway.watch.audit.LaneWatch;
 import org.tallyway.watch.audit.SpentCheck;
 import org.tallyway.watch.board.BoardAccount;
+import org.tallyway.watch.board.Complainant;
 import org.tallyway.watch.board.Deadlines;
 import org.tallyway.watch.board.DemandDesk;
 import org.tallyway.watch.board.ForkAlarm;
 import org.tallyway.watch.board.Prosecutor;
 import org.tallyway.watch.mirror.LostLeaves;
+import org.tallyway.watch.mirror.PartyCopies;
 import org.tallyway.watch.mirror.Sources;
 
 /** A whole watch, handed its world: every lane's audit, and all its dealings with the board. */
 public final class Watch {
   private static final double MS_PER_SECOND = 1000;
+
+  /** The log's replicas deliver first. */
+  private static final int COURIERS_AHEAD = 3;
 
   /**
    * What a watch is handed.
@@ -217,20 +224,23 @@ public final class Watch {
         .forEach(
             number -> {
               Lane lane = world.lanes().apply(number);
-              lanes.put(number, open(lane));
+              var reach =
+                  new ReachFeed(world.board(), world.loop(), number, world.genesis().timing());
+              lanes.put(number, open(lane, reach));
               journals.put(number, copyJournal(number, lane));
-              world.loop().execute(() -> start(number, lane.loop()));
+              world.loop().execute(() -> start(number, lane.loop(), reach));
             });
   }
 
-  private LaneWatch open(Lane lane) {
+  private LaneWatch open(Lane lane, ReachFeed reach) {
     var auditWorld =
         new AuditWorld(
             world.genesis(),
             world.vouchKey(),
             lane.loop(),
             new SplittableRandom(world.random().nextLong()),
-            new Sources(lane.sources()),
+            new Sources(lane.sources(), new PartyCopies(world.board(), reach, lane.loop())),
+            reach,
             prosecutor,
             new LostLeaves(lane.loop(), prosecutor, world.claims()),
             () -> !alarm.isRaised(),
@@ -287,8 +297,9 @@ public final class Watch {
             () -> alarm.isRaised() ? 1 : 0);
   }
 
-  private void start(int number, Loop ownLoop) {
+  private void start(int number, Loop ownLoop, ReachFeed reach) {
     LaneWatch lane = lane(number).orElseThrow();
+    followComplaints(lane, reach);
     histories.add(new HistoryCheck(lane, ownLoop, world.board(), world.loop(), alarm));
     var _ =
         new RecordFollower(
@@ -315,6 +326,27 @@ public final class Watch {
         "1 while a wrong root stops the vouching.",
         () -> lane.report().stoppedAt().isPresent() ? 1 : 0);
     world.claims().ifPresent(claims -> checkClaims(number, claims));
+  }
+
+  private void followComplaints(LaneWatch lane, ReachFeed reach) {
+    var complainant = new Complainant(prosecutor, world.genesis().timing());
+    var courier =
+        new Courier(
+            world.genesis(),
+            world.board(),
+            world.loop(),
+            world.readers(),
+            use -> lane.read(use).flatMap(parcels -> parcels));
+    reach.follow(
+        feed,
+        (report, status) -> {
+          complainant.review(
+              lane.read(archive -> archive.record(archive.sealedWindows())).flatMap(next -> next),
+              report,
+              status);
+          courier.review(report, status, COURIERS_AHEAD);
+          lane.reachChanged();
+        });
   }
 
   private void checkClaims(int number, ClaimAudit claims) {

@@ -1,5 +1,6 @@
 package org.tallyway.watch;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -13,7 +14,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
@@ -220,40 +223,92 @@ class CheatTest {
     assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
   }
 
-  /** Expected to fail: the watch meets the false root once it is too old to be named. */
-  @Test
-  void aFalseCountBehindAWindowThatIsGivenOnlyByLateAnswersConvicts() {
-    Rig rig = rig(1);
-    for (int i = 0; i < 40 * Demand.Range.MAX_SLOTS; i++) {
-      long slot = rig.log.decide(VICTIM).leaf().slot();
-      rig.servers.forEach(server -> server.lostSlots.add(slot));
-    }
-    rig.runHonestly(1);
+  /** The cheat gives entries and answers only when it must, and the watch crashes now and then. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 47", "3, 70"})
+  void aCheatThatSetsThePaceOfEveryAnswerAndDeliveryLosesItsBond(
+      long seed, int deadlinesToDeliver) {
+    Rig rig = rig(seed);
+    rig.servers.forEach(server -> server.spoiler = _ -> completedFuture(Optional.empty()));
+    rig.log.spareMs = 1_000;
+    rig.decide(EntryPage.MAX_ENTRIES);
+    rig.runHonestly(1 + rig.random.nextInt(60));
     undercountForOneSeal(rig);
-    for (int round = 0; round < 70; round++) {
-      rig.log.answering = false;
-      rig.runHonestly(1);
-      rig.run(14);
-      rig.log.answering = true;
-      rig.log.answerDemands();
+
+    for (int round = 0; round < 250 && rig.board.bondStands(); round++) {
+      answerAtTheLastMoment(rig);
+      rig.board.deliver(
+          rig.log.archive, deadlinesToDeliver * rig.board.genesis.timing().demandMs());
+      if (rig.random.nextInt(8) == 0) {
+        rig.crashWatch();
+      }
     }
 
-    assertEquals(OptionalLong.of(4), rig.report().stoppedAt());
-    assertThrows(AssertionError.class, () -> assertFalse(rig.board.bondStands()));
+    assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
+    assertFalse(rig.board.bondStands());
   }
 
-  /** Expected to fail: the watch waits at the old window, which costs no second bond. */
+  @Test
+  void aSearchGoesOnWhereARestartFoundIt() {
+    Rig rig = rig(1);
+    rig.log.answering = false;
+    rig.decide(2000);
+    undercountForOneSeal(rig);
+
+    for (int round = 0; round <= CountsTree.DEPTH + 1; round++) {
+      rig.log.answering = true;
+      rig.log.answerDemands();
+      rig.log.answering = false;
+      rig.runHonestly(2);
+      rig.crashWatch();
+    }
+
+    assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
+  }
+
   @Test
   void aFalseCountBehindAWindowThatHasCostABondCostsTheNext() {
     Rig rig = rig(1);
     rig.lose(rig.log.decide(VICTIM));
     rig.runHonestly(30);
     assertConvictedOf(Offence.MISSED_DEMAND, rig);
+
     rig.board.postBond();
     undercountForOneSeal(rig);
     rig.runHonestly(120);
 
+    assertFalse(rig.board.bondStands());
+  }
+
+  /**
+   * Expected to fail: the watch learns the withheld ordinals one demand at a time, and is too late.
+   */
+  @Test
+  void aFalseCountBehindManyEntriesThatHaveCostABondCostsTheNext() {
+    Rig rig = rig(1);
+    for (int account = 1; account <= Demand.Range.MAX_SLOTS; account++) {
+      rig.lose(rig.log.decide(Rig.ACCOUNTS + account));
+    }
+    rig.runHonestly(30);
+    rig.board.postBond();
+    long window = rig.board.sealedWindows(0);
+    undercountForOneSeal(rig);
+
+    while (rig.board.bondStands() && rig.board.reachOf(0).canName(window)) {
+      answerAtTheLastMoment(rig);
+      rig.board.deliver(rig.log.archive, 0);
+    }
+
     assertThrows(AssertionError.class, () -> assertFalse(rig.board.bondStands()));
+  }
+
+  /** Lets most of a demand deadline pass, with one more window if the board gives one. */
+  private static void answerAtTheLastMoment(Rig rig) {
+    rig.log.spareMs = 1_000;
+    if (!rig.board.reachOf(0).isDeliveryOverdue()) {
+      rig.runHonestly(1);
+    }
+    rig.run(18);
   }
 
   /** The account's next entry puts its count right again. */

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.Archive;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.DemandAnswer;
@@ -26,6 +27,7 @@ import org.tallyway.client.board.OpenDemands;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.Report;
 import org.tallyway.client.board.WindowWrite;
+import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.KeySchedule;
@@ -33,6 +35,12 @@ import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.PartySignature;
 import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.complaint.Complaint;
+import org.tallyway.protocol.complaint.ComplaintItem;
+import org.tallyway.protocol.complaint.Complaints;
+import org.tallyway.protocol.complaint.Parcel;
+import org.tallyway.protocol.complaint.Reach;
+import org.tallyway.protocol.complaint.ReachReport;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
@@ -53,10 +61,12 @@ import org.tallyway.protocol.merkle.MemoryTree;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.merkle.TreeHead;
+import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.WindowState;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.watch.board.BoardAccount;
@@ -80,6 +90,12 @@ final class PaperBoard implements BoardApi, BoardFacts {
   int longestPage = MAX_ITEMS;
 
   boolean takesNamedSeals = true;
+
+  /** Those of the first lane, which has pledged to deliver unless this is empty. */
+  Optional<Complaints> complaints = Optional.of(new Complaints(0, List.of()));
+
+  /** Where the parties' copies come from, and of which windows. Only the last three have them. */
+  private final Map<Complaint, Archive> delivered = new LinkedHashMap<>();
 
   private final SimulatedLoop loop;
   private final List<Lane> lanes;
@@ -139,6 +155,69 @@ final class PaperBoard implements BoardApi, BoardFacts {
   void postBond() {
     bondNumber++;
     block();
+  }
+
+  Reach reachOf(int lane) {
+    return new Reach(
+        this,
+        genesis.timing(),
+        lane,
+        sealedWindows(lane),
+        bondStands() ? bondNumber : 0,
+        complaints.filter(_ -> lane == 0));
+  }
+
+  /** Closes the complaints that have been open for this long, as if four parties had signed. */
+  void deliver(Archive from, long afterMs) {
+    for (Complaint each : reachOf(0).report().open()) {
+      if (timeMs() - each.filedAtMs() >= afterMs) {
+        complaints = Optional.of(reachOf(0).closing(each));
+        delivered.put(each, from);
+      }
+    }
+  }
+
+  @Override
+  public boolean canName(WindowRecord sealed, Timing timing) {
+    return reachOf(sealed.lane()).canName(sealed.window());
+  }
+
+  /** The first party lies. */
+  @Override
+  @SuppressWarnings("unchecked") // Each call has a type of request of its own.
+  public <Q, R> CompletableFuture<Optional<R>> askParty(int seat, BoardCall<Q, R> call, Q request) {
+    Optional<?> reply =
+        switch (request) {
+          case Integer lane when seat == 0 ->
+              Optional.of(
+                  new ReachReport(false, sealedWindows(lane), sealedWindows(lane), List.of()));
+          case Integer lane -> Optional.of(reachOf(lane).report());
+          case Reference asked ->
+              Optional.of(
+                  parcelWith(seat == 0 ? asked.slot() ^ Parcel.ENTRIES : asked.slot())
+                      .filter(_ -> seat == 0 || seat > 3));
+          case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
+          default -> Optional.empty();
+        };
+    return completedFuture((Optional<R>) reply);
+  }
+
+  private Progress lodge(ComplaintItem.Lack lack) {
+    try {
+      complaints = Optional.of(reachOf(lack.lane()).lodging(lack.account(), lack.from()));
+      return new Progress.Queued();
+    } catch (InvalidException refusal) {
+      return new Progress.Refused(refusal.getMessage());
+    }
+  }
+
+  private Optional<Parcel> parcelWith(long slot) {
+    long first = Parcel.startOf(slot);
+    return delivered.entrySet().stream()
+        .filter(each -> each.getKey().covers(Windows.windowOf(slot)))
+        .findFirst()
+        .flatMap(each -> each.getValue().prove(prover -> prover.entries(first, Parcel.ENTRIES)))
+        .map(page -> new Parcel(first, page));
   }
 
   long sealedWindows(int lane) {

@@ -39,6 +39,9 @@ final class PaperLog {
   /** Whether it answers demands. */
   boolean answering = true;
 
+  /** It answers no demand that has longer than this to run. */
+  long spareMs = Long.MAX_VALUE;
+
   /** It answers no demand with one of these entries. */
   final Set<Long> lostSlots = new HashSet<>();
 
@@ -158,7 +161,9 @@ final class PaperLog {
 
   void answerDemands() {
     for (OpenDemand open : board.open()) {
-      if (answering && open.demand().lane() == lane) {
+      if (answering
+          && open.deadlineMs() - board.timeMs() <= spareMs
+          && open.demand().lane() == lane) {
         new Answerer(archive)
             .answer(open)
             .filter(answer -> !holdsLost(answer))

@@ -17,7 +17,9 @@ public enum WriteKind {
   /** Changes to the deployment itself. */
   AMENDMENTS,
   /** How far shards and lanes have come. From the fourth level. */
-  MARKS;
+  MARKS,
+  /** Pledges to deliver, complaints and their closings. From the fifth level. */
+  COMPLAINTS;
 
   /** The name used in JSON and metrics. */
   public String code() {

@@ -46,7 +46,8 @@ public final class CensorshipGuard {
           WriteKind.ANSWERS,
           WriteKind.DEMANDS,
           WriteKind.AMENDMENTS,
-          WriteKind.MARKS);
+          WriteKind.MARKS,
+          WriteKind.COMPLAINTS);
 
   /**
    * No leader stays for longer than this part of a demand's deadline while that demand stays open.

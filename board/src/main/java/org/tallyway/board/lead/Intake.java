@@ -48,7 +48,7 @@ public final class Intake {
         genesis,
         kind ->
             switch (kind) {
-              case EMPTY, WINDOWS, ORDERS, AMENDMENTS, MARKS -> OPERATOR_ROOM_BYTES;
+              case EMPTY, WINDOWS, ORDERS, AMENDMENTS, MARKS, COMPLAINTS -> OPERATOR_ROOM_BYTES;
               case EVIDENCE -> EVIDENCE_ROOM_BYTES;
               case ANSWERS -> ANSWER_ROOM_BYTES;
               case DEMANDS -> demandLineBytes;

@@ -27,7 +27,12 @@ final class Shares {
     WINDOWS(4, WriteKind.WINDOWS),
     /** These take the turn in rotation, so that no sender's kind can keep another out. */
     EVIDENCE_AND_BONDS(
-        1, WriteKind.FOUNDINGS, WriteKind.AMENDMENTS, WriteKind.ORDERS, WriteKind.EVIDENCE),
+        1,
+        WriteKind.FOUNDINGS,
+        WriteKind.AMENDMENTS,
+        WriteKind.ORDERS,
+        WriteKind.EVIDENCE,
+        WriteKind.COMPLAINTS),
     ANSWERS(10, WriteKind.ANSWERS),
     /** Marks want at most one write a second while anything else waits. */
     DEMANDS(5, WriteKind.DEMANDS, WriteKind.MARKS);

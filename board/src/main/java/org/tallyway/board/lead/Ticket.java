@@ -9,6 +9,7 @@ import org.tallyway.client.board.DemandAnswer;
 import org.tallyway.client.board.marks.AttestedMark;
 import org.tallyway.client.board.marks.GroupMark;
 import org.tallyway.client.board.marks.MarkSubject;
+import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.protocol.demand.Demand;
@@ -17,6 +18,7 @@ import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
 
 /**
  * An item's place among those that wait.
@@ -46,6 +48,7 @@ record Ticket(String line, Hash subject, Hash id, int claimBytes, Bytes item) {
       case ANSWERS ->
           inOrderOfArrival(Decoder.parse(item.array(), DemandAnswer::decode).demandId(), item);
       case MARKS -> ofMark(Decoder.parse(item.array(), AttestedMark::decode).mark(), item);
+      case COMPLAINTS -> ofComplaint(Decoder.parse(item.array(), ComplaintItem::decode), item);
       case DEMANDS -> ofFiling(Decoder.parse(item.array(), Filing::decode), item);
     };
   }
@@ -76,6 +79,21 @@ record Ticket(String line, Hash subject, Hash id, int claimBytes, Bytes item) {
         Sha256.of(mark.toBytes()),
         0,
         item);
+  }
+
+  /** However often it is signed afresh, each takes one place, so none can crowd out another. */
+  private static Ticket ofComplaint(ComplaintItem step, Bytes item) {
+    return switch (step) {
+      case ComplaintItem.Pledge(var signed) ->
+          inOrderOfArrival(Sha256.of(signed.message().toBytes()), item);
+      case ComplaintItem.Close(var complaint, _) ->
+          inOrderOfArrival(Sha256.of(complaint.toBytes()), item);
+      case ComplaintItem.Lodge(var signed) -> {
+        ComplaintItem.Lack lack = signed.message();
+        Hash id = Sha256.of(new Encoder().number(lack.lane()).text(lack.account()).toArray());
+        yield new Ticket(lack.account(), id, id, 0, item);
+      }
+    };
   }
 
   private static Ticket ofFiling(Filing filing, Bytes item) {

@@ -84,6 +84,11 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
       return backdate(id, open, asked, answer.window());
     }
     require(answer.answers(open), "that is not the answer to this demand");
+    require(
+        !(state.level() >= Level.FIFTH
+            && answer instanceof Answer.Count count
+            && !count.proof().isCanonical()),
+        "the count's bucket is not in its one right form");
     boolean isConfession = open.demand() instanceof Demand.Range && answer instanceof Answer.Leaves;
     require(
         !isConfession || state.level() >= Level.THIRD, "not every board node has been upgraded");

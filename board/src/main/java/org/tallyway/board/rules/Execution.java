@@ -13,6 +13,7 @@ import org.tallyway.client.board.marks.AttestedMark;
 import org.tallyway.ledgerapi.ShardFounding;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.genesis.Genesis;
@@ -96,6 +97,8 @@ public final class Execution {
       case FOUNDINGS ->
           new FoundingRules(state, genesis).check(Decoder.parse(bytes, ShardFounding::decode));
       case MARKS -> new MarkRules(state, genesis).check(Decoder.parse(bytes, AttestedMark::decode));
+      case COMPLAINTS ->
+          new ComplaintRules(state, genesis).check(Decoder.parse(bytes, ComplaintItem::decode));
       case AMENDMENTS ->
           new AmendmentRules(state, genesis).check(Decoder.parse(bytes, SignedAmendment::decode));
     };

@@ -66,6 +66,9 @@ record OrderRules(BoardState state, Genesis genesis) {
           state.treasury().beginWithdrawal(state.timeMs() + genesis.timing().withdrawalMs());
     }
     require(state.timeMs() >= funds.withdrawableAtMs(), "the withdrawal's wait is not over");
+    require(
+        state.liveComplaints(genesis.timing()).isEmpty(),
+        "a watch has complained of entries that it lacks, and has yet to have its time to audit them");
     if (state.dockets().open() == 0) {
       return () -> state.treasury().payOut(account);
     }
@@ -81,7 +84,8 @@ record OrderRules(BoardState state, Genesis genesis) {
    * order are closed, so that newer ones cannot hold it for ever.
    */
   void finishWithdrawal() {
-    if (cutoff().filter(cutoff -> cutoff.open() == 0).isPresent()) {
+    if (cutoff().filter(cutoff -> cutoff.open() == 0).isPresent()
+        && state.liveComplaints(genesis.timing()).isEmpty()) {
       state.treasury().payOut(Funds.position(genesis.operator().account(), genesis));
     }
   }

@@ -7,8 +7,8 @@ import org.tallyway.board.state.Rise;
 import org.tallyway.protocol.wire.Level;
 
 /**
- * Notes the rise to the fourth level, and then reads the older convictions again. Those from below
- * the third level left no note of what they paid for, and so could cost a second bond.
+ * Notes each rise from the fourth level on, and then reads the older convictions again. Those from
+ * below the third level left no note of what they paid for, and so could cost a second bond.
  */
 final class RiseRules {
   /** An operator can heap up free convictions, and no block may take long. */
@@ -20,6 +20,9 @@ final class RiseRules {
   static void keepUp(BoardState state) {
     if (state.level() < Level.FOURTH) {
       return;
+    }
+    if (state.level() >= Level.FIFTH && state.searches().fifthRiseMs().isEmpty()) {
+      state.searches().keepFifthRise(state.timeMs());
     }
     Optional<Rise> kept = state.rise();
     Rise rise = kept.orElseGet(() -> new Rise(state.timeMs(), state.convictions().size(), 0));

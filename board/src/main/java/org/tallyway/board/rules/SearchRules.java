@@ -2,9 +2,13 @@ package org.tallyway.board.rules;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
 
+import java.util.Optional;
+import java.util.OptionalLong;
 import org.tallyway.board.state.BoardState;
 import org.tallyway.board.state.Lane;
+import org.tallyway.board.state.Rise;
 import org.tallyway.board.state.Searches;
+import org.tallyway.protocol.complaint.Reach;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.genesis.Genesis;
@@ -35,13 +39,30 @@ record SearchRules(BoardState state, Genesis genesis) {
    * withdraw, and then gets no window. That stops an older log, and costs it no bond.
    */
   void checkMayReserve(int lane) {
+    Searches searches = state.searches();
     require(
-        state.searches().pledgedFrom(lane).isPresent()
-            || state
-                .rise()
-                .filter(rise -> state.timeMs() - rise.timeMs() > genesis.timing().withdrawalMs())
-                .isEmpty(),
+        searches.pledgedFrom(lane).isPresent() || isInGrace(state.rise().map(Rise::timeMs)),
         "the lane has not pledged to keep its past counts: upgrade the log");
+    Reach reach = state.reach(lane, genesis.timing());
+    require(
+        reach.complaints().isPresent() || isInGrace(searches.fifthRiseMs()),
+        "the lane has not pledged to deliver its entries: upgrade the log");
+    require(!reach.isDeliveryOverdue(), "the lane has not delivered the entries of a complaint");
+  }
+
+  private boolean isInGrace(Optional<Long> riseMs) {
+    return riseMs
+        .filter(since -> state.timeMs() - since > genesis.timing().withdrawalMs())
+        .isEmpty();
+  }
+
+  /** Once a demand is pruned, anyone can file it again. That is not this account's filing. */
+  private boolean isOpen(Searches.Named last) {
+    return state
+        .dockets()
+        .find(last.id())
+        .filter(docket -> docket.isOpen() && docket.filed() == last.notice().orElse(docket.filed()))
+        .isPresent();
   }
 
   /**
@@ -61,8 +82,12 @@ record SearchRules(BoardState state, Genesis genesis) {
         demand.namedSeal().get() >= searches.pledgedFrom(demand.lane()).orElse(Long.MAX_VALUE),
         "the lane has not pledged to keep its counts under that seal");
     require(
-        searches.lastOf(account, demand.lane()).flatMap(state::openDemand).isEmpty(),
+        searches.lastOf(account, demand.lane()).filter(this::isOpen).isEmpty(),
         "the account has another demand open that names a seal of this lane");
-    return () -> searches.keepLast(account, demand.lane(), demand.id());
+    OptionalLong notice =
+        state.level() < Level.FIFTH
+            ? OptionalLong.empty()
+            : OptionalLong.of(state.dockets().notices().size());
+    return () -> searches.keepLast(account, demand.lane(), new Searches.Named(demand.id(), notice));
   }
 }

@@ -22,13 +22,21 @@ public final class BoardService {
   public record Endpoint<Q, R>(
       BoardCall<Q, R> call,
       Optional<IntFunction<Priority>> publicPriority,
-      BiFunction<Visit, Q, CompletableFuture<Certified<R>>> handler) {}
+      BiFunction<Visit, Q, CompletableFuture<Certified<R>>> handler) {
+    /** No parcel may hold up a seal. */
+    Priority peerPriority() {
+      return publicPriority
+          .map(bySize -> bySize.apply(0))
+          .filter(Priority.PARCELS::equals)
+          .orElse(Priority.OPERATOR);
+    }
+  }
 
   private final Desk desk;
   private final Submissions submissions;
   private final List<Endpoint<?, ?>> endpoints;
 
-  public BoardService(Desk desk, Submissions submissions, Peers peers) {
+  public BoardService(Desk desk, Submissions submissions, Depot depot, Peers peers) {
     this.desk = desk;
     this.submissions = submissions;
     endpoints =
@@ -60,6 +68,11 @@ public final class BoardService {
                         .state()
                         .enacted()
                         .page(page.from(), Math.min(page.max(), BoardCalls.AMENDMENTS_PER_PAGE))),
+            read(BoardCalls.REACH, Priority.PAGES, depot::reach),
+            read(BoardCalls.DELIVER, Priority.PARCELS, depot::take),
+            read(BoardCalls.PARCEL, Priority.PARCELS, (_, slot) -> depot.parcelWith(slot)),
+            new Endpoint<>(
+                BoardCalls.COMPLAIN, Optional.of(Priority::bySize), submissions::complain),
             new Endpoint<>(BoardCalls.AMEND, Optional.of(Priority::bySize), submissions::amend),
             new Endpoint<>(BoardCalls.TENURE, Optional.empty(), submissions::tenure),
             new Endpoint<>(
@@ -79,7 +92,8 @@ public final class BoardService {
             peers.serve(
                 endpoint.call().method(),
                 true,
-                request -> handle(endpoint, Priority.OPERATOR, Optional.empty(), request.body())));
+                request ->
+                    handle(endpoint, endpoint.peerPriority(), Optional.empty(), request.body())));
   }
 
   public Desk desk() {

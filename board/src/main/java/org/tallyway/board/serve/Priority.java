@@ -18,7 +18,9 @@ public enum Priority {
   /** A few items from the public, such as one worker's demand. */
   SMALL,
   /** Many items from the public. */
-  BULK;
+  BULK,
+  /** The entries of complaints, coming and going. They take long to check and to sync. */
+  PARCELS;
 
   private static final int SMALL_BYTES = 32 << 10;
 

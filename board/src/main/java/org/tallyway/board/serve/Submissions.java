@@ -22,6 +22,7 @@ import org.tallyway.client.board.WindowItem;
 import org.tallyway.client.board.WindowWrite;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Evidence;
@@ -84,6 +85,18 @@ public final class Submissions {
         visit,
         new WindowItem.Pledge(signed),
         later -> later.state().searches().pledgedFrom(signed.message().lane()).isPresent());
+  }
+
+  /** It waits for no block. Only a pledge is ever confirmed, when it is sent again. */
+  CompletableFuture<Certified<Progress>> complain(Visit visit, ComplaintItem item) {
+    if (visit.state().level() < Level.FIFTH) {
+      return notUpgraded(visit);
+    }
+    if (item instanceof ComplaintItem.Pledge(var signed)
+        && visit.state().searches().complaintsOf(signed.message().lane()).isPresent()) {
+      return CompletableFuture.completedFuture(visit.certify(new Progress.Confirmed()));
+    }
+    return offer(visit, WriteKind.COMPLAINTS, item, Duration.ZERO, _ -> false);
   }
 
   CompletableFuture<Certified<Progress>> order(Visit visit, Signed<AccountOrder> order) {

@@ -17,6 +17,9 @@ import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.complaint.Complaint;
+import org.tallyway.protocol.complaint.Complaints;
+import org.tallyway.protocol.complaint.Reach;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.demand.BoardFacts;
@@ -26,6 +29,7 @@ import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Judge;
 import org.tallyway.protocol.evidence.Misdeeds;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.merkle.Frontier;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Tenure;
@@ -275,6 +279,31 @@ public final class BoardState implements BoardFacts {
 
   public Searches searches() {
     return new Searches(draft);
+  }
+
+  /** Refuses a lane that does not exist. */
+  public Reach reach(int lane, Timing timing) {
+    return new Reach(
+        this,
+        timing,
+        lane,
+        lane(lane).sealedWindows(),
+        treasury.bond() > 0 ? bondNumber() : 0,
+        searches().complaintsOf(lane));
+  }
+
+  @Override
+  public boolean canName(WindowRecord sealed, Timing timing) {
+    return reach(sealed.lane(), timing).canName(sealed.window());
+  }
+
+  /** In all lanes, those whose windows a watch may still be waiting for, or searching. */
+  public List<Complaint> liveComplaints(Timing timing) {
+    return IntStream.range(0, laneCount())
+        .boxed()
+        .flatMap(lane -> reach(lane, timing).live().stream())
+        .map(Complaints.Filed::complaint)
+        .toList();
   }
 
   public void keepBlock(byte[] raw) {

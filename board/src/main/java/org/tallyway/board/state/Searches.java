@@ -1,6 +1,8 @@
 package org.tallyway.board.state;
 
 import java.util.Optional;
+import java.util.OptionalLong;
+import org.tallyway.protocol.complaint.Complaints;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
@@ -23,13 +25,49 @@ public final class Searches {
     draft.put(Table.PLEDGES.key(lane), from.toBytes());
   }
 
-  /** The id of the account's last demand that named a seal of the lane. */
-  public Optional<Hash> lastOf(String account, int lane) {
-    return draft.find(key(account, lane), Hash::decode);
+  /**
+   * A demand that named a seal.
+   *
+   * @param notice the index of its filing's notice, from the fifth level
+   */
+  public record Named(Hash id, OptionalLong notice) {}
+
+  /** The account's last demand that named a seal of the lane. */
+  public Optional<Named> lastOf(String account, int lane) {
+    return draft.find(
+        key(account, lane),
+        in ->
+            new Named(
+                Hash.decode(in),
+                in.remaining() > 0 ? OptionalLong.of(in.number()) : OptionalLong.empty()));
   }
 
-  public void keepLast(String account, int lane, Hash demandId) {
-    draft.put(key(account, lane), demandId.toBytes());
+  public void keepLast(String account, int lane, Named demand) {
+    Wire kept =
+        out -> {
+          out.put(demand.id());
+          demand.notice().ifPresent(out::number);
+        };
+    draft.put(key(account, lane), kept.toBytes());
+  }
+
+  /** Empty until the lane has pledged to deliver. */
+  public Optional<Complaints> complaintsOf(int lane) {
+    return draft.find(Table.COMPLAINTS.key(lane), Complaints::decode);
+  }
+
+  public void keepComplaints(int lane, Complaints complaints) {
+    draft.put(Table.COMPLAINTS.key(lane), complaints.toBytes());
+  }
+
+  /** The board time from which a lane could pledge to deliver. Empty below the fifth level. */
+  public Optional<Long> fifthRiseMs() {
+    return draft.find(Table.FIFTH_RISE.key(0), Decoder::number);
+  }
+
+  public void keepFifthRise(long timeMs) {
+    Wire time = out -> out.number(timeMs);
+    draft.put(Table.FIFTH_RISE.key(0), time.toBytes());
   }
 
   private static byte[] key(String account, int lane) {

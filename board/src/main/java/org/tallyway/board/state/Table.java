@@ -37,7 +37,11 @@ enum Table {
   /** A lane to the first window whose counts it has pledged to keep. */
   PLEDGES,
   /** A lane and an account to the last demand with which it named a seal. */
-  SEARCHES;
+  SEARCHES,
+  /** The board time of the rise to the fifth level. */
+  FIFTH_RISE,
+  /** A lane to its complaints, once it has pledged to deliver. */
+  COMPLAINTS;
 
   byte[] key(long number) {
     return start().i64(number).toArray();

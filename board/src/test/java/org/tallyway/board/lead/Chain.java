@@ -18,6 +18,7 @@ import org.tallyway.client.board.Report;
 import org.tallyway.client.board.WindowItem;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
@@ -148,6 +149,13 @@ public final class Chain {
         new WindowItem.Pledge(Signed.sign(new CountsPledge(lane), cast.genesis, key)));
   }
 
+  public String pledgeToDeliver(SigningKey key) {
+    return send(
+        WriteKind.COMPLAINTS,
+        new ComplaintItem.Pledge(
+            Signed.sign(new ComplaintItem.DeliveryPledge(0), cast.genesis, key)));
+  }
+
   /** Makes the block that the leader would, and requires every item in it to take effect. */
   public Block step(int gapMs) {
     Bundler.Bundle bundle = bundler.next(store, gapMs).orElse(Bundler.Bundle.EMPTY);
@@ -158,10 +166,11 @@ public final class Chain {
   }
 
   /**
-   * Brings in the newest rules, and the first lane's pledge. A chain starts with the first rules.
+   * Brings in the newest rules, and the first lane's pledges. A chain starts with the first rules.
    */
   public Chain upgrade() {
     assertThat(raiseTo(Level.NEWEST_OF_BOARD).pledge(0, cast.signing)).isEmpty();
+    assertThat(pledgeToDeliver(cast.signing)).isEmpty();
     return this;
   }
 

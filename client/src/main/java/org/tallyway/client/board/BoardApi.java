@@ -3,9 +3,14 @@ package org.tallyway.client.board;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.tallyway.client.board.wire.BoardCall;
+import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.complaint.ReachReport;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.window.CountsPledge;
@@ -73,6 +78,30 @@ public interface BoardApi {
    */
   default CompletableFuture<Progress> pledge(Signed<CountsPledge> pledge) {
     return CompletableFuture.failedFuture(new BoardUnreachableException("only a log may pledge"));
+  }
+
+  /**
+   * The word of the node in one seat, which nothing here checks. It is empty if none comes, and
+   * never fails.
+   */
+  default <Q, R> CompletableFuture<Optional<R>> askParty(
+      int seat, BoardCall<Q, R> call, Q request) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /** The same of every node. It gives the replies that came. */
+  default <Q, R> CompletableFuture<List<R>> askAll(BoardCall<Q, R> call, Q request) {
+    List<CompletableFuture<Optional<R>>> asked =
+        IntStream.range(0, Genesis.PARTIES)
+            .mapToObj(seat -> askParty(seat, call, request))
+            .toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> asked.stream().flatMap(reply -> reply.join().stream()).toList());
+  }
+
+  /** A lane's reach, if at least two nodes tell it. */
+  default CompletableFuture<Optional<ReachReport>> reach(int lane) {
+    return askAll(BoardCalls.REACH, lane).thenApply(ReachReport::agreed);
   }
 
   /**

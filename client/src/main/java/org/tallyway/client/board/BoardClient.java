@@ -35,12 +35,14 @@ import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.flow.Race;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcResult;
 
 /** The {@link BoardApi} over any transport. It stays with a node while that makes progress. */
 public final class BoardClient implements BoardApi {
@@ -236,6 +238,24 @@ public final class BoardClient implements BoardApi {
                 second != null && second.reply().value().getClass() == said.getClass()
                     ? said
                     : new Progress.Overloaded());
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<Optional<R>> askParty(int seat, BoardCall<Q, R> call, Q request) {
+    byte[] asked = call.asked().toBytes(new BoardCall.Asked<>(0, request));
+    var result = new CompletableFuture<RpcResult>();
+    loop.dispatch(() -> transport.send(seat, call, asked, result::complete));
+    return result.thenApply(its -> wordIn(its, call));
+  }
+
+  private static <R> Optional<R> wordIn(RpcResult result, BoardCall<?, R> call) {
+    try {
+      return result instanceof RpcResult.Reply(byte[] body)
+          ? Optional.of(call.answered().parse(body).value())
+          : Optional.empty();
+    } catch (InvalidException malformed) {
+      return Optional.empty();
+    }
   }
 
   @Override

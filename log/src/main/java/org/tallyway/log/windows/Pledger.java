@@ -1,18 +1,28 @@
 package org.tallyway.log.windows;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.genesis.Signable;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.runtime.Loop;
 
 /**
- * Gives the board the lane's {@link CountsPledge}. A confirmation may be one node's lie, and a
- * repeat costs no write, so it never stops. Used on the replica's loop.
+ * Gives the board the lane's pledges to keep its counts and to deliver. A confirmation may be one
+ * node's lie, and a repeat costs no write, so it never stops. Used on the replica's loop.
  */
 final class Pledger {
   private static final Duration RETRY = Duration.ofSeconds(1);
@@ -22,7 +32,7 @@ final class Pledger {
   private final Operator operator;
   private final Loop loop;
   private final BoardApi board;
-  private boolean waiting;
+  private final Set<Signable> resting = new HashSet<>();
 
   Pledger(int lane, Operator operator, Loop loop, BoardApi board) {
     this.lane = lane;
@@ -34,22 +44,33 @@ final class Pledger {
   /** Call it only once this replica's group has worked the lane, since it speaks for that group. */
   void review(Status status) {
     PublicKey key = status.keys().keyFor(lane, status.lane(lane).sealedWindows());
-    if (waiting || !operator.holds(key)) {
-      return;
+    if (operator.holds(key)) {
+      give(new CountsPledge(lane), key, signed -> board.pledge(signed).thenApply(List::of));
+      give(
+          new ComplaintItem.DeliveryPledge(lane),
+          key,
+          signed -> board.askAll(BoardCalls.COMPLAIN, new ComplaintItem.Pledge(signed)));
     }
-    operator.sign(new CountsPledge(lane), key).ifPresent(this::send);
   }
 
-  private void send(Signed<CountsPledge> pledge) {
-    waiting = true;
+  private <T extends Signable> void give(
+      T pledge, PublicKey key, Function<Signed<T>, CompletableFuture<List<Progress>>> send) {
+    if (resting.add(pledge)) {
+      rest(
+          pledge, operator.sign(pledge, key).map(send).orElseGet(() -> completedFuture(List.of())));
+    }
+  }
+
+  private void rest(Signable pledge, CompletableFuture<List<Progress>> sent) {
     var _ =
-        board
-            .pledge(pledge)
-            .whenCompleteAsync(
-                (reply, _) ->
+        sent.exceptionally(_ -> List.of())
+            .thenAcceptAsync(
+                replies ->
                     loop.schedule(
-                        reply instanceof Progress.Confirmed ? REPEAT : RETRY,
-                        () -> waiting = false),
+                        Set.copyOf(replies).equals(Set.of(new Progress.Confirmed()))
+                            ? REPEAT
+                            : RETRY,
+                        () -> resting.remove(pledge)),
                 loop);
   }
 }

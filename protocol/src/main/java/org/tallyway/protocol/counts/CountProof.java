@@ -2,6 +2,7 @@ package org.tallyway.protocol.counts;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
 
+import java.util.Arrays;
 import java.util.List;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Merkle;
@@ -35,6 +36,29 @@ public record CountProof(Hash tag, Bytes rows, List<Hash> path) implements Wire 
     Hash root = Merkle.rootFromPath(bucket, CountsTree.bucketOf(tag), CountsTree.BUCKETS, path);
     require(root.equals(countsRoot), "the count's proof does not lead to the sealed counts root");
     return count();
+  }
+
+  /**
+   * Whether the bucket has the one form that its counts allow. Under any other, a root could be
+   * wrong while every count is right.
+   */
+  public boolean isCanonical() {
+    if (rows.length() % CountsTree.ROW_BYTES != 0) {
+      return false;
+    }
+    byte[] last = new byte[0];
+    for (Decoder in = new Decoder(rows.array()); in.remaining() > 0; ) {
+      byte[] rowTag = in.raw(Hash.BYTES);
+      long count = in.i64();
+      if (Arrays.compareUnsigned(last, rowTag) >= 0
+          || CountsTree.bucketOf(Hash.read(rowTag, 0)) != CountsTree.bucketOf(tag)
+          || count < 1
+          || count >= Decoder.MAX_NUMBER) {
+        return false;
+      }
+      last = rowTag;
+    }
+    return true;
   }
 
   /** The count that the bucket shows, not yet checked against any root. */

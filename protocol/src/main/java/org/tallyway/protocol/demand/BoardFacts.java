@@ -3,6 +3,7 @@ package org.tallyway.protocol.demand;
 import java.util.Optional;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.WindowState;
@@ -29,6 +30,11 @@ public interface BoardFacts {
       return sealed;
     }
     throw new InvalidException("the window is not sealed");
+  }
+
+  /** Whether a demand may still name this seal. The facts that a conviction cites allow none. */
+  default boolean canName(WindowRecord sealed, Timing timing) {
+    return false;
   }
 
   /** Refuses a part that the key for its window did not sign, and gives that window's state. */

@@ -31,8 +31,7 @@ public final class DemandEligibility {
         WindowRecord sealed = board.sealed(asked.lane(), Math.max(0, asked.sealedWindows() - 1));
         require(
             !asked.namesSeal()
-                || (asked.sealedWindows() > 0
-                    && board.timeMs() - sealed.sealedAtMs() <= genesis.timing().countsReachMs()),
+                || (asked.sealedWindows() > 0 && board.canName(sealed, genesis.timing())),
             "that seal is too old to be named");
       }
       case Demand.Range asked -> {

@@ -29,11 +29,29 @@ public record Timing(
   }
 
   /**
-   * How long after a seal a demand may still name it. The search for a wrong count takes up to 23
-   * demands, one after another.
+   * How long an account may complain of a window. For a window from before the lane's pledge to
+   * deliver, it is also how long a demand may name its seal.
    */
   public long countsReachMs() {
     return 24 * demandMs;
+  }
+
+  /**
+   * How long a demand may name any other seal. The search for a wrong count takes up to 23 demands,
+   * one after another, and on the slowest board each lasts for 5/3 of a deadline.
+   */
+  public long searchMs() {
+    return 48 * demandMs;
+  }
+
+  /** How long a demand can stay open, however slow the board. */
+  public long lastAnswerMs() {
+    return 2 * demandMs;
+  }
+
+  /** How long a complaint may stay open before its lane gets no more windows. */
+  public long deliveryMs() {
+    return 2 * countsReachMs();
   }
 
   /** Other deadlines, for drills and tests, with the rest in the default proportions. */

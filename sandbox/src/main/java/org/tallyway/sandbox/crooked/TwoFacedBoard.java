@@ -15,6 +15,8 @@ import org.tallyway.client.board.OpenDemands;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.Report;
 import org.tallyway.client.board.WindowWrite;
+import org.tallyway.client.board.wire.BoardCall;
+import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.board.Status;
@@ -161,6 +163,14 @@ final class TwoFacedBoard implements BoardApi {
   @Override
   public CompletableFuture<Progress> tenure(Signed<TenureBid> bid) {
     return board.tenure(bid);
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<Optional<R>> askParty(int seat, BoardCall<Q, R> call, Q request) {
+    return call.equals(BoardCalls.DELIVER)
+            && plot.deed(Cheat.WITHHOLD_DATA, Cheat.HIDE_ENTRY).isPresent()
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : board.askParty(seat, call, request);
   }
 
   @Override

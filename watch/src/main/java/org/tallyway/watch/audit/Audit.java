@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -37,6 +38,9 @@ final class Audit {
   /** Windows that are closed and not yet compared. Each holds its counts in memory. */
   private static final int MAX_SEALING = 2;
 
+  /** How long lost entries are waited for while a new bond's windows go unaudited. */
+  private static final int DEADLINES_TO_RESTORE = 2;
+
   private final AuditWorld world;
   private final Steps steps;
   private final Archive archive;
@@ -49,6 +53,7 @@ final class Audit {
   private final CountProbe probe;
   private final Counter mirrored;
   private Optional<Signed<Vouch>> vouch = Optional.empty();
+  private OptionalLong stuckSinceNanos = OptionalLong.empty();
   private long durableWindows;
 
   private int saving;
@@ -72,7 +77,7 @@ final class Audit {
     this.steps = steps;
     this.archive = archive;
     this.publish = publish;
-    archive.keepCountsFor(world.genesis().timing());
+    archive.keepCountsFor(world.genesis().timing(), world.reach()::firstKept);
     findings = Findings.read(archive.marker());
     download =
         new Download(
@@ -84,7 +89,7 @@ final class Audit {
             archive,
             this::pumpSoon);
     cases = new SuspectCases(world.prosecutor(), steps, archive, findings);
-    probe = new CountProbe(world, steps, archive, loss);
+    probe = new CountProbe(world, steps, archive, loss, findings, this::saveSearch);
     mirrored =
         world
             .metrics()
@@ -112,6 +117,9 @@ final class Audit {
       stopAt(findings.checkedWindows(), "the board has certified two histories");
     }
     records.forEach(record -> Overdue.lateSeal(record).ifPresent(world.prosecutor()::report));
+    if (!records.isEmpty()) {
+      passPaidWindows(records.getLast());
+    }
     advance();
   }
 
@@ -130,6 +138,10 @@ final class Audit {
         .flatMapToLong(span -> LongStream.rangeClosed(span.first(), span.last()));
   }
 
+  void reachChanged() {
+    probe.searchIfWrong();
+  }
+
   long wholeWindows() {
     return findings.wholeWindows();
   }
@@ -139,13 +151,30 @@ final class Audit {
    * durable only once the audit has passed them.
    */
   CompletableFuture<Boolean> clear() {
-    boolean gaveUp = download.giveUp();
-    boolean stopped = gaveUp || findings.stoppedAt().isPresent();
+    boolean stopped = download.isStuck() || findings.stoppedAt().isPresent();
     findings.clear();
-    if (gaveUp) {
+    giveUpEntries();
+    return (loss.isUnderWay() ? archive.idle() : save()).thenApply(_ -> stopped);
+  }
+
+  private void giveUpEntries() {
+    stuckSinceNanos = OptionalLong.empty();
+    if (download.isStuck()) {
+      download.giveUp();
       probe.gaveUpEntries();
     }
-    return (loss.isUnderWay() ? archive.idle() : save()).thenApply(_ -> stopped);
+  }
+
+  /** A window costs no second bond, so it must not keep the next bond's windows from the audit. */
+  private void passPaidWindows(WindowRecord newest) {
+    if (!download.isStuck() || world.prosecutor().isGone(newest.reserved().bond())) {
+      stuckSinceNanos = OptionalLong.empty();
+    } else if (stuckSinceNanos.isEmpty()) {
+      stuckSinceNanos = OptionalLong.of(world.loop().nanoTime());
+    } else if (world.loop().nanoTime() - stuckSinceNanos.getAsLong()
+        > Duration.ofMillis(DEADLINES_TO_RESTORE * world.genesis().timing().demandMs()).toNanos()) {
+      giveUpEntries();
+    }
   }
 
   /** Saves the mirror and links it into a directory, unless a loss keeps it from being saved. */
@@ -278,6 +307,12 @@ final class Audit {
           "Lane %s, window %s: %s. No more is vouched for until `tallyway watch clear`."
               .formatted(archive.lane(), window, why));
       findings.stopAt(window);
+    }
+  }
+
+  private void saveSearch() {
+    if (!loss.isUnderWay()) {
+      var _ = save();
     }
   }
 

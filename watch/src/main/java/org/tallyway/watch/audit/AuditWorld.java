@@ -2,6 +2,7 @@ package org.tallyway.watch.audit;
 
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import org.tallyway.archive.board.ReachFeed;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Loop;
@@ -23,6 +24,7 @@ public record AuditWorld(
     Loop loop,
     RandomGenerator random,
     Sources sources,
+    ReachFeed reach,
     Prosecutor prosecutor,
     LostLeaves lostLeaves,
     BooleanSupplier mayVouch,

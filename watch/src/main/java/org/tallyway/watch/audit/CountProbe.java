@@ -21,6 +21,7 @@ import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.Bisection;
 import org.tallyway.protocol.wire.Decoder;
 
 /**
@@ -45,6 +46,8 @@ final class CountProbe {
   private final Steps steps;
   private final Archive archive;
   private final Loss loss;
+  private final Findings findings;
+  private final Runnable save;
 
   /** The mirror's proof for the tag under each seal that the answer may name, however late. */
   private final NavigableMap<Long, CountProof> ownProofs = new TreeMap<>();
@@ -69,7 +72,10 @@ final class CountProbe {
   /** The last bond that a search has cost. The board's status says so only a moment later. */
   private long paidBond;
 
-  CountProbe(AuditWorld world, Steps steps, Archive archive, Loss loss) {
+  CountProbe(
+      AuditWorld world, Steps steps, Archive archive, Loss loss, Findings findings, Runnable save) {
+    this.findings = findings;
+    this.save = save;
     this.loss = loss;
     this.world = world;
     this.steps = steps;
@@ -84,9 +90,6 @@ final class CountProbe {
     if (newestIsWrong && window >= mendedWindow) {
       wrongWindows.add(window);
     }
-    while (!wrongWindows.isEmpty() && !isInReach(wrongWindows.getFirst(), window)) {
-      wrongWindows.removeFirst();
-    }
     keepOwnProof();
     Runnable waiting = afterNextWindow;
     afterNextWindow = null;
@@ -96,7 +99,7 @@ final class CountProbe {
     searchIfWrong();
   }
 
-  /** A person has given entries up, and their ordinals must be learnt whatever was paid. */
+  /** Entries have been given up, and their ordinals must be learnt whatever was paid. */
   void gaveUpEntries() {
     paidBond = 0;
   }
@@ -104,7 +107,9 @@ final class CountProbe {
   /** Takes up again the windows that were found wrong before a restart, and then the newest. */
   void resume(LongStream excluded, long newest) {
     excluded
-        .filter(window -> window < newest && isInReach(window, newest) && !countsAgree(window))
+        .filter(
+            window ->
+                window < newest && !hasExpired(window) && isOwed(window) && !countsAgree(window))
         .forEach(wrongWindows::add);
     checked(newest, countsAgree(newest));
   }
@@ -113,9 +118,16 @@ final class CountProbe {
     return archive.sealed(window).countsRoot().equals(record(window).countsRoot());
   }
 
-  private boolean isInReach(long window, long newest) {
-    return record(newest).sealedAtMs() - record(window).sealedAtMs()
-        <= world.genesis().timing().countsReachMs();
+  private boolean hasExpired(long window) {
+    return window < world.reach().firstKept().orElse(0L);
+  }
+
+  /** A board of an older release does not tell, and lets no complaint lengthen the reach. */
+  private boolean isInReach(long window) {
+    return world.reach().latest().isPresent()
+        ? !hasExpired(window)
+        : record(newestWindow).sealedAtMs() - record(window).sealedAtMs()
+            <= world.genesis().timing().countsReachMs();
   }
 
   /** A wrong root is owed a search until its own bond is gone. */
@@ -128,20 +140,29 @@ final class CountProbe {
     return archive.record(window).orElseThrow();
   }
 
-  private void searchIfWrong() {
+  void searchIfWrong() {
     // Bonds rise with the windows.
-    while (!wrongWindows.isEmpty() && !isOwed(wrongWindows.getFirst())) {
+    while (!wrongWindows.isEmpty()
+        && (hasExpired(wrongWindows.getFirst()) || !isOwed(wrongWindows.getFirst()))) {
       wrongWindows.removeFirst();
     }
     if (searching || !world.prosecutor().canDemand()) {
       return;
     }
+    int first =
+        (int) Bisection.first(wrongWindows.size(), at -> isInReach(wrongWindows.get((int) at)));
+    Optional<SearchStep> begun =
+        findings.search().filter(step -> wrongWindows.contains(step.window()));
     // While lost ordinals are being learnt, only the newest counts can show them.
-    if (wrongWindows.isEmpty() || loss.isUnderWay()) {
+    if (first == wrongWindows.size() || loss.isUnderWay()) {
       followNewest();
+    } else if (begun.filter(step -> isInReach(step.window())).isPresent()) {
+      searching = true;
+      named = begun.map(SearchStep::window);
+      askCount(begun.get().tag(), begun.get().level());
     } else {
       // At random, so that a harmless difference in one window cannot screen another's.
-      long window = wrongWindows.get(world.random().nextInt(wrongWindows.size()));
+      long window = wrongWindows.get(world.random().nextInt(first, wrongWindows.size()));
       search(Optional.of(window), window);
     }
   }
@@ -185,6 +206,10 @@ final class CountProbe {
     tag = about;
     ownProofs.clear();
     keepOwnProof();
+    if (named.isPresent() && belowLevel < CountsTree.DEPTH) {
+      findings.searchFrom(Optional.of(new SearchStep(named.get(), about, belowLevel)));
+      save.run();
+    }
     demand(
         entry(about, BEYOND_ANY_COUNT, named),
         answer -> compare(answer, belowLevel),
@@ -214,6 +239,8 @@ final class CountProbe {
         && newestIsWrong
         && isOwed(newestWindow)) {
       search(Optional.empty(), firstWrongWindow);
+    } else if (outcome instanceof Progress.Refused) {
+      restInPlace();
     } else {
       end(outcome);
     }
@@ -289,6 +316,11 @@ final class CountProbe {
   }
 
   private void rest() {
+    findings.searchFrom(Optional.empty());
+    restInPlace();
+  }
+
+  private void restInPlace() {
     tag = null;
     ownProofs.clear();
     steps.later(

@@ -3,6 +3,7 @@ package org.tallyway.watch.audit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.protocol.wire.Decoder;
@@ -22,12 +23,16 @@ final class Findings implements Wire {
   /** Is stored in place of a count of whole windows. */
   private static final long ONLY_BODIES_LOST = Decoder.MAX_NUMBER;
 
+  /** The same, where a search follows. */
+  private static final long NOTHING_LOST = ONLY_BODIES_LOST - 1;
+
   private final List<Vouch.Span> excluded = new ArrayList<>();
   private final List<Suspect> suspects = new ArrayList<>();
   private long checkedWindows;
   private OptionalLong stoppedAt = OptionalLong.empty();
   private volatile long wholeWindows = Long.MAX_VALUE;
   private boolean lacksBodies;
+  private Optional<SearchStep> search = Optional.empty();
 
   /** The findings in an archive's marker, which is empty for a new archive. */
   static Findings read(byte[] marker) {
@@ -46,9 +51,10 @@ final class Findings implements Wire {
     findings.stoppedAt = in.bool() ? OptionalLong.of(in.number()) : OptionalLong.empty();
     findings.excluded.addAll(in.list(Vouch.MAX_EXCLUDED, Vouch.Span::decode));
     findings.suspects.addAll(in.list(MAX_SUSPECTS, Suspect::decode));
-    long whole = in.remaining() > 0 ? in.number() : Long.MAX_VALUE;
+    long whole = in.remaining() > 0 ? in.number() : NOTHING_LOST;
     findings.lacksBodies = whole == ONLY_BODIES_LOST;
-    findings.wholeWindows = findings.lacksBodies ? Long.MAX_VALUE : whole;
+    findings.wholeWindows = whole >= NOTHING_LOST ? Long.MAX_VALUE : whole;
+    findings.search = in.remaining() > 0 ? Optional.of(SearchStep.decode(in)) : Optional.empty();
     return findings;
   }
 
@@ -57,9 +63,18 @@ final class Findings implements Wire {
     out.number(checkedWindows).bool(stoppedAt.isPresent());
     stoppedAt.ifPresent(out::number);
     out.list(excluded).list(suspects);
-    if (lacksAny()) {
-      out.number(Math.min(wholeWindows, ONLY_BODIES_LOST));
+    if (lacksAny() || search.isPresent()) {
+      out.number(lacksAny() ? Math.min(wholeWindows, ONLY_BODIES_LOST) : NOTHING_LOST);
     }
+    search.ifPresent(out::put);
+  }
+
+  Optional<SearchStep> search() {
+    return search;
+  }
+
+  void searchFrom(Optional<SearchStep> step) {
+    search = step;
   }
 
   /** How many windows have had their roots compared with the board's. */

@@ -94,6 +94,11 @@ public final class LaneWatch {
     running.steps().run(() -> running.audit().mirror(certificate, checkpoint, records));
   }
 
+  /** Says that other seals may now be named. */
+  public void reachChanged() {
+    world.loop().execute(() -> running.steps().run(running.audit()::reachChanged));
+  }
+
   /** Takes the receipt of an open demand, whose entry may be lost. */
   public void shown(PublicPart receipt) {
     world.loop().execute(() -> world.lostLeaves().shown(receipt));

@@ -12,15 +12,19 @@ import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.Report;
 import org.tallyway.client.board.StatusFeed;
+import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.demand.BoardSubmitter;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.metrics.Metrics;
@@ -33,6 +37,7 @@ public final class Prosecutor {
   private static final long FILING_LIFE_MS = 60_000;
 
   private final Genesis genesis;
+  private final BoardApi board;
   private final Optional<BoardAccount> account;
   private final Supplier<Status> newest;
   private final BoardSubmitter<Report> reports;
@@ -48,6 +53,7 @@ public final class Prosecutor {
       Loop loop,
       Metrics metrics) {
     this.genesis = genesis;
+    this.board = board;
     this.account = account;
     newest = () -> feed.latest().orElseThrow().status();
     reports = BoardSubmitter.reports(board, loop);
@@ -87,6 +93,17 @@ public final class Prosecutor {
   /** The same for a receipt's leaf. The receipt is its own credential, so it takes no turn. */
   public CompletableFuture<Certified<Progress>> demandLeaf(PublicPart receipt) {
     return demands.settle(() -> Filing.ofReceipt(receipt), this::note);
+  }
+
+  /** Tries once to complain of the windows from this one on. Call it only if {@link #canDemand}. */
+  void complain(WindowRecord lacked) {
+    BoardAccount own = account.orElseThrow();
+    var lack =
+        new ComplaintItem.Lack(
+            lacked.lane(), own.name(), lacked.window(), newest.get().timeMs() + FILING_LIFE_MS);
+    var _ =
+        board.askAll(
+            BoardCalls.COMPLAIN, new ComplaintItem.Lodge(Signed.sign(lack, genesis, own.key())));
   }
 
   /** A filing in the account's name. Call it only if {@link #canDemand} and a status is known. */

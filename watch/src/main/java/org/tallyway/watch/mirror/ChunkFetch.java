@@ -15,6 +15,7 @@ import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.complaint.Parcel;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Evidence;
@@ -100,6 +101,7 @@ final class ChunkFetch {
   void start() {
     if (isWanted()) {
       ask();
+      askParties(sources.parties.firstTry());
       loop.schedule(DEMAND_AFTER, this::demandNext);
     }
   }
@@ -109,13 +111,9 @@ final class ChunkFetch {
     stopDemanding();
   }
 
-  /** If the operator has missed its demand, goes on without what no source gives, and says so. */
-  boolean giveUp() {
-    boolean stuck = missed && isWanted();
-    if (stuck) {
-      lost.giveUp(window.window());
-    }
-    return stuck;
+  /** Whether the operator has missed its demand, and no source has given the entries since. */
+  boolean isStuck() {
+    return missed && isWanted();
   }
 
   boolean isDone() {
@@ -178,6 +176,30 @@ final class ChunkFetch {
             .get(source)
             .entries(window, from, wanted)
             .thenAccept(page -> loop.execute(() -> ended.accept(page, thisAttempt == attempt)));
+  }
+
+  /**
+   * This goes on beside the sources, since one of those may be just quick enough to keep its turn.
+   */
+  private void askParties(int thisTry) {
+    if (!isWanted()) {
+      return;
+    }
+    if (!sources.parties.mayHold(window.window())) {
+      loop.schedule(HEDGE_AFTER, () -> askParties(thisTry));
+      return;
+    }
+    var _ =
+        sources
+            .parties
+            .parcelWith(nextSlot(), window, thisTry)
+            .thenAccept(parcel -> loop.execute(() -> takeParcel(parcel, thisTry)));
+  }
+
+  private void takeParcel(Optional<Parcel> parcel, int thisTry) {
+    parcel.ifPresent(got -> take(Windows.indexOf(got.firstSlot()), got.page().entries()));
+    loop.schedule(
+        parcel.isPresent() ? Duration.ZERO : LONGEST_PAUSE, () -> askParties(thisTry + 1));
   }
 
   private void goOn(int received, int wanted) {
@@ -286,7 +308,7 @@ final class ChunkFetch {
       seekLeaves();
       LOG.log(
           Level.ERROR,
-          "Lane %s, window %s: nobody gives some entries, so the audit waits. If they are lost for good, run `tallyway watch clear`."
+          "Lane %s, window %s: nobody gives some entries, so the audit waits. It goes on without them after `tallyway watch clear`, or once the lane has worked under a new bond for two demand deadlines."
               .formatted(window.lane(), window.window()));
     } else if (settled instanceof Progress.Refused) {
       loop.schedule(DEMAND_AFTER, this::demandNext);

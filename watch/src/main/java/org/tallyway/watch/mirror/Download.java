@@ -67,13 +67,16 @@ public final class Download {
     return Optional.of(new Chunk(done.window(), done.entries(), done.endsWindow()));
   }
 
-  /** Stops waiting for the entries whose demands were missed, and says whether there are any. */
-  public boolean giveUp() {
-    boolean any = false;
-    for (ChunkFetch fetch : ahead) {
-      any |= fetch.giveUp();
-    }
-    return any;
+  /** Whether it waits for entries whose demands were missed. */
+  public boolean isStuck() {
+    return ahead.stream().anyMatch(ChunkFetch::isStuck);
+  }
+
+  /** Goes on without those entries, unless a source gives them at a last try. */
+  public void giveUp() {
+    ahead.stream()
+        .filter(ChunkFetch::isStuck)
+        .forEach(fetch -> lost.giveUp(fetch.window().window()));
   }
 
   public void abandon() {

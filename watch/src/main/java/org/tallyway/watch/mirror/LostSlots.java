@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.tallyway.protocol.window.Windows;
 
-/** The sealed slots that a mirror goes without, in windows that a person has given up. */
+/** The sealed slots that a mirror goes without, in windows that have been given up. */
 public final class LostSlots {
   private final Set<Long> givenUp = new HashSet<>();
   private final NavigableSet<Long> slots = new TreeSet<>();

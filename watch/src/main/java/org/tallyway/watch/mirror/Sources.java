@@ -7,10 +7,12 @@ import org.tallyway.client.archive.ArchiveApi;
 /** The servers that may have a lane's entries, and which of them to ask first. For one loop. */
 public final class Sources {
   private final Supplier<List<ArchiveApi>> servers;
+  final PartyCopies parties;
   private int preferred;
 
   /** Each of {@code servers} stands for one node, and there is at least one. */
-  public Sources(Supplier<List<ArchiveApi>> servers) {
+  public Sources(Supplier<List<ArchiveApi>> servers, PartyCopies parties) {
+    this.parties = parties;
     this.servers = servers;
   }
 

@@ -196,6 +196,7 @@ public final class AuditRoutes {
     out.writeBooleanField("lacks_entries", report.lacksEntries() || objects.needsPeers());
     out.writeNumberField("counts_from", report.countsFrom());
     out.writeBooleanField("hears_board", watch.boardNow().isPresent());
+    out.writeBooleanField("delivers", watch.lane(lane).isPresent());
     Optional<Status> board = watch.boardStatus().filter(status -> lane < status.lanes().size());
     if (board.isPresent()) {
       out.writeNumberField("sealed_windows", board.get().lane(lane).sealedWindows());

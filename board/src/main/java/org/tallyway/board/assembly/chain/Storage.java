@@ -17,4 +17,9 @@ public interface Storage {
   Directory files(Path directory);
 
   Disk disk();
+
+  /** Whether more can be put there without taking the room that the board's own state needs. */
+  default boolean hasRoomIn(Path directory) {
+    return true;
+  }
 }

@@ -15,11 +15,16 @@ import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.board.RecordedTenure;
+import org.tallyway.protocol.complaint.ComplaintItem;
+import org.tallyway.protocol.complaint.Delivery;
+import org.tallyway.protocol.complaint.Parcel;
+import org.tallyway.protocol.complaint.ReachReport;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.window.WindowRecord;
@@ -38,6 +43,7 @@ public final class BoardCalls {
   private static final Duration ONE_WRITE = Duration.ofMillis(800);
   private static final Duration BULK = Duration.ofSeconds(2);
   private static final Duration JUDGEMENT = Duration.ofSeconds(4);
+  private static final Duration MEGABYTES = Duration.ofSeconds(20);
   private static final int MAX_NOTE_BYTES = 2048;
 
   /** A stretch of one of the board's lists. The lane matters only for windows. */
@@ -131,6 +137,28 @@ public final class BoardCalls {
 
   public static final BoardCall<List<Report>, List<Progress>> REPORT =
       new BoardCall<>("report", JUDGEMENT, listOf(Report::decode), PROGRESS);
+
+  /** The request is a lane. */
+  public static final BoardCall<Integer, ReachReport> REACH =
+      new BoardCall<>("reach", ONE_BLOCK, LANE, Codec.of(ReachReport::decode));
+
+  public static final BoardCall<ComplaintItem, Progress> COMPLAIN =
+      new BoardCall<>(
+          "complain", ONE_WRITE, Codec.of(ComplaintItem::decode), Codec.of(Progress::decode));
+
+  public static final BoardCall<Delivery, Delivery.Reply> DELIVER =
+      new BoardCall<>(
+          "deliver", MEGABYTES, Codec.of(Delivery::decode), Codec.of(Delivery.Reply::decode));
+
+  /** The reply is the parcel with that slot, if the node holds it. */
+  public static final BoardCall<Reference, Optional<Parcel>> PARCEL =
+      new BoardCall<>(
+          "parcel",
+          MEGABYTES,
+          new Codec<>(
+              (out, asked) -> out.number(asked.lane()).number(asked.slot()),
+              in -> new Reference(Genesis.decodeLane(in), in.number())),
+          new Codec<>(Encoder::optional, in -> in.optional(Parcel::decode)));
 
   private BoardCalls() {}
 

@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.tallyway.archive.store.Bisection;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Bisection;
 
 /**
  * The order in which a preloaded log's accounts take turns. It is that of their tags, so that a

@@ -4,9 +4,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import org.tallyway.archive.store.Bisection;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Bisection;
 
 /** The tags of the accounts that take turns, in their {@link AccountOrder}. */
 record Tags(MemorySegment words) {

@@ -198,7 +198,7 @@ paths:
                 ids: {type: array, maxItems: 10000, items: {type: string}}
             example: {ids: [wk01-000016]}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}}, barred: {type: array, items: {type: string}, description: "Those that were cancelled with no slot, if any."}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/payouts/spellings:
     post:

@@ -73,6 +73,19 @@ class CallersTest {
   }
 
   @Test
+  void aTablesLookUpNamesBarredIdsAndOnlyAPayerKeepsASpelling() {
+    String reader = create("reader", "'read'");
+    ok(0, "POST", "/v1/cancellations", OPERATOR, "{'ids': ['010042']}");
+
+    assertThat(
+            ok(1, "POST", "/v1/payouts/logged", reader, "{'ids': ['10042', '010042']}")
+                .list("barred", id -> id.text()))
+        .containsExactly("010042");
+    assertThat(call(1, "POST", "/v1/payouts/spellings", reader, "{'rows': []}").status())
+        .isEqualTo(403);
+  }
+
+  @Test
   void aNodeThatIsCutOffTakesNoTokenByTheEndOfARevocation() {
     String engine = create("engine", "'read'");
     create("leaked", "'read'");

@@ -15,8 +15,8 @@ import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 
 /**
- * Asks the log which ids have slots. Once it has had no answer in time, it asks no more. Any thread
- * may use it.
+ * Asks the log which ids have slots or are barred. Once it has had no answer in time, it asks no
+ * more. Any thread may use it.
  */
 final class LoggedIds {
   private static final Duration PAUSE = Duration.ofMillis(200);

@@ -144,7 +144,7 @@ final class ResavedRows implements Rows<Decision> {
                         row.line(),
                         id,
                         twin,
-                        "An earlier decision has the id %s, which may be this one before the file was saved or edited. The outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one. If this is another payment, send the row as a JSON line."
+                        "An earlier decision or cancellation has the id %s, which may be this one before the file was saved or edited. Any outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one. If this is another payment, send the row as a JSON line."
                             .formatted(twin))))
         .or(() -> table.twins().refusalOf(row))
         .orElse(row);

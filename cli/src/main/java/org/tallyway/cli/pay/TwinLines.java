@@ -1,8 +1,6 @@
 package org.tallyway.cli.pay;
 
-import java.util.HashMap;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -18,7 +16,7 @@ final class TwinLines {
   /** The first line whose id leads to each of these forms, which may not lead back to it. */
   private final IdNumbers plainerForms = new IdNumbers();
 
-  private final Map<Long, Long> twinOfLine = new HashMap<>();
+  private final IdNumbers twinOfLine = new IdNumbers();
 
   void add(long line, String id, String worker) {
     if (firstLines.putIfAbsent(id, line).isPresent()) {
@@ -38,8 +36,9 @@ final class TwinLines {
   /** The refusal of a row that has a twin, once all rows are added. Any thread may then ask. */
   Optional<Row<Decision>> refusalOf(Row.Send<Decision> row) {
     String id = row.item().id();
-    Long twin = twinOfLine.isEmpty() ? null : twinOfLine.get(firstLines.get(id).orElse(row.line()));
-    return Optional.ofNullable(twin)
+    return twinOfLine.get(Long.toString(firstLines.get(id).orElse(row.line()))).stream()
+        .boxed()
+        .findFirst()
         .map(
             line ->
                 "line %s has this id in another spelling, so both may be one payment; delete the row that is not meant, or send them as JSON lines if they are two"
@@ -50,8 +49,8 @@ final class TwinLines {
 
   private void pair(long line, OptionalLong earlier) {
     if (earlier.orElse(line) != line) {
-      twinOfLine.putIfAbsent(line, earlier.getAsLong());
-      twinOfLine.putIfAbsent(earlier.getAsLong(), line);
+      twinOfLine.putIfAbsent(Long.toString(line), earlier.getAsLong());
+      twinOfLine.putIfAbsent(Long.toString(earlier.getAsLong()), line);
     }
   }
 }

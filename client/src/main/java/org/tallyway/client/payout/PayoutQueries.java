@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -59,12 +60,15 @@ public final class PayoutQueries {
     }
   }
 
-  /** Those of up to 10,000 ids that have slots, just as they are written. */
+  /** Those of up to 10,000 ids that have slots or are barred, just as they are written. */
   public Set<String> loggedAmong(List<String> ids) {
     byte[] body = Json.list("ids", ids, JsonGenerator::writeString);
-    return Set.copyOf(
-        ask(log -> Request.post(log, "/v1/payouts/logged", body, TIMEOUT))
-            .list("ids", JsonValue::text));
+    JsonValue found = ask(log -> Request.post(log, "/v1/payouts/logged", body, TIMEOUT));
+    var taken = new HashSet<>(found.list("ids", JsonValue::text));
+    if (found.has("barred")) {
+      taken.addAll(found.list("barred", JsonValue::text));
+    }
+    return taken;
   }
 
   /** Those of up to 10,000 ids that the log keeps in another letter case. */

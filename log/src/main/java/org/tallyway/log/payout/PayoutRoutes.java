@@ -203,8 +203,12 @@ public final class PayoutRoutes {
     }
     List<String> ids = idsIn(Json.parse(call.body()).only(Set.of("ids")));
     call.after(
-        payouts.loggedAmong(ids),
-        found -> respondWith(call, ids.stream().filter(found::contains).toList()));
+        payouts.heldAmong(ids),
+        found ->
+            respondWith(
+                call,
+                ids.stream().filter(found.payouts()::containsKey).toList(),
+                ids.stream().filter(found.barred()::contains).toList()));
   }
 
   private void spellings(Exchange call) {
@@ -212,11 +216,18 @@ public final class PayoutRoutes {
     if (rows.size() > ListRequest.MAX_ITEMS) {
       throw Problem.badRequest("Give at most " + ListRequest.MAX_ITEMS + " rows.");
     }
-    call.after(payouts.respeltAmong(rows), ids -> respondWith(call, ids));
+    call.after(payouts.respeltAmong(rows), ids -> respondWith(call, ids, List.of()));
   }
 
-  private static void respondWith(Exchange call, List<String> ids) {
-    call.respond(Response.json(out -> Json.writeList(out, "ids", ids, JsonGenerator::writeString)));
+  private static void respondWith(Exchange call, List<String> ids, List<String> barred) {
+    call.respond(
+        Response.json(
+            out -> {
+              Json.writeList(out, "ids", ids, JsonGenerator::writeString);
+              if (!barred.isEmpty()) {
+                Json.writeList(out, "barred", barred, JsonGenerator::writeString);
+              }
+            }));
   }
 
   private static List<String> idsIn(JsonValue body) {

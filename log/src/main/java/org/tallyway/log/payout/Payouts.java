@@ -404,7 +404,12 @@ public final class Payouts {
 
   /** Those of the ids that have slots, just as they are written. Any thread may ask. */
   public CompletableFuture<Set<String>> loggedAmong(List<String> ids) {
-    return questions.search().exactly(ids).thenApply(found -> found.payouts().keySet());
+    return heldAmong(ids).thenApply(found -> found.payouts().keySet());
+  }
+
+  /** The same, with those that are barred. */
+  CompletableFuture<FoundIds> heldAmong(List<String> ids) {
+    return questions.search().exactly(ids);
   }
 
   /** See {@link KeptSpellings#respeltAmong}. Any thread may ask. */

@@ -30,6 +30,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.json.ProgressJson;
@@ -339,22 +341,35 @@ class StatementTest {
 
   @Test
   void aReceiptThatASavedStatementCallsBrokenIsTakenToTheBoard() throws IOException {
+    assertTrue(
+        convictedBy(withReceiptDisplacedBy(WORKER)).contains(Offence.RECEIPT_CONTRADICTS_SEAL));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsDemandedIfItsSlotIsAnotherAccounts(boolean isAnothers) throws IOException {
+    var cases = new CaseBuilder();
+    cases.addStatements(
+        List.of(withReceiptDisplacedBy(isAnothers ? WORKER + 1 : WORKER)), this::verify);
+    assertEquals(isAnothers ? 1 : 0, cases.toDemand().size());
+  }
+
+  private String withReceiptDisplacedBy(int account) throws IOException {
     seal(1, 2);
     PaperLog log = logs.getFirst();
     KeyedBody body =
         PASSBOOK.encrypt(
             Decision.of(
                 "promised", "w", Kind.PAY, 100, "EUR", "bank-0", "A" + WORKER, null, null, null));
-    Leaf sealed = log.decide(WORKER).leaf();
+    Leaf sealed = log.decide(account).leaf();
     var promised =
-        new Leaf(sealed.slot(), sealed.tag(), sealed.ordinal(), body.published().commitment());
+        new Leaf(sealed.slot(), PASSBOOK.tag(), sealed.ordinal(), body.published().commitment());
     var receipt = new Receipt(log.receipt(promised), body);
     seal(1, 1);
     var statement = (ObjectNode) MAPPER.readTree(save(honest(0)));
     statement.putArray("broken_receipts").add(receipt.format());
     statement.put("broken_receipt_count", 1);
-
-    assertTrue(convictedBy(statement.toString()).contains(Offence.RECEIPT_CONTRADICTS_SEAL));
+    return statement.toString();
   }
 
   private HistorySource hideTheThirdEntry() {

@@ -158,7 +158,10 @@ class WitnessedStatementTest {
     public CompletableFuture<Optional<WatchWord<Outcomes>>> outcomes(int lane, List<Long> slots) {
       var word = testimony.outcomes(PASSBOOK.tag(), lane, slots);
       rig.run(1);
-      return word;
+      Optional<Testimony.Placed> placed = word.getNow(Optional.empty());
+      placed.ifPresent(
+          its -> assertEquals(its.word().message().items().size(), its.slots().size()));
+      return word.thenApply(given -> given.map(Testimony.Placed::word));
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.text.Terminal;
 
@@ -35,13 +36,13 @@ final class PrintableReport implements AutoCloseable {
       """;
 
   private final Path target;
-  private final Genesis genesis;
+  private final Charter charter;
   private final Draft rows;
   private final Set<Claim> claims = EnumSet.noneOf(Claim.class);
 
-  PrintableReport(Path target, Genesis genesis) throws IOException {
+  PrintableReport(Path target, Charter charter) throws IOException {
     this.target = target;
-    this.genesis = genesis;
+    this.charter = charter;
     rows = new Draft(target);
   }
 
@@ -87,8 +88,8 @@ final class PrintableReport implements AutoCloseable {
           <table><thead><tr><th>Item<th>Result<th>What it says<tbody>
           """
               .formatted(
-                  genesis.fingerprint().hex(),
-                  genesis.parties().stream()
+                  charter.genesis().fingerprint().hex(),
+                  charter.summary().seats(charter.genesis()).parties().stream()
                       .map(Genesis.Party::name)
                       .collect(Collectors.joining(", "))));
       rows.copyTo(out);

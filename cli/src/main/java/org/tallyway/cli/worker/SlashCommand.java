@@ -24,9 +24,11 @@ import org.tallyway.client.demand.BoardSubmitter;
 import org.tallyway.client.demand.CaseBuilder;
 import org.tallyway.client.saved.SavedJson;
 import org.tallyway.client.statement.StatementFile;
+import org.tallyway.client.statement.StatementSink;
 import org.tallyway.client.statement.Witnesses;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -90,7 +92,9 @@ public final class SlashCommand extends Subcommand {
       var errands = BoardSubmitter.reports(deployment.board(), deployment.loop());
       List<Evidence> found = cases.evidence();
       found.forEach(evidence -> outcomes.send(_ -> {}, errands, new Report(evidence, reporter)));
-      if (found.isEmpty()) {
+      var demands = BoardSubmitter.demands(deployment.board(), deployment.loop());
+      cases.toDemand().forEach(part -> outcomes.send(_ -> {}, demands, Filing.ofReceipt(part)));
+      if (found.isEmpty() && cases.toDemand().isEmpty()) {
         outcomes.refuse(_ -> {}, board, remark);
         err().println(remark);
       }
@@ -134,28 +138,39 @@ public final class SlashCommand extends Subcommand {
         input.forEach(
             (item, line) -> {
               if (StatementFile.isStatement(item)) {
-                statements.add(input);
+                if (verifies(input, file)) {
+                  statements.add(input);
+                }
               } else {
                 take(item, file + ", line " + line, status, genesis);
               }
             });
       }
-      cases.addStatements(
-          statements,
-          (statement, sink) ->
-              StatementFile.verify(
-                  statement.path(),
-                  target.trust().charter(),
-                  Witnesses.keysIn(target.trust()),
-                  sink));
-    } catch (InvalidException forged) {
-      throw new Failure(
-          Exit.REFUSED, "a statement does not verify: " + forged.getMessage(), "Fetch it again.");
+      cases.addStatements(statements, this::verify);
     } finally {
       for (Input input : inputs) {
         input.close();
       }
     }
+  }
+
+  /** It is read once for this alone, so that no case rests on the first part of a false one. */
+  private boolean verifies(Input statement, String file) throws IOException {
+    try {
+      verify(statement, _ -> {});
+      return true;
+    } catch (InvalidException forged) {
+      err()
+          .println(
+              "Passing over %s: the statement does not verify: %s. Fetch it again."
+                  .formatted(file, forged.getMessage()));
+      return false;
+    }
+  }
+
+  private void verify(Input statement, StatementSink sink) throws IOException {
+    StatementFile.verify(
+        statement.path(), target.trust().charter(), Witnesses.keysIn(target.trust()), sink);
   }
 
   /** One unusable item does not keep the others from the board. */

@@ -85,7 +85,7 @@ public final class VerifyCommand extends Subcommand {
         PrintableReport opened =
             reportFile == null
                 ? null
-                : new PrintableReport(reportPath(reportFile, input), genesis)) {
+                : new PrintableReport(reportPath(reportFile, input), target.trust().charter())) {
       page = opened;
       input.forEach(
           (item, line) -> {

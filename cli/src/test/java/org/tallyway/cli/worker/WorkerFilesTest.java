@@ -65,7 +65,7 @@ class WorkerFilesTest {
   @Test
   void aReasonStaysTextInTheReport() throws IOException {
     Path page = directory.resolve("report.html");
-    try (var report = new PrintableReport(page, printer.genesis())) {
+    try (var report = new PrintableReport(page, Charter.of(printer.genesis()))) {
       report.row("line 1", "signed", Words.decision(DECISION));
       report.publish(List.of("Verified."));
     }

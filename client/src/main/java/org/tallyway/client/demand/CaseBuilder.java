@@ -28,6 +28,7 @@ import org.tallyway.protocol.evidence.Misdeeds;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.window.WindowProof;
 
 /**
@@ -46,6 +47,7 @@ public final class CaseBuilder {
   }
 
   private final Map<Place, PublicPart> receipts = new LinkedHashMap<>();
+  private final Set<PublicPart> broken = new LinkedHashSet<>();
   private final Set<Subject> hasReceipt = new HashSet<>();
   private final Map<Subject, List<Witness.OfLeaf>> leaves = new LinkedHashMap<>();
   private final Set<Witness.SealedCount> counts = new LinkedHashSet<>();
@@ -104,7 +106,10 @@ public final class CaseBuilder {
 
       @Override
       public void end(Verdict verdict) {
-        verdict.brokenReceipts().forEach(receipt -> add(receipt.publicPart()));
+        for (Receipt receipt : verdict.brokenReceipts()) {
+          add(receipt.publicPart());
+          broken.add(receipt.publicPart());
+        }
       }
     };
   }
@@ -180,6 +185,21 @@ public final class CaseBuilder {
   /** The receipts taken so far, one for each slot. */
   public List<PublicPart> receipts() {
     return List.copyOf(receipts.values());
+  }
+
+  /**
+   * The receipts that a statement calls broken, and of whose slots nothing has shown the content.
+   * Only a demand makes the operator show it.
+   */
+  public List<PublicPart> toDemand() {
+    return broken.stream()
+        .filter(
+            part ->
+                Stream.of(
+                        new Evidence.ReceiptContradictsSeal(part, Optional.empty()),
+                        new Evidence.ReceiptOutsideWindow(part))
+                    .noneMatch(evidence -> found.containsKey(evidence.caseId())))
+        .toList();
   }
 
   /** Takes what the board sealed in a receipt's slot, as a verified proof of that one leaf. */

@@ -98,21 +98,24 @@ public final class Testimony {
                             WatchWord.sign(census, genesis, key), prover.leavesOf(tag, asked))));
   }
 
+  /** Signed outcomes, and the slot of each. */
+  public record Placed(List<Long> slots, WatchWord<Outcomes> word) {}
+
   /**
    * Gives the outcomes in the order of the slots, or nothing if a slot is not mirrored or the
    * ledger says nothing. Refuses a slot that holds no leaf of the tag, and leaves out one whose
    * entry is lost. The future never fails.
    */
-  public CompletableFuture<Optional<WatchWord<Outcomes>>> outcomes(
-      Hash tag, int lane, List<Long> slots) {
+  public CompletableFuture<Optional<Placed>> outcomes(Hash tag, int lane, List<Long> slots) {
     Optional<List<OutcomeQuery>> leaves = prove(lane, prover -> sealed(prover, tag, lane, slots));
     Optional<Status> board = watch.boardStatus();
     if (leaves.isEmpty() || board.isEmpty() || queues.isEmpty()) {
       return completedFuture(Optional.empty());
     }
+    List<Long> held = leaves.get().stream().map(leaf -> leaf.slot().slot()).toList();
     return CompletableFuture.supplyAsync(() -> askLedger(leaves.get()), loop)
         .thenCompose(items -> items)
-        .thenApply(items -> sign(lane, board.get(), items));
+        .thenApply(items -> sign(lane, board.get(), items).map(word -> new Placed(held, word)));
   }
 
   /** A lost entry whose leaf was not found may be anyone's, so no census reaches beyond it. */

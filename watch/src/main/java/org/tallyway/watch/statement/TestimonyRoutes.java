@@ -114,7 +114,8 @@ public final class TestimonyRoutes {
             .thenApply(
                 word ->
                     Optional.of(
-                        word.map(its -> describe(slots, its)).orElseGet(TestimonyRoutes::notNow))));
+                        word.map(its -> describe(its.slots(), its.word()))
+                            .orElseGet(TestimonyRoutes::notNow))));
   }
 
   private static Response notNow() {

@@ -9,24 +9,19 @@ import java.util.regex.Pattern;
 
 /** The words in which a bank calls a transfer a copy, and how they differ from a payee's own. */
 final class CopyWords {
-  /** Words that overrule even a fault's code. They stand among names, many of which begin alike. */
-  static final Pattern DUPLICATE =
-      Pattern.compile(
-          "(?iu)dupli[ckq]|doppel|d[ou]+bb?lett"
-              + "|(dupl([oa]s?|an)?|doubl(e[sd]?|ees?|ons?|ing|y|ure)?|dubbe?l[aet]?)"
-              + "(?!\\p{L})|(dupl|double|dubbel)(pay|bet|bo[eo]?k|msg|file|tr[ax]|tx|entr)");
-
   /**
-   * The same, unless it is an account that is already closed. Those that are also names need a
-   * verb.
+   * Words that overrule even a fault's code. Only stems are listed, since a miss could pay twice.
    */
+  static final Pattern DUPLICATE = Pattern.compile("DUPL|DOPP[EI]|DOU?BL|DUBB?E?L|DOBBEL");
+
+  /** The same, unless it is an account that is already closed, or a payee who is already dead. */
   static final Pattern ALREADY =
-      Pattern.compile("(?iu)already|twice|bereits|(?<!\\p{L})(deja|reeds|gia)[\\s_-]+\\p{L}");
+      Pattern.compile("ALREADY|TWICE|BEREITS|DEJA|REEDS|(?<!\\p{L})GIA(?!\\p{L})");
 
   /** Parts of the words that stand beside those when a bank speaks of a copy. */
   private static final Pattern OF_BANKING =
       Pattern.compile(
-          "(?i)pay|pai[de]|pag|zahl|beta+l|file|fich|datei|bestand|archiv|msg|mess|mensa|nachricht"
+          "(?i)pay|pmt|pai[de]|pag|zahl|beta+l|file|fich|datei|bestand|archiv|msg|mess|mensa|nachricht"
               + "|bericht|tran|weisung|vire|bonif|opera|order|orden|ordre|auftrag|opdracht|instr"
               + "|entr|book|boek|buch|charge|debit|credit|batch|request|record|item|ident|refer|numb"
               + "|proce|verarb|verwerk|trait|exec|eseg|ausgef|rece|recu|reci|ontvang|erhalt|sent|send"
@@ -36,7 +31,7 @@ final class CopyWords {
   /** A word of this length shows nothing, nor does one that has no meaning but "duplicate". */
   private static final Pattern TELLS_NOTHING =
       Pattern.compile(
-          "(?iu).{1,2}|the|for|and|dupli[ckq].*|doppel(t.{0,2}|ung.*)?|d[ou]+bb?lett.*|dupl.{0,2}"
+          "(?iu).{1,2}|the|for|and|dupli.*|doppi.|doble|dobbelt?|dubbelop|doppel(t.{0,2}|ung.*)?|d[ou]+bb?lett.*|dupl.{0,2}"
               + "|doubl.{0,3}|dubbe?l.?|already|twice|bereits|deja|reeds|gia");
 
   private static final Pattern WORD = Pattern.compile("\\p{L}+");
@@ -54,7 +49,7 @@ final class CopyWords {
 
   /** Whether a bank that quotes this text could seem to speak of a copy. */
   static boolean mayBeIn(String text) {
-    String quoted = plain(text) + " AND";
+    String quoted = plain(text);
     return DUPLICATE.matcher(quoted).find() || ALREADY.matcher(quoted).find();
   }
 

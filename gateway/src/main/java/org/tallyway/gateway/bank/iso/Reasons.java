@@ -16,12 +16,6 @@ import org.tallyway.gateway.bank.Fault;
  * no money moved.
  */
 final class Reasons {
-  /** Parts of a bank's own code for a duplicate, as the main European languages spell them. */
-  private static final Pattern DUPLICATE_IN_CODE = Pattern.compile("(?i)dupl|doppel|doubl|dubbe?l");
-
-  private static final Pattern ALREADY_IN_CODE =
-      Pattern.compile("(?iu)already|twice|bereits|d[ée]j[àa]|reeds|già");
-
   private final Function<String, Fault> faultOfCode;
   private String code = "";
   private String words = "";
@@ -51,14 +45,14 @@ final class Reasons {
     if (path.endsWith("/StsRsnInf/Rsn/Cd")) {
       faults.add(faultOfCode.apply(text));
       codes.add(text);
-      ofAccount |= text.startsWith("AC");
+      ofAccount |= text.startsWith("AC") || text.equals("MD07");
     }
     if (path.contains("/StsRsnInf/Rsn/") || path.endsWith("/StsRsnInf/AddtlInf")) {
       codedAsDuplicate |= Fault.of(text) == Fault.COPY;
     }
     if (path.contains("/StsRsnInf/Rsn/")) {
-      saysDuplicate |= DUPLICATE_IN_CODE.matcher(text).find();
-      saysAlready |= ALREADY_IN_CODE.matcher(text).find();
+      saysDuplicate |= CopyWords.DUPLICATE.matcher(CopyWords.plain(text)).find();
+      saysAlready |= CopyWords.ALREADY.matcher(CopyWords.plain(text)).find();
     } else if (path.endsWith("/StsRsnInf/AddtlInf")) {
       lines.add(CopyWords.plain(text));
     } else if (path.endsWith("/Nm") || path.endsWith("/RmtInf/Ustrd")) {

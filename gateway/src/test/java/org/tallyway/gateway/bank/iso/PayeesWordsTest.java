@@ -27,6 +27,8 @@ class PayeesWordsTest {
     "Jörg Doppel, 'Adresse falsch: Doppel, Jorg'",
     "Déjà Vu SARL, Adresse incorrecte pour DEJA VU SARL",
     "Twice as Nice, No address for Twice as Nice",
+    "Anna Doppelhofer, Konto Doppelhofer erloschen",
+    "Marie Duplessis, Compte Duplessis inconnu",
     "Tom Reeds, Tom Reeds has no address"
   })
   void aNameThatIsAWordForADuplicateDecidesNothing(String name, String words) throws IOException {

@@ -21,7 +21,17 @@ class ReasonsTest {
         "Breeds Ltd"
       })
   void aNameIsNoWordForADuplicate(String name) {
-    assertThat(saying("Wrong address for " + name).nameFault()).isTrue();
+    Reasons reasons = saying("Wrong address for " + name);
+    reasons.discount(name);
+    assertThat(reasons.nameFault()).isTrue();
+  }
+
+  @Test
+  void aPayeeWhoIsAlreadyDeadIsNoDuplicate() {
+    var reasons = new Reasons(Fault::of);
+    reasons.take("/StsRsnInf/Rsn/Cd", "MD07");
+    reasons.take("/StsRsnInf/AddtlInf", "Customer already deceased");
+    assertThat(reasons.nameFault()).isTrue();
   }
 
   @ParameterizedTest
@@ -32,6 +42,11 @@ class ReasonsTest {
         "pago duplicado",
         "Doppeleinreichung",
         "Dublette",
+        "Duplizierte Zahlung",
+        "Dubbelop aangeleverd",
+        "DUPLPMT",
+        "pagamento doppio",
+        "pago doble",
         "double payment",
         "doublon",
         "dubbele betaling",

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Refusals;
@@ -40,9 +41,18 @@ record BlockedAccounts(Path folder) {
       return false;
     }
     // A report counts once, since one that lists several is judged by itself.
-    Path newest = Folders.write(folder, refused.getFirst().reference(), "");
+    Path newest = Folders.write(folder, refused.getFirst().reference(), report.messageId());
     forgetBefore(Files.getLastModifiedTime(newest).toInstant().minus(LONGEST_ROW));
     return Folders.names(folder, "TW*").size() >= Refusals.PAYEES_TO_DOUBT;
+  }
+
+  /** The files of the present row. An older release named none, which gives empty text. */
+  List<String> files() throws IOException {
+    List<String> files = new ArrayList<>();
+    for (String name : Folders.names(folder, "TW*")) {
+      Folders.read(folder.resolve(name)).ifPresent(files::add);
+    }
+    return files;
   }
 
   private void forgetBefore(Instant time) throws IOException {

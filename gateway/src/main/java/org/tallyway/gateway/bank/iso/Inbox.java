@@ -211,6 +211,14 @@ final class Inbox {
     return report;
   }
 
+  private void noteEarlierInRow() throws IOException {
+    for (String messageId : blocked.files()) {
+      if (records.knows(messageId)) {
+        shortages.addLone(reportsOn(messageId));
+      }
+    }
+  }
+
   private Path claim(Path file) throws IOException {
     Path taken = directory.resolve("tallyway-" + records.uniqueName() + ".xml");
     return Files.move(file, taken, StandardCopyOption.ATOMIC_MOVE);
@@ -226,6 +234,9 @@ final class Inbox {
     boolean payerBlocked = blocked.showPayers(report, before);
     if (payerBlocked) {
       report.blameThePayer();
+      if (before.reports().stream().noneMatch(report::isCopyOf)) {
+        noteEarlierInRow();
+      }
     }
     FileReports with = before.with(report);
     disputes.look(report, before, with);

@@ -41,6 +41,8 @@ final class Shortages {
     var refused = new ArrayList<Attempt>();
     for (Attempt attempt : all.transfers()) {
       if (all.in(newest, attempt).blamesThePayer()
+          && (newest.payerSeemsBlocked()
+              || !newest.rejectsAloneAndUnclearly(attempt, all.contents().size()))
           && !before.on(attempt).blamesThePayer()
           && !all.on(attempt).hasSettlement()
           && (all.contents().isEmpty() || !isOverLimitAgain(attempt, newest.codeOf(attempt)))) {
@@ -70,6 +72,18 @@ final class Shortages {
                   all.messageId(),
                   newest.codeOf(refused.getFirst()),
                   records.folderOf(all.messageId())));
+    }
+  }
+
+  /**
+   * Notes a file of one transfer whose refusal has only later turned out to be the payer's fault.
+   */
+  void addLone(FileReports file) throws IOException {
+    if (file.contents().size() == 1) {
+      Attempt only = file.contents().getFirst();
+      if (file.on(only).isUnfunded() && records.rulingOn(only).isEmpty()) {
+        Folders.write(folder, file.messageId() + ".txt", rowOf(only) + "\n");
+      }
     }
   }
 

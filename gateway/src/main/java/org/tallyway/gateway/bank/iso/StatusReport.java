@@ -364,7 +364,8 @@ final class StatusReport {
   private boolean blamesThePayer(Item said, boolean whole, int transfers) {
     Reasons own = said.reasons;
     if (isLoneAndUnclear(said, transfers)) {
-      return payerSeemsBlocked;
+      // It may be the payer's fault, so a person must be able to free it.
+      return payerSeemsBlocked || !own.nameFault();
     }
     // The statuses of the file and the batch are optional.
     boolean refusesAll = whole || namedAs(REJECTED) >= transfers;
@@ -400,7 +401,8 @@ final class StatusReport {
   boolean rejectsAloneAndUnclearly(Attempt attempt, int transfers) {
     Item said = itemsOf(attempt).findFirst().orElseGet(Item::new);
     return isLoneAndUnclear(said, transfers)
-        && on(attempt, transfers).contains(Word.REJECTED_UNCLEARLY);
+        && !said.reasons.nameFault()
+        && on(attempt, transfers).contains(Word.UNFUNDED);
   }
 
   /** What is said of the whole holds for a transfer only if no detail casts doubt on that. */

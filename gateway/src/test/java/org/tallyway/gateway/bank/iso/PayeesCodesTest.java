@@ -83,8 +83,9 @@ class PayeesCodesTest {
       } else {
         site.report(gateway, lone, "", slot + " RJCT " + code);
       }
-      assertThat(ask(gateway, slot)).containsOnly(slot < last ? DISPUTED : UNFUNDED);
+      assertThat(ask(gateway, slot)).as("it can be freed").containsOnly(UNFUNDED);
     }
+    assertThat(site.list("unfunded")).hasSize(Refusals.PAYEES_TO_DOUBT);
     assertThat(gateway.awaitsFunds()).isTrue();
   }
 

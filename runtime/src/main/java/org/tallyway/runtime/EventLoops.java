@@ -64,12 +64,15 @@ public final class EventLoops implements AutoCloseable {
         () -> epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel());
   }
 
-  /** Closes every connection and stops every loop. It blocks, so call it from none of them. */
+  /** Closes every connection and stops every loop. It waits for that, unless one of them calls. */
   @Override
   public void close() {
-    started.stream()
-        .map(group -> group.shutdownGracefully(0, CLOSE_WAIT_SECONDS, TimeUnit.SECONDS))
-        .toList()
-        .forEach(Future::awaitUninterruptibly);
+    var stops =
+        started.stream()
+            .map(group -> group.shutdownGracefully(0, CLOSE_WAIT_SECONDS, TimeUnit.SECONDS))
+            .toList();
+    if (started.stream().noneMatch(group -> group.next().inEventLoop())) {
+      stops.forEach(Future::awaitUninterruptibly);
+    }
   }
 }

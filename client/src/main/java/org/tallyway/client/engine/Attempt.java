@@ -51,8 +51,16 @@ final class Attempt<T, R> {
     Server server = route.pick();
     var values = new ArrayList<T>(items.size());
     items.forEach(item -> values.add(requireNonNull(item).value));
-    Request request = priority.mark(api.request(server.url(), values, timeout));
     var reading = new Reading(server);
+    Request request;
+    try {
+      request = priority.mark(api.request(server.url(), values, timeout));
+    } catch (RuntimeException unfit) {
+      // Thrown on, it would strand these items, and those of every attempt that leaves after it.
+      reading.refused(Problem.badRequest("The call cannot be made: " + unfit));
+      reading.finish();
+      return;
+    }
     server.send(ListAnswer.streamed(request), route::anyUp, reading::part, reading::ended);
   }
 

@@ -15,8 +15,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.tallyway.runtime.http.Problem;
 
 class TallywayClientTest {
   @Test
@@ -96,6 +98,29 @@ class TallywayClientTest {
       client.close();
 
       assertThatThrownBy(brakes::limits).isInstanceOf(CancellationException.class);
+    }
+  }
+
+  @Test
+  void closingInACallbackEndsEveryOtherCall() throws Exception {
+    try (var silent = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
+      var client = clientOf(silent);
+      var other = client.pay(List.of("r"), Duration.ofHours(1));
+      var _ = client.pay(List.of("r"), Duration.ZERO, client::close);
+
+      assertThatThrownBy(() -> other.get(30, TimeUnit.SECONDS))
+          .isInstanceOf(CancellationException.class);
+    }
+  }
+
+  @Test
+  void aCallThatCannotBeMadeFails() throws Exception {
+    try (var silent = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
+        var client = clientOf(silent)) {
+      @SuppressWarnings("NullAway")
+      var odd = client.payNoting(List.of("r"), null, Duration.ofHours(1), () -> {}, _ -> {});
+
+      assertThatThrownBy(() -> odd.get(30, TimeUnit.SECONDS)).hasCauseInstanceOf(Problem.class);
     }
   }
 

@@ -26,13 +26,26 @@ public interface BankNews {
   void returned(String reference, Return.Extent extent, String code, Runnable heard);
 
   /**
-   * The bank lists a return that cannot be read, so a person must record it.
+   * An item of a bank's list of returns that is no plain whole return.
    *
    * @param reference empty if it gives none
-   * @param minor how much the ledger must have as returned for that to be needless
+   * @param earlier how many such items the list has of that payment before it, since two may be
+   *     alike
+   */
+  record Item(String reference, int earlier) {}
+
+  /** As {@link #returned}, for a part in a bank's list. */
+  default void listedPart(Item item, Return.Part part, String code, Runnable heard) {
+    returned(item.reference(), part, code, heard);
+  }
+
+  /**
+   * The bank lists a return that cannot be read, so a person must record it.
+   *
+   * @param minor what it gives as returned, or else {@link Long#MAX_VALUE}
    * @param heard as for {@link #returned}
    */
-  default void unclearReturn(String reference, long minor, String why, Runnable heard) {}
+  default void unclearReturn(Item item, long minor, String why, Runnable heard) {}
 
   /**
    * The ledger has heard of every return that a rail made before a time.

@@ -1,5 +1,7 @@
 package org.tallyway.gateway.doubt;
 
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +14,7 @@ import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
 
 /**
  * Passes a bank's news on, but a returned part only once {@link AmountCheck} agrees with the amount
@@ -19,12 +22,30 @@ import org.tallyway.protocol.payment.SlotId;
  * until a person has recorded what came back. The adapter goes on telling of it meanwhile.
  */
 public final class CheckedParts implements BankNews {
+  private static final System.Logger LOG = System.getLogger(CheckedParts.class.getName());
+  private static final int MOST_NAMED = 10;
+
   /** {@code knownMinor} is what the ledger had as returned when it was put aside. */
   private record Aside(String why, long knownMinor) {}
 
   private final NewsToLedger ledger;
   private final CompletableFuture<AmountCheck> check;
-  private final Map<String, Aside> aside = new ConcurrentSkipListMap<>();
+
+  /** Those with no reference come last, since nobody can record them. */
+  private final Map<Item, Aside> aside =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparing((Item item) -> item.reference().isBlank())
+              .thenComparing(Item::reference)
+              .thenComparing(Item::earlier));
+
+  /**
+   * By reference, what each unclear item gave. None need be a running total, so they add up. On the
+   * ledger's loop, like the next.
+   */
+  private final Map<String, Map<Item, Long>> unclearMinor = new HashMap<>();
+
+  /** By reference, the largest sound part that the bank has listed. */
+  private final Map<String, Long> soundMinor = new HashMap<>();
 
   /** {@code check} is for the ledger's loop, and comes once the gateway's core has been made. */
   public CheckedParts(NewsToLedger ledger, CompletableFuture<AmountCheck> check) {
@@ -34,32 +55,61 @@ public final class CheckedParts implements BankNews {
 
   /** Any thread may ask. */
   public List<String> concerns() {
-    return aside.entrySet().stream()
-        .limit(1)
-        .map(
-            first ->
-                "%s lists %s of its returned payments unclearly, so those returns are not recorded. %s: %s Ask the bank what came back, and record that with `tallyway returned`."
-                    .formatted(ledger.bank(), aside.size(), first.getKey(), first.getValue().why()))
-        .toList();
+    List<String> named =
+        aside.entrySet().stream()
+            .limit(MOST_NAMED)
+            .map(each -> describe(each.getKey(), each.getValue()))
+            .toList();
+    return named.isEmpty()
+        ? List.of()
+        : List.of(
+            "%s lists %s of its returned payments unclearly, so those returns are not recorded. %s The gateways' logs name them all. Ask the bank what came back, and record that with `tallyway returned`."
+                .formatted(ledger.bank(), aside.size(), String.join(" ", named)));
+  }
+
+  private static String describe(Item item, Aside its) {
+    return (item.reference().isBlank() ? "One has no reference" : item.reference())
+        + ": "
+        + its.why();
+  }
+
+  private void putAside(Item item, Aside its) {
+    if (aside.put(item, its) == null) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          ledger.bank()
+              + " lists a return unclearly. "
+              + describe(item, its).replaceAll("\\p{C}", "?"));
+    }
   }
 
   @Override
   public void returned(String reference, Return.Extent extent, String code, Runnable heard) {
-    Optional<SlotId> slot = ledger.slotOf(reference);
-    Runnable tell = () -> ledger.returned(reference, extent, code, heard);
-    if (slot.isPresent() && extent instanceof Return.Part part) {
+    if (extent instanceof Return.Part part) {
+      listedPart(new Item(reference, 0), part, code, heard);
+    } else {
+      ledger.returned(reference, extent, code, heard);
+    }
+  }
+
+  @Override
+  public void listedPart(Item item, Return.Part part, String code, Runnable heard) {
+    Optional<SlotId> slot = ledger.slotOf(item.reference());
+    Runnable tell = () -> ledger.returned(item.reference(), part, code, heard);
+    if (slot.isPresent()) {
       check
           .thenComposeAsync(amounts -> amounts.of(slot.get(), part.paidMinor()), ledger.loop())
           .thenAcceptAsync(
               objection -> {
                 if (objection.isEmpty()) {
+                  soundMinor.merge(item.reference(), part.minor(), Math::max);
                   tell.run();
                 } else {
                   String why =
                       "It gives %s back of a wrong amount, %s."
                           .formatted(part.minor(), part.paidMinor());
                   review(
-                      reference,
+                      item,
                       slot.get(),
                       part.minor(),
                       objection.filter(AmountCheck::isMismatch).map(_ -> why),
@@ -73,45 +123,54 @@ public final class CheckedParts implements BankNews {
   }
 
   @Override
-  public void unclearReturn(String reference, long minor, String why, Runnable heard) {
-    if (reference.isBlank()) {
-      aside.put("One has no reference", new Aside(why, 0));
+  public void unclearReturn(Item item, long minor, String why, Runnable heard) {
+    if (item.reference().isBlank()) {
+      putAside(item, new Aside(why, 0));
     }
     ledger
-        .slotOf(reference)
+        .slotOf(item.reference())
         .ifPresentOrElse(
             slot ->
-                ledger
-                    .loop()
-                    .dispatch(() -> review(reference, slot, minor, Optional.of(why), heard)),
+                ledger.loop().dispatch(() -> review(item, slot, minor, Optional.of(why), heard)),
             heard);
   }
 
   /** {@code why} is empty while it may yet turn out to be sound. */
-  private void review(
-      String reference, SlotId slot, long minor, Optional<String> why, Runnable heard) {
+  private void review(Item item, SlotId slot, long minor, Optional<String> why, Runnable heard) {
     LedgerOutcomes.read(
         ledger.ledger(),
         List.of(slot),
-        reports -> withhold(reference, minor, why, reports.getFirst(), heard));
+        reports -> withhold(item, minor, why, reports.getFirst(), heard));
   }
 
   private void withhold(
-      String reference, long minor, Optional<String> why, PaymentReport known, Runnable heard) {
+      Item item, long minor, Optional<String> why, PaymentReport known, Runnable heard) {
     var now = new Aside(why.orElse(""), known.returnedMinor());
+    Map<Item, Long> listed = unclearMinor.getOrDefault(item.reference(), new HashMap<>());
+    if (why.isPresent()) {
+      listed.put(item, Math.clamp(minor, 1, Decoder.MAX_NUMBER));
+      unclearMinor.put(item.reference(), listed);
+    }
+    long inAll =
+        listed.values().stream()
+            .reduce(0L, (sum, each) -> Math.min(sum + each, Decoder.MAX_NUMBER));
+    // Only a person takes the ledger beyond both what it had and what the bank has told it.
+    long withoutPerson =
+        Math.max(
+            aside.getOrDefault(item, now).knownMinor(),
+            soundMinor.getOrDefault(item.reference(), 0L));
     boolean isOver =
         switch (known.outcome()) {
           case NOT_SENT, REJECTED, CANCELLED, RETURNED, RECORDED -> true;
           case UNKNOWN, AT_BANK, IN_DOUBT -> false;
           case PAID ->
-              now.knownMinor() >= minor
-                  || now.knownMinor() > aside.getOrDefault(reference, now).knownMinor();
+              now.knownMinor() >= Math.max(minor, inAll) || now.knownMinor() > withoutPerson;
         };
     if (isOver) {
-      aside.remove(reference);
+      aside.remove(item);
       heard.run();
     } else if (known.outcome() == PaymentOutcome.PAID && why.isPresent()) {
-      aside.put(reference, now);
+      putAside(item, now);
     }
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.client.log.LockedKeys;
 import org.tallyway.gateway.GatewayRoutes;
+import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.NewsToLedger;
 import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.doubt.AmountCheck;
@@ -117,13 +118,8 @@ class PartsTest {
   void aBanksPartOfAnotherAmountIsNamedUntilTheRightOneIsRecorded() {
     lockWith(side.stage.bankKey);
     side.sealAndAudit();
-    World world = side.gateway(0).world();
-    var news =
-        new CheckedParts(
-            new NewsToLedger(
-                "bank-0", world.loop(), world.ledger(), world.genesis(), new RecentRejections()),
-            CompletableFuture.completedFuture(new AmountCheck(world, logKeys)));
-    String reference = slot.reference(world.genesis());
+    CheckedParts news = news();
+    String reference = item(0).reference();
     List<Long> heard = new ArrayList<>();
     LongConsumer tellOfHalf =
         paidMinor -> {
@@ -144,7 +140,8 @@ class PartsTest {
 
     Runnable tellOfOddOne =
         () -> {
-          news.unclearReturn(reference, Long.MAX_VALUE, "It is odd.", () -> {});
+          news.unclearReturn(
+              new BankNews.Item(reference, 0), Long.MAX_VALUE, "It is odd.", () -> {});
           side.runFor(Duration.ofSeconds(2));
         };
     tellOfOddOne.run();
@@ -153,6 +150,60 @@ class PartsTest {
     side.runFor(Duration.ofSeconds(1));
     tellOfOddOne.run();
     assertThat(news.concerns()).isEmpty();
+  }
+
+  @Test
+  void aSecondHalfThatIsListedJustAsTheFirstIsNamedToo() {
+    lockWith(side.stage.bankKey);
+    side.sealAndAudit();
+    assertThat(report(part(slot, 50, 100)).returnedMinor()).isEqualTo(50);
+    CheckedParts news = news();
+    for (int earlier = 0; earlier < 2; earlier++) {
+      news.listedPart(
+          item(earlier), new Return.Part(Return.Source.BANK, "total", 50, 50), "", () -> {});
+      side.runFor(Duration.ofSeconds(2));
+      assertThat(news.concerns()).hasSize(earlier);
+    }
+  }
+
+  @Test
+  void aBanksSoundPartDismissesNoUnclearReturn() {
+    lockWith(side.stage.bankKey);
+    side.sealAndAudit();
+    CheckedParts news = news();
+    news.unclearReturn(item(0), Long.MAX_VALUE, "It is odd.", () -> {});
+    side.runFor(Duration.ofSeconds(2));
+    news.listedPart(item(1), new Return.Part(Return.Source.BANK, "total", 5, 100), "", () -> {});
+    side.runFor(Duration.ofSeconds(2));
+    news.unclearReturn(item(0), Long.MAX_VALUE, "It is odd.", () -> {});
+    side.runFor(Duration.ofSeconds(2));
+
+    assertThat(news.concerns()).hasSize(1);
+  }
+
+  @Test
+  void aReturnWithNoReferenceHidesNoOther() {
+    CheckedParts news = news();
+    news.unclearReturn(new BankNews.Item("", 0), 1, "It is nameless.", () -> {});
+    news.unclearReturn(item(0), 1, "It is odd.", () -> {});
+    side.runFor(Duration.ofSeconds(2));
+
+    assertThat(news.concerns())
+        .singleElement()
+        .asString()
+        .contains(item(0).reference(), "It is nameless.");
+  }
+
+  private CheckedParts news() {
+    World world = side.gateway(0).world();
+    return new CheckedParts(
+        new NewsToLedger(
+            "bank-0", world.loop(), world.ledger(), world.genesis(), new RecentRejections()),
+        CompletableFuture.completedFuture(new AmountCheck(world, logKeys)));
+  }
+
+  private BankNews.Item item(int earlier) {
+    return new BankNews.Item(slot.reference(side.gateway(0).world().genesis()), earlier);
   }
 
   private void lockWith(BankKey key) {

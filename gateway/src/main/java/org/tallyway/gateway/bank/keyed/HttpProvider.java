@@ -33,6 +33,10 @@ import org.tallyway.runtime.json.StrayBytes;
 public final class HttpProvider implements Provider {
   private static final Duration TIMEOUT = Bank.PATIENCE;
 
+  /** In a look-up's answer. Any other may be a misspelt amount. */
+  private static final Set<String> FIELDS_OF_WHOLE_RETURN =
+      Set.of("status", "reference", "attempt", "code", "detail");
+
   private static final Word EXECUTED = new Word.Executed();
 
   private final HttpClient http;
@@ -228,12 +232,20 @@ public final class HttpProvider implements Provider {
     };
   }
 
+  private static boolean hasOnly(JsonValue json, Set<String> fields) {
+    try {
+      json.only(fields);
+      return true;
+    } catch (JsonException further) {
+      return false;
+    }
+  }
+
   static Word wordIn(JsonValue json) {
     return switch (json.text("status")) {
       case "executed" -> EXECUTED;
       // A part counts only from the list of returns, where its amounts are checked.
-      case "returned" ->
-          json.has("returned_minor") || json.has("paid_minor") ? EXECUTED : new Word.Returned();
+      case "returned" -> hasOnly(json, FIELDS_OF_WHOLE_RETURN) ? new Word.Returned() : EXECUTED;
       case "pending" -> new Word.Pending();
       case "not_seen" -> new Word.NotFound();
       case "no_funds" -> new Word.NoFunds(true);

@@ -2,11 +2,15 @@ package org.tallyway.gateway.bank.keyed;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.runtime.Loop;
 
@@ -58,6 +62,9 @@ final class ReturnFollower {
   private final Standing standing;
   private final Requests requests;
 
+  /** By reference, how many {@link BankNews.Item}s the list has before the cursor. */
+  private final Map<String, Integer> itemsPassed = new HashMap<>();
+
   private Reading reading = new Reading("");
   private OptionalLong passBegan = OptionalLong.empty();
 
@@ -77,8 +84,8 @@ final class ReturnFollower {
           }
           recordProgress(reading);
           standing.untoldReturns.forEach(this::tellOfReturn);
-          standing.untoldParts.forEach(this::tellOfPart);
-          List.copyOf(standing.unclearReturns).forEach(this::tellOfUnclear);
+          List.copyOf(standing.untoldParts.values()).forEach(Runnable::run);
+          List.copyOf(standing.unclearReturns.values()).forEach(Runnable::run);
         });
     loop.execute(() -> beginPass(""));
   }
@@ -90,19 +97,23 @@ final class ReturnFollower {
         reference, Return.WHOLE, code, () -> standing.untoldReturns.remove(reference));
   }
 
-  private void tellOfPart(Provider.Part part, String code) {
-    standing.untoldParts.put(part, code);
-    standing.news.returned(
-        part.reference(),
-        new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor()),
-        code,
-        () -> standing.untoldParts.remove(part));
+  private void tellOfPart(BankNews.Item item, Provider.Part part, String code) {
+    var key = Map.entry(item, part);
+    var total = new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor());
+    Runnable tell =
+        () -> standing.news.listedPart(item, total, code, () -> standing.untoldParts.remove(key));
+    standing.untoldParts.put(key, tell);
+    tell.run();
   }
 
-  private void tellOfUnclear(Provider.Unclear item) {
-    standing.unclearReturns.add(item);
-    standing.news.unclearReturn(
-        item.reference(), item.minor(), item.why(), () -> standing.unclearReturns.remove(item));
+  private void tellOfUnclear(BankNews.Item item, Provider.Unclear odd) {
+    var key = Map.entry(item, odd);
+    Runnable tell =
+        () ->
+            standing.news.unclearReturn(
+                item, odd.minor(), odd.why(), () -> standing.unclearReturns.remove(key));
+    standing.unclearReturns.put(key, tell);
+    tell.run();
   }
 
   /** What a person must see to, to follow the bank's name in a sentence. Any thread may ask. */
@@ -138,7 +149,13 @@ final class ReturnFollower {
           standing.refusals.noteRight(RIGHT, false);
           standing.failedLists.set(0);
           standing.listedAt = OptionalLong.of(loop.nanoTime());
-          tellOf(page);
+          if (cursor.isEmpty()) {
+            itemsPassed.clear();
+          }
+          Map<String, Integer> items = tellOf(page);
+          if (!page.next().equals(cursor)) {
+            itemsPassed.putAll(items);
+          }
           if (page.more()) {
             list(page.next());
             return;
@@ -163,10 +180,22 @@ final class ReturnFollower {
         });
   }
 
-  private void tellOf(Provider.Returns page) {
-    page.unclear().forEach(this::tellOfUnclear);
+  /** Gives what {@link #itemsPassed} would have of its payments after this page. */
+  private Map<String, Integer> tellOf(Provider.Returns page) {
+    Map<String, Integer> items = new HashMap<>();
+    Function<String, BankNews.Item> next =
+        reference -> {
+          int earlier = items.getOrDefault(reference, itemsPassed.getOrDefault(reference, 0));
+          items.put(reference, earlier + 1);
+          return new BankNews.Item(reference, earlier);
+        };
+    page.unclear().forEach(each -> tellOfUnclear(next.apply(each.reference()), each));
     page.references().forEach(each -> tellOfReturn(each, page.codes().getOrDefault(each, "")));
-    page.parts().forEach(each -> tellOfPart(each, page.codes().getOrDefault(each.reference(), "")));
+    for (Provider.Part part : page.parts()) {
+      tellOfPart(
+          next.apply(part.reference()), part, page.codes().getOrDefault(part.reference(), ""));
+    }
+    return items;
   }
 
   private void closeGap(Reading of) {
@@ -209,7 +238,7 @@ final class ReturnFollower {
     }
     Consumer<Provider.Returns> next =
         page -> {
-          tellOf(page);
+          var _ = tellOf(page);
           if (page.more() || !isPresent(of)) {
             listAll(of, page.next(), began);
           } else {

@@ -2,11 +2,9 @@ package org.tallyway.gateway.bank.keyed;
 
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -44,11 +42,12 @@ public final class Standing {
   /** The returns that the ledger has yet to record, each with its code. */
   final Map<String, String> untoldReturns = new ConcurrentSkipListMap<>();
 
-  final Map<Provider.Part, String> untoldParts =
-      new ConcurrentSkipListMap<>(
-          Comparator.comparing(Provider.Part::reference).thenComparingLong(Provider.Part::minor));
+  /** The same for parts, and for items that are left to a person, each with what tells of it. */
+  final Map<Map.Entry<BankNews.Item, Provider.Part>, Runnable> untoldParts =
+      Collections.synchronizedMap(new LinkedHashMap<>());
 
-  final Set<Provider.Unclear> unclearReturns = Collections.synchronizedSet(new LinkedHashSet<>());
+  final Map<Map.Entry<BankNews.Item, Provider.Unclear>, Runnable> unclearReturns =
+      Collections.synchronizedMap(new LinkedHashMap<>());
 
   /** How many lists of returns in a row have failed. */
   final AtomicInteger failedLists = new AtomicInteger();

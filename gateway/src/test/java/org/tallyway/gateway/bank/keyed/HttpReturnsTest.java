@@ -12,6 +12,13 @@ import org.tallyway.runtime.json.Json;
 
 class HttpReturnsTest {
   @Test
+  void aLookUpWithAnAmountUnderAnotherNameIsNoWholeReturn() {
+    byte[] answer =
+        "{\"status\": \"returned\", \"amount_returned\": 4500}".getBytes(StandardCharsets.UTF_8);
+    assertThat(HttpProvider.wordIn(Json.parse(answer))).isEqualTo(new Word.Executed());
+  }
+
+  @Test
   void aLookUpThatGivesAPartIsNoWholeReturn() {
     String part = "{\"status\": \"returned\", \"returned_minor\": 50}";
 

@@ -1,5 +1,6 @@
 package org.tallyway.archive;
 
+import org.tallyway.protocol.window.Windows;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -435,6 +436,17 @@ public final class Archive implements AutoCloseable {
   /** Up to {@code limit} entries from a slot on, within its window, whether sealed or not. */
   public List<RawEntry> entries(long firstSlot, int limit) {
     return windows.entries(firstSlot, limit);
+  }
+
+  /** The same, where one is empty if it was given up. Damage that may be mended is thrown. */
+  public List<Optional<RawEntry>> entriesOrGaps(long firstSlot, int limit) {
+    return NotFetched.unlessGivenUp(() -> entries(firstSlot, limit).stream().map(Optional::of).toList())
+        .orElseGet(() -> LongStream.range(firstSlot, firstSlot + limit).mapToObj(slot -> NotFetched.unlessGivenUp(() -> entries(slot, 1).getFirst())).toList());
+  }
+
+  /** That of a used slot in a sealed window, even if its entry was given up. */
+  public Hash leafHash(long slot) {
+    return windows.reader(Windows.windowOf(slot)).leafHash(Windows.indexOf(slot));
   }
 
   /** The hashes of a sealed window's leaves at some indexes, which must rise. */

@@ -1,5 +1,6 @@
 package org.tallyway.archive.pack;
 
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -48,6 +49,18 @@ public final class NotFetched extends RuntimeException {
         .filter(tries -> tries.isTooLongForOneTry(items))
         .map(tries -> tries.inParts(items, read))
         .orElseGet(() -> together(items, read));
+  }
+
+  /** Empty if the read needs an entry or a hash that was given up. */
+  public static <T> Optional<T> unlessGivenUp(Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (NotFetched lacked) {
+      if (lacked.isForGood()) {
+        return Optional.empty();
+      }
+      throw lacked;
+    }
   }
 
   static <T, R> List<R> together(List<T> items, Function<T, R> read) {

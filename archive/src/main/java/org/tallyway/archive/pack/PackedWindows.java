@@ -120,6 +120,11 @@ public final class PackedWindows implements Stored {
         .map(PlacedEntry::stored);
   }
 
+  /** The slot whose entry includes a packed position, or one shortly before it. */
+  public long slotNear(long position) {
+    return slotAround(position, _ -> false).slot();
+  }
+
   /** Whether a position is packed, and lies in no entry that is held. */
   public boolean isGivenUp(long position) {
     return position >= 0

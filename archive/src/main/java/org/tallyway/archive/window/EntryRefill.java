@@ -1,5 +1,11 @@
 package org.tallyway.archive.window;
 
+import java.util.stream.Stream;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.archive.counts.Latest;
+import java.util.stream.LongStream;
+import java.util.HashMap;
+import org.tallyway.protocol.crypto.Hash;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +28,7 @@ import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * Refills a log's lost or damaged entries from an archive that nobody need trust. A record is taken
- * only if its leaf is under the board's root, its body is the leaf's, and its link leads to the
- * account's entry before. Those fix all of its bytes.
+ * only if its leaf is under the board's root, its body is the leaf's, and the account's entry before is found here. Those fix all of its bytes.
  */
 public final class EntryRefill {
   private final WindowStore store;
@@ -35,11 +40,20 @@ public final class EntryRefill {
     this.onBoard = onBoard;
   }
 
-  /** For each flaw among the sealed entries, the slot from which to ask for records. */
+  /** For each flaw among the sealed entries, the slots from which to ask for records. */
   public List<Long> wantedSlots() {
     return store.entries.flaws().stream()
-        .flatMap(flaw -> store.lost.tileAround(flaw).stream())
-        .toList();
+        .flatMap(flaw -> store.lost.tileAround(flaw).stream()).flatMap(tile -> startsIn(tile).stream()).toList(); }
+
+  /**
+   * A tile's first slot, and the first of each run of bad entries after the first such run. Records end at one that their lender lacks too.
+   */
+  public List<Long> startsIn(long tile) {
+    List<Long> sound = new TileSalvage(store).readableIn(tile).stream().map(StoredLeaf::slot).toList();
+    long window = Windows.windowOf(tile);
+    long end = Math.min(tile + Tile.WIDTH, Windows.firstSlot(window) + store.sealed(window).used());
+    Stream<Long> runs = LongStream.range(tile, end).filter(slot -> !sound.contains(slot) && (slot == tile || sound.contains(slot - 1))).boxed();
+    return Stream.concat(Stream.of(tile), runs.skip(1)).toList();
   }
 
   /** Up to {@code limit} stored records from a slot on, within its window, if that is sealed. */
@@ -84,20 +98,27 @@ public final class EntryRefill {
     long window = Windows.windowOf(firstSlot);
     SealedWindow sealed = store.sealed(window);
     int first = Windows.indexOf(firstSlot);
-    OptionalLong sureStart = new TileSalvage(store).sureStart(firstSlot);
+    var tiles = new TileSalvage(store);
+ OptionalLong sureStart = tiles.sureStart(firstSlot);
     if (sureStart.isEmpty()) {
       return false;
     }
     long start = sureStart.getAsLong();
     requireLinkedEntries(firstSlot, offered);
     var accepted = new LinkedHashMap<Long, StoredEntry>();
+    var search = new LinkSearch(store, tiles);
+    Map<Hash, Latest> newest = new HashMap<>();
     long position = start;
-    for (Bytes record : offered) {
-      Optional<StoredEntry> entry = parse(record, firstSlot + accepted.size());
-      if (first + accepted.size() == sealed.used()
-          || entry.filter(its -> isLinkedRightly(its, accepted)).isEmpty()) {
+    for (Bytes record : offered.subList(0, Math.min(offered.size(), sealed.used() - first))) {
+      long slot = firstSlot + accepted.size();
+      Optional<StoredEntry> entry =
+          store.entries.soundRecord(position).flatMap(own -> parse(Bytes.wrap(own), slot))
+              .or(() -> parse(record, slot).flatMap(theirs -> relinked(theirs, newest, search)));
+      if (entry.isEmpty()) {
         break;
       }
+      Leaf leaf = entry.orElseThrow().leaf();
+      newest.put(leaf.tag(), new Latest(leaf.ordinal(), StoredEntry.linkTo(position)));
       accepted.put(position, entry.orElseThrow());
       position += SegmentedFile.span(entry.orElseThrow().toRecord().length);
     }
@@ -151,14 +172,11 @@ public final class EntryRefill {
     }
   }
 
-  private boolean isLinkedRightly(StoredEntry entry, Map<Long, StoredEntry> accepted) {
-    Leaf leaf = entry.leaf();
-    if (leaf.ordinal() == 1 || entry.previous() == 0) {
-      return leaf.ordinal() == 1 && entry.previous() == 0;
-    }
-    StoredEntry before = accepted.get(StoredEntry.positionOf(entry.previous()));
-    return before == null
-        ? store.leadsTo(entry.previous(), leaf.tag(), leaf.ordinal() - 1)
-        : before.leaf().tag().equals(leaf.tag()) && before.leaf().ordinal() == leaf.ordinal() - 1;
+  /** {@code newest} has the accounts of the records before it in the same offer. */
+  private static Optional<StoredEntry> relinked(StoredEntry theirs, Map<Hash, Latest> newest, LinkSearch search) {
+    Leaf leaf = theirs.leaf();
+    Latest before = newest.getOrDefault(leaf.tag(), new Latest(0, 0));
+    Optional<Long> link = before.count() == leaf.ordinal() - 1 ? Optional.of(before.link()) : search.linkOf(theirs);
+    return link.map(own -> new StoredEntry(own, theirs.raw()));
   }
 }

@@ -67,7 +67,7 @@ public final class LastResort {
       List<Excerpt> recent =
           Stream.concat(
                   tilesOver(sealed, first),
-                  store.lost.readableIn(new TileSalvage(store).leafTile(tile), tile).stream()
+                  new TileSalvage(store).readableIn(tile).stream()
                       .map(leaf -> excerpt(leaf.position(), store.entries.read(leaf.position()))))
               .toList();
       // Files that were dropped meanwhile would pass for lost entries.

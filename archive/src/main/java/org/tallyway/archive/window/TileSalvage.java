@@ -44,8 +44,17 @@ final class TileSalvage {
         .orElseGet(() -> rebuildAround(tile));
   }
 
-  /** Where its entries start, unless lost ones lie on both sides of that and no tile says. */
-  OptionalLong sureStart(long tile) {
+  /** The entries of a recent tile that can be read. */
+  List<StoredLeaf> readableIn(long tile) {
+    return store.lost.readableIn(leafTile(tile), tile);
+  }
+
+  /** Where a slot's entry starts, if its tile or the entry before says. */
+  OptionalLong sureStart(long slot) {
+    long tile = slot - slot % Tile.WIDTH;
+    if (slot > tile) {
+      return readableIn(tile).stream().filter(leaf -> leaf.slot() == slot - 1).mapToLong(leaf -> leaf.position() + SegmentedFile.span(store.entries.read(leaf.position()).length)).findFirst();
+    }
     LeafTile own = leafTile(tile);
     boolean unsure =
         own.isUnknown(0)
@@ -126,7 +135,7 @@ final class TileSalvage {
     return Optional.empty();
   }
 
-  private Optional<Long> after(long tile) {
+  Optional<Long> after(long tile) {
     long window = Windows.windowOf(tile);
     return Windows.indexOf(tile) + Tile.WIDTH < store.sealed(window).used()
         ? Optional.of(tile + Tile.WIDTH)

@@ -80,8 +80,12 @@ public final class WindowReader {
 
   /** Whether these bytes are the leaf at a used index, even if its entry is lost. */
   public boolean holds(int index, Bytes leaf) {
-    return index < used
-        && withTree(List.of(index), tree -> tree.hash(0, index)).equals(Merkle.leaf(leaf.array()));
+    return index < used && leafHash(index).equals(Merkle.leaf(leaf.array()));
+  }
+
+  /** That of a used index, even if its entry is lost. */
+  public Hash leafHash(int index) {
+    return withTree(List.of(index), tree -> tree.hash(0, index));
   }
 
   /** The hashes of a sealed window's leaves at some indexes, which must rise. */

@@ -22,9 +22,9 @@ public final class StoredBatches {
       }
     }
     var batch =
-        new LeafBatch(
+        LeafBatch.stored(
             store.window(Windows.windowOf(at.batchStart())),
-            store.leaves(at.batchStart(), at.batchSize()));
+            at.batchStart(), store.leaves(at.batchStart(), at.batchSize()), store.archive()::leafHash);
     synchronized (batches) {
       batches.put(at.batchStart(), batch);
       if (batches.size() > KEPT) {

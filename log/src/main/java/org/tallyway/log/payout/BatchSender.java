@@ -106,7 +106,7 @@ final class BatchSender {
                                         .thenApply(_ -> read.get().next)));
   }
 
-  /** It leaves out those for which this node lacks a key. */
+  /** It leaves out those that this node cannot read. */
   private Read read(LaneStore store, StoredBook.Found found) {
     var receipts = new StoredReceipts(store, world.operator());
     List<Optional<Row>> rows =
@@ -114,13 +114,13 @@ final class BatchSender {
             found.items(),
             payout -> {
               long slot = payout.slot();
-              LeafBatch signed = receipts.batchOf(slot);
-              return signed
-                  .signed(world.operator())
+              Optional<LeafBatch> batch = receipts.unlessDamaged(() -> receipts.batchOf(slot));
+ return batch.flatMap(its -> its.signed(world.operator()))
                   .flatMap(_ -> receipts.body(slot))
                   .map(
                       body -> {
-                        Decision decision = body.decrypt();
+                        LeafBatch signed = batch.orElseThrow();
+Decision decision = body.decrypt();
                         // The backlog judges what follows another decision.
                         boolean inHand = !decision.follows();
                         return new Row(

@@ -98,7 +98,7 @@ final class LaneAnswers {
     }
   }
 
-  private record Listed(List<Stored> stored, OptionalLong next) {}
+  private record Listed(List<Stored> stored, List<Long> givenUp, OptionalLong next) {}
 
   private final PayoutWorld world;
   private final Lane lane;
@@ -358,7 +358,7 @@ final class LaneAnswers {
                         .anyMatch(payout -> payout.outcome() == PaymentOutcome.UNKNOWN)) {
                   reply(request, out -> out.writeBooleanField(Questions.NO_LEDGER, true));
                 } else {
-                  reply(request, payouts.stream().filter(filter::takes).toList(), listed.next());
+                  reply(request, payouts.stream().filter(filter::takes).toList(), listed);
                 }
               });
         });
@@ -378,7 +378,8 @@ final class LaneAnswers {
                   receipt.map(Receipt::format).orElse(""),
                   Optional.of(decision));
             });
-    return new Listed(withParticulars(store, stored, booked), found.next());
+    List<Long> givenUp = stored.stream().filter(each -> each.id().isEmpty()).map(Stored::slot).filter(receipts::isGivenUp).toList();
+return new Listed(withParticulars(store, stored, booked), givenUp, found.next());
   }
 
   private record FeedPage(FeedPlace from, List<DatedChange> changes) {
@@ -426,7 +427,9 @@ final class LaneAnswers {
                   change.remarks(),
                   particulars);
             });
+    List<Long> givenUp = events.stream().filter(each -> each.id().isEmpty()).map(PayoutEvent::slot).filter(receipts::isGivenUp).toList();
     return out -> {
+      Json.writeList(out, Questions.GIVEN_UP, givenUp, (to, slot) -> to.writeNumber(slot));
       Json.writeList(out, "events", events, PayoutEvent::write);
       out.writeNumberField("lane", lane.number());
       out.writeStringField("next", page.from().after(page.changes()).text());
@@ -544,12 +547,14 @@ final class LaneAnswers {
             world.loop());
   }
 
-  private void reply(RpcRequest request, List<Payout> payouts, OptionalLong next) {
+  private void reply(RpcRequest request, List<Payout> payouts, Listed listed) {
+ OptionalLong next = listed.next();
     reply(
         request,
         out -> {
           Json.writeList(out, "payouts", payouts, Payout::write);
-          if (next.isPresent()) {
+          Json.writeList(out, Questions.GIVEN_UP, listed.givenUp(), (to, slot) -> to.writeNumber(slot));
+if (next.isPresent()) {
             out.writeNumberField("next", next.getAsLong());
           }
         });

@@ -295,21 +295,8 @@ public final class LanePages {
       }
     }
 
-    /** One is empty only if the operator has given it up. Damage that may be mended is thrown. */
     List<Optional<RawEntry>> entries(long from, long to) {
-      try {
-        return store.archive().entries(from, (int) (to - from)).stream().map(Optional::of).toList();
-      } catch (NotFetched lacked) {
-        if (!lacked.isForGood()) {
-          throw lacked;
-        }
-        return to - from == 1
-            ? List.of(Optional.empty())
-            : LongStream.range(from, to)
-                .boxed()
-                .flatMap(slot -> entries(slot, slot + 1).stream())
-                .toList();
-      }
+      return store.archive().entriesOrGaps(from, (int) (to - from));
     }
 
     Optional<Decision> open(Body body, Handling handling) {

@@ -44,6 +44,9 @@ final class Questions {
   /** Marks a leader's answer to a cursor that counts more events than its lane has had. */
   static final String BEYOND_END = "beyond_end";
 
+  /** The slots in a leader's page whose entries are lost for good, so that they have no id. */
+  static final String GIVEN_UP = "given_up";
+
   /** In every answer, so that a node that cannot hear the board leaves no lane out of a list. */
   static final String CEDED_BELOW = "ceded_below";
 
@@ -157,7 +160,7 @@ final class Questions {
                 throw Problem.unavailable("No gateway could say what became of these payments.");
               }
               List<Payout> payouts = page.list("payouts", json -> forEngine(Payout.read(json)));
-              requireNamed(payouts.stream().map(Payout::id));
+              requireNamed(page, "payouts");
               int nextLane = page.has("next") ? lane : lane + 1;
               long nextSlot = page.has("next") ? page.number("next") : 0;
               boolean ended = nextLane >= working.count();
@@ -240,15 +243,16 @@ final class Questions {
     return reply.thenApply(
         page -> {
           if (!page.has(BEYOND_END)) {
-            requireNamed(page.list("events", event -> event.text("id")).stream());
+            requireNamed(page, "events");
           }
           return page;
         });
   }
 
   /** A leader cannot read an id without its bank's key, and no cursor may pass over one unread. */
-  private static void requireNamed(Stream<String> ids) {
-    if (ids.anyMatch(String::isEmpty)) {
+  private static void requireNamed(JsonValue page, String items) {
+    List<Long> givenUp = page.list(GIVEN_UP, JsonValue::number);
+    if (page.get(items).list().stream().anyMatch(item -> item.text("id").isEmpty() && !givenUp.contains(item.number("slot")))) {
       throw Problem.unavailable("A lane's leader lacks a bank's key. See `tallyway status`.");
     }
   }

@@ -1,5 +1,7 @@
 package org.tallyway.log.payout;
 
+import org.tallyway.archive.pack.NotFetched;
+import java.util.function.Supplier;
 import java.util.Optional;
 import org.tallyway.client.payout.Particulars;
 import org.tallyway.log.book.Origin;
@@ -31,10 +33,15 @@ final class StoredReceipts {
     this.operator = operator;
   }
 
-  /** Empty if the book does not have the slot, or this node lacks a key for it. */
+  /** For a round, which one damaged entry must not end. The damage is reported all the same. */
+  <T> Optional<T> unlessDamaged(Supplier<Optional<T>> read) {
+    return store.read(read).flatMap(found -> found);
+  }
+
+  /** Empty if the book does not have the slot, this node lacks a key for it, or it was given up. */
   Optional<Receipt> receipt(long slot) {
     // An old batch brings the body with it, so asking for that first saves a wait for the store.
-    span(slot).ifPresent(span -> batches.holding(store, span.placement(slot)));
+    span(slot).ifPresent(span -> holding(span.placement(slot)));
     return body(slot)
         .flatMap(
             body ->
@@ -51,8 +58,7 @@ final class StoredReceipts {
   }
 
   /** For a slot that the book has, like the next. */
-  LeafBatch batchOf(long slot) {
-    return batches.holding(store, span(slot).orElseThrow().placement(slot));
+  Optional<LeafBatch> batchOf(long slot) { return holding(span(slot).orElseThrow().placement(slot));
   }
 
   Optional<PublicPart> publicPartOf(long slot) {
@@ -60,7 +66,15 @@ final class StoredReceipts {
   }
 
   private Optional<PublicPart> sign(Placement at) {
-    return batches.holding(store, at).publicPart(at.position(), operator);
+    return holding(at).flatMap(batch -> batch.publicPart(at.position(), operator));
+  }
+
+  private Optional<LeafBatch> holding(Placement at) {
+    return NotFetched.unlessGivenUp(() -> batches.holding(store, at));
+  }
+
+  boolean isGivenUp(long slot) {
+    return NotFetched.unlessGivenUp(() -> store.body(slot)).isEmpty();
   }
 
   Origin origin(long slot) {
@@ -103,11 +117,7 @@ final class StoredReceipts {
             handling ->
                 operator
                     .bankKey(handling.bank())
-                    .map(
-                        bank -> {
-                          Body body = store.body(slot);
-                          return body.with(bank.lock(handling.lockedKey(), body.commitment()));
-                        }));
+                    .flatMap(bank -> NotFetched.unlessGivenUp(() -> store.body(slot)).map(body -> body.with(bank.lock(handling.lockedKey(), body.commitment())))));
   }
 
   private Optional<StoredHandlings.Span> span(long slot) {

@@ -124,28 +124,33 @@ final class EntrySearch {
   }
 
   private CompletableFuture<Boolean> refill(LaneStore store, long tile, HistoryApi watch) {
-    return watch
-        .records(lane.number(), tile)
+    return helpers
+        .read(store, () -> store.archive().refill().startsIn(tile))
+        .thenCompose(starts -> starts.map(all -> allAnswer(all, slot -> refillFrom(store, slot, watch))).orElse(completedFuture(false)));
+  }
+
+  private CompletableFuture<Boolean> refillFrom(LaneStore store, long slot, HistoryApi watch) {
+    return watch.records(lane.number(), slot)
         .thenCompose(
             records ->
                 records.isEmpty()
                     ? completedFuture(false)
-                    : take(store, tile, records.get(), watch));
+                    : take(store, slot, records.get(), watch));
   }
 
   /** The watch must prove them, since the lane's own tile may be lost too. */
   private CompletableFuture<Boolean> take(
-      LaneStore store, long tile, List<Bytes> records, HistoryApi watch) {
+      LaneStore store, long slot, List<Bytes> records, HistoryApi watch) {
     if (records.isEmpty()) {
       return completedFuture(true);
     }
     int count = Math.min(records.size(), Tile.WIDTH);
     return helpers
-        .read(store, () -> store.archive().record(Windows.windowOf(tile)))
+        .read(store, () -> store.archive().record(Windows.windowOf(slot)))
         .thenCompose(
             read ->
                 read.flatMap(window -> window)
-                    .map(window -> watch.entries(window, Windows.indexOf(tile), count))
+                    .map(window -> watch.entries(window, Windows.indexOf(slot), count))
                     .orElse(completedFuture(Optional.empty())))
         .thenCompose(
             proven ->
@@ -154,7 +159,7 @@ final class EntrySearch {
                     : helpers
                         .read(
                             store,
-                            () -> store.archive().refill().takeProven(tile, records, proven.get()))
+                            () -> store.archive().refill().takeProven(slot, records, proven.get()))
                         .thenApply(Optional::isPresent));
   }
 

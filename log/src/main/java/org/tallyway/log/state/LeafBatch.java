@@ -1,5 +1,11 @@
 package org.tallyway.log.state;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.tallyway.protocol.crypto.Hash;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.function.LongFunction;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +22,41 @@ import org.tallyway.protocol.window.ReservedWindow;
 public final class LeafBatch {
   private final ReservedWindow window;
   private final List<Leaf> leaves;
+
+  /** By position, the hashes of leaves that were given up. {@link #leaves} has blanks for them. */
+  private final Map<Integer, Hash> lost;
+
   private volatile @Nullable SignedBatch signed;
 
   public LeafBatch(ReservedWindow window, List<Leaf> leaves) {
+    this(window, leaves, Map.of());
+  }
+
+  private LeafBatch(ReservedWindow window, List<Leaf> leaves, Map<Integer, Hash> lost) {
+    this.lost = lost;
     this.window = window;
     this.leaves = leaves;
   }
 
+  /** {@code hashAt} gives the hash of a slot whose leaf is lost, which the others' receipts need. */
+  public static LeafBatch stored(ReservedWindow window, long firstSlot, List<Optional<Leaf>> held, LongFunction<Hash> hashAt) {
+    List<Leaf> leaves = new ArrayList<>();
+    Map<Integer, Hash> lost = new HashMap<>();
+    for (Optional<Leaf> leaf : held) {
+      long slot = firstSlot + leaves.size();
+      if (leaf.isEmpty()) {
+        lost.put(leaves.size(), hashAt.apply(slot));
+      }
+      leaves.add(leaf.orElseGet(() -> new Leaf(slot, Hash.ZERO, 1, Hash.ZERO)));
+    }
+    return new LeafBatch(window, leaves, lost);
+  }
+
+  public boolean has(int position) {
+    return lost.isEmpty() || !lost.containsKey(position);
+  }
+
+  /** Of one that it does not {@linkplain #has have}, only the slot is true. */
   public Leaf leaf(int position) {
     return leaves.get(position);
   }
@@ -42,14 +76,13 @@ public final class LeafBatch {
   }
 
   public Optional<PublicPart> publicPart(int position, Operator operator) {
-    return signed(operator).map(batch -> batch.publicPart(position));
+    return signed(operator).filter(_ -> has(position)).map(batch -> batch.publicPart(position));
   }
 
   private synchronized @Nullable SignedBatch sign(Operator operator) {
     if (signed == null) {
       var tree = new MemoryTree();
-      for (Leaf leaf : leaves) {
-        tree.add(leaf.hash());
+      for (int at = 0; at < leaves.size(); at++) { tree.add(has(at) ? leaves.get(at).hash() : Objects.requireNonNull(lost.get(at)));
       }
       var header =
           new BatchHeader(

@@ -1,0 +1,86 @@
+package org.tallyway.archive;
+
+import org.tallyway.testkit.MemoryDirectory;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
+import org.tallyway.protocol.receipt.Entry;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.testkit.MemoryKeyValue;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.ArrayList;
+import org.tallyway.testkit.MemoryAppendFile;
+import org.tallyway.protocol.archive.RawEntry;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+/** A watch that has gone past a lost entry keeps all later ones at other positions than the log. */
+class ShiftedRefillTest {
+  private final MemoryDirectory directory = new MemoryDirectory();
+  private final TestLane log = new TestLane(Archive.open(0, directory, new MemoryKeyValue(), Runnable::run), 1);
+  private final Archive watch = TestLane.inMemory();
+
+  /** Where each entry ends in the log's file. */
+  private final List<Long> ends = new ArrayList<>();
+
+  /** The first entry is lost for good. */
+  ShiftedRefillTest() {
+    for (List<Integer> accounts : List.of(List.of(0, 1, 1), List.of(2, 0, 1))) {
+      for (int account : accounts) {
+        log.append(List.of(TestLane.tag(account)));
+        ends.add(entries().size());
+      }
+      log.seal();
+      for (Entry entry : log.entriesIn((int) watch.sealedWindows())) {
+        if (entry.leaf().slot() == 0) {
+          watch.appendHashOnly(entry.leaf());
+        } else {
+          var _ = watch.append(List.of(RawEntry.of(entry)));
+        }
+      }
+      var _ = watch.closeWindow().join();
+    }
+    damage(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void aLaterEntryIsRefilledWithItsOwnLink(int number) {
+    byte[] sound = entries().read(ends.get(number - 1));
+    damage(number);
+
+    refill();
+
+    assertThat(entries().read(ends.get(number - 1))).isEqualTo(sound);
+  }
+
+  /** Expected to fail: its link leads to the lost entry, and nothing says where that lay. */
+  @Test
+  void theNextEntryOfTheLostOnesAccountIsRefilled() {
+    damage(4);
+
+    refill();
+
+    assertThatThrownBy(() -> assertThatNoException().isThrownBy(() -> entries().read(ends.get(3)))).isInstanceOf(AssertionError.class);
+  }
+
+  private void refill() {
+    for (long window = 0; window < 2; window++) {
+      long first = Windows.firstSlot(window);
+      var _ = catchThrowable(() -> log.archive.entries(first, 3));
+    }
+    for (long slot : log.archive.refill().wantedSlots()) {
+      var _ = log.archive.refill().take(slot, watch.refill().recordsFrom(slot, 32));
+    }
+  }
+
+  private void damage(int number) {
+    entries().damage(ends.get(number) - 3);
+  }
+
+  private MemoryAppendFile entries() {
+    return directory.open("entries-0000000000000000.seg");
+  }
+}

@@ -36,6 +36,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 
 Each was seen once or only read, and has no test.
 
+- A watch that has gone past a lost entry lends counts with shifted links. Once, with the counts lost on every replica, the account of an entry that was given up got `retry` for over a minute.
 - The test of restores lists its commands, so a new kind is not forced into it.
 - `slash` compares a receipt with a void or another account's leaf only through a server, and one statement that does not verify keeps all other files from the board.
 - A missed demand for a future ordinal makes that entry free under every later bond. A free missed range is left out of an account's convictions. `watch clear` gives up windows in all lanes at once.

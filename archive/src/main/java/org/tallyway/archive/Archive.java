@@ -1,6 +1,5 @@
 package org.tallyway.archive;
 
-import org.tallyway.protocol.window.Windows;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +48,7 @@ import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.store.DamagedException;
@@ -440,8 +440,13 @@ public final class Archive implements AutoCloseable {
 
   /** The same, where one is empty if it was given up. Damage that may be mended is thrown. */
   public List<Optional<RawEntry>> entriesOrGaps(long firstSlot, int limit) {
-    return NotFetched.unlessGivenUp(() -> entries(firstSlot, limit).stream().map(Optional::of).toList())
-        .orElseGet(() -> LongStream.range(firstSlot, firstSlot + limit).mapToObj(slot -> NotFetched.unlessGivenUp(() -> entries(slot, 1).getFirst())).toList());
+    return NotFetched.unlessGivenUp(
+            () -> entries(firstSlot, limit).stream().map(Optional::of).toList())
+        .orElseGet(
+            () ->
+                LongStream.range(firstSlot, firstSlot + limit)
+                    .mapToObj(slot -> NotFetched.unlessGivenUp(() -> entries(slot, 1).getFirst()))
+                    .toList());
   }
 
   /** That of a used slot in a sealed window, even if its entry was given up. */

@@ -1,25 +1,27 @@
 package org.tallyway.archive;
 
-import org.tallyway.testkit.MemoryDirectory;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import org.tallyway.protocol.receipt.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tallyway.protocol.window.Windows;
-import org.tallyway.testkit.MemoryKeyValue;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import java.util.ArrayList;
-import org.tallyway.testkit.MemoryAppendFile;
-import org.tallyway.protocol.archive.RawEntry;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.assertThatNoException;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.testkit.MemoryAppendFile;
+import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryKeyValue;
 
 /** A watch that has gone past a lost entry keeps all later ones at other positions than the log. */
 class ShiftedRefillTest {
   private final MemoryDirectory directory = new MemoryDirectory();
-  private final TestLane log = new TestLane(Archive.open(0, directory, new MemoryKeyValue(), Runnable::run), 1);
+  private final TestLane log =
+      new TestLane(Archive.open(0, directory, new MemoryKeyValue(), Runnable::run), 1);
   private final Archive watch = TestLane.inMemory();
 
   /** Where each entry ends in the log's file. */
@@ -63,7 +65,8 @@ class ShiftedRefillTest {
 
     refill();
 
-    assertThatThrownBy(() -> assertThatNoException().isThrownBy(() -> entries().read(ends.get(3)))).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> assertThatNoException().isThrownBy(() -> entries().read(ends.get(3))))
+        .isInstanceOf(AssertionError.class);
   }
 
   private void refill() {

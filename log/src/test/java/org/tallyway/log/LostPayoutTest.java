@@ -1,13 +1,15 @@
 package org.tallyway.log;
 
-import org.tallyway.client.log.DecisionResult;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tallyway.runtime.http.Response;
-import org.tallyway.client.payout.Payout;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
+
 /** A payout whose entry nobody has holds up no other. */
 class LostPayoutTest {
   private final Rig rig = new Rig(1, 1);
@@ -54,11 +56,23 @@ class LostPayoutTest {
     engine.send(List.of(Rig.decision("later", 3, 100)));
     rig.run(2);
 
-    assertThat(engine.needingPerson()).map(Payout::slot).containsExactly(engine.lookUp("lost").slot());
+    assertThat(engine.needingPerson())
+        .map(Payout::slot)
+        .containsExactly(engine.lookUp("lost").slot());
     assertThat(engine.events()).map(PayoutEvent::id).containsSubsequence("beside", "", "later");
-    assertThat(rig.decide(Rig.decision("beside", 2, 100))).isInstanceOf(DecisionResult.Issued.class);
+    assertThat(rig.decide(Rig.decision("beside", 2, 100)))
+        .isInstanceOf(DecisionResult.Issued.class);
     assertThat(rig.decide(Rig.decision("lost", 1, 100))).isInstanceOf(DecisionResult.Retry.class);
-    Response cancelled = new RigHttp(rig).call(rig.node(0), "POST", "/v1/cancellations", RigHttp.OPERATOR, "{'ids': ['lost', 'beside']}");
-    assertThat(Json.parse(cancelled.body()).list("results", result -> result.text("status"))).doesNotContain("cancelled").endsWith("already_spent");
+    Response cancelled =
+        new RigHttp(rig)
+            .call(
+                rig.node(0),
+                "POST",
+                "/v1/cancellations",
+                RigHttp.OPERATOR,
+                "{'ids': ['lost', 'beside']}");
+    assertThat(Json.parse(cancelled.body()).list("results", result -> result.text("status")))
+        .doesNotContain("cancelled")
+        .endsWith("already_spent");
   }
 }

@@ -1,11 +1,6 @@
 package org.tallyway.archive.window;
 
-import java.util.stream.Stream;
-import org.tallyway.archive.tree.Tile;
-import org.tallyway.archive.counts.Latest;
-import java.util.stream.LongStream;
 import java.util.HashMap;
-import org.tallyway.protocol.crypto.Hash;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,11 +9,16 @@ import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.tallyway.archive.counts.Latest;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.WindowProof;
 import org.tallyway.protocol.window.WindowRecord;
@@ -28,7 +28,8 @@ import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * Refills a log's lost or damaged entries from an archive that nobody need trust. A record is taken
- * only if its leaf is under the board's root, its body is the leaf's, and the account's entry before is found here. Those fix all of its bytes.
+ * only if its leaf is under the board's root, its body is the leaf's, and the account's entry
+ * before is found here. Those fix all of its bytes.
  */
 public final class EntryRefill {
   private final WindowStore store;
@@ -43,16 +44,24 @@ public final class EntryRefill {
   /** For each flaw among the sealed entries, the slots from which to ask for records. */
   public List<Long> wantedSlots() {
     return store.entries.flaws().stream()
-        .flatMap(flaw -> store.lost.tileAround(flaw).stream()).flatMap(tile -> startsIn(tile).stream()).toList(); }
+        .flatMap(flaw -> store.lost.tileAround(flaw).stream())
+        .flatMap(tile -> startsIn(tile).stream())
+        .toList();
+  }
 
   /**
-   * A tile's first slot, and the first of each run of bad entries after the first such run. Records end at one that their lender lacks too.
+   * A tile's first slot, and the first of each run of bad entries after the first such run. Records
+   * end at one that their lender lacks too.
    */
   public List<Long> startsIn(long tile) {
-    List<Long> sound = new TileSalvage(store).readableIn(tile).stream().map(StoredLeaf::slot).toList();
+    List<Long> sound =
+        new TileSalvage(store).readableIn(tile).stream().map(StoredLeaf::slot).toList();
     long window = Windows.windowOf(tile);
     long end = Math.min(tile + Tile.WIDTH, Windows.firstSlot(window) + store.sealed(window).used());
-    Stream<Long> runs = LongStream.range(tile, end).filter(slot -> !sound.contains(slot) && (slot == tile || sound.contains(slot - 1))).boxed();
+    Stream<Long> runs =
+        LongStream.range(tile, end)
+            .filter(slot -> !sound.contains(slot) && (slot == tile || sound.contains(slot - 1)))
+            .boxed();
     return Stream.concat(Stream.of(tile), runs.skip(1)).toList();
   }
 
@@ -99,7 +108,7 @@ public final class EntryRefill {
     SealedWindow sealed = store.sealed(window);
     int first = Windows.indexOf(firstSlot);
     var tiles = new TileSalvage(store);
- OptionalLong sureStart = tiles.sureStart(firstSlot);
+    OptionalLong sureStart = tiles.sureStart(firstSlot);
     if (sureStart.isEmpty()) {
       return false;
     }
@@ -112,7 +121,10 @@ public final class EntryRefill {
     for (Bytes record : offered.subList(0, Math.min(offered.size(), sealed.used() - first))) {
       long slot = firstSlot + accepted.size();
       Optional<StoredEntry> entry =
-          store.entries.soundRecord(position).flatMap(own -> parse(Bytes.wrap(own), slot))
+          store
+              .entries
+              .soundRecord(position)
+              .flatMap(own -> parse(Bytes.wrap(own), slot))
               .or(() -> parse(record, slot).flatMap(theirs -> relinked(theirs, newest, search)));
       if (entry.isEmpty()) {
         break;
@@ -173,10 +185,12 @@ public final class EntryRefill {
   }
 
   /** {@code newest} has the accounts of the records before it in the same offer. */
-  private static Optional<StoredEntry> relinked(StoredEntry theirs, Map<Hash, Latest> newest, LinkSearch search) {
+  private static Optional<StoredEntry> relinked(
+      StoredEntry theirs, Map<Hash, Latest> newest, LinkSearch search) {
     Leaf leaf = theirs.leaf();
     Latest before = newest.getOrDefault(leaf.tag(), new Latest(0, 0));
-    Optional<Long> link = before.count() == leaf.ordinal() - 1 ? Optional.of(before.link()) : search.linkOf(theirs);
+    Optional<Long> link =
+        before.count() == leaf.ordinal() - 1 ? Optional.of(before.link()) : search.linkOf(theirs);
     return link.map(own -> new StoredEntry(own, theirs.raw()));
   }
 }

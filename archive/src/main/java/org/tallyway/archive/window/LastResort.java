@@ -67,8 +67,11 @@ public final class LastResort {
       List<Excerpt> recent =
           Stream.concat(
                   tilesOver(sealed, first),
-                  new TileSalvage(store).readableIn(tile).stream()
-                      .map(leaf -> excerpt(leaf.position(), store.entries.read(leaf.position()))))
+                  new TileSalvage(store)
+                      .readableIn(tile).stream()
+                          .map(
+                              leaf ->
+                                  excerpt(leaf.position(), store.entries.read(leaf.position()))))
               .toList();
       // Files that were dropped meanwhile would pass for lost entries.
       return Optional.of(recent).filter(_ -> !isPacked(window));

@@ -1,12 +1,13 @@
 package org.tallyway.archive.window;
 
-import org.tallyway.archive.pack.StoredEntry;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.tree.Tile;
-import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Windows;
+
 /**
  * Turns another archive's links into this one's. A watch keeps no room for an entry that was lost
  * before it got it, so its later links fall short by that much. For one refill on one thread.
@@ -38,9 +39,13 @@ final class LinkSearch {
   }
 
   private Optional<Long> searchFrom(long position, Leaf next) {
-    for (Optional<Long> tile = tileNear(position); tile.isPresent() && tile.get() < next.slot() && tilesLeft-- > 0; tile = tiles.after(tile.get())) {
+    for (Optional<Long> tile = tileNear(position);
+        tile.isPresent() && tile.get() < next.slot() && tilesLeft-- > 0;
+        tile = tiles.after(tile.get())) {
       for (StoredLeaf stored : leavesIn(tile.get())) {
-        Optional<Leaf> own = Leaf.wellFormed(stored.bytes(), stored.slot()).filter(leaf -> leaf.tag().equals(next.tag()));
+        Optional<Leaf> own =
+            Leaf.wellFormed(stored.bytes(), stored.slot())
+                .filter(leaf -> leaf.tag().equals(next.tag()));
         if (own.filter(leaf -> leaf.ordinal() == next.ordinal() - 1).isPresent()) {
           return Optional.of(stored.link());
         }
@@ -53,7 +58,10 @@ final class LinkSearch {
     if (position >= store.packed.saved().entriesEnd()) {
       return store.lost.tileAround(position);
     }
-    return Optional.of(position).filter(at -> at >= 0).map(store.packed::slotNear).map(slot -> slot - slot % Tile.WIDTH);
+    return Optional.of(position)
+        .filter(at -> at >= 0)
+        .map(store.packed::slotNear)
+        .map(slot -> slot - slot % Tile.WIDTH);
   }
 
   private List<StoredLeaf> leavesIn(long tile) {
@@ -62,7 +70,10 @@ final class LinkSearch {
       return tiles.readableIn(tile);
     }
     int first = Windows.indexOf(tile);
-    return store.reader(window).held(first, Math.min(store.sealed(window).used(), first + Tile.WIDTH)).stream()
+    return store
+        .reader(window)
+        .held(first, Math.min(store.sealed(window).used(), first + Tile.WIDTH))
+        .stream()
         .map(entry -> new StoredLeaf(entry.slot(), entry.stored().raw().leaf(), entry.position()))
         .toList();
   }

@@ -53,7 +53,12 @@ final class TileSalvage {
   OptionalLong sureStart(long slot) {
     long tile = slot - slot % Tile.WIDTH;
     if (slot > tile) {
-      return readableIn(tile).stream().filter(leaf -> leaf.slot() == slot - 1).mapToLong(leaf -> leaf.position() + SegmentedFile.span(store.entries.read(leaf.position()).length)).findFirst();
+      return readableIn(tile).stream()
+          .filter(leaf -> leaf.slot() == slot - 1)
+          .mapToLong(
+              leaf ->
+                  leaf.position() + SegmentedFile.span(store.entries.read(leaf.position()).length))
+          .findFirst();
     }
     LeafTile own = leafTile(tile);
     boolean unsure =

@@ -106,7 +106,9 @@ final class Repeats {
   private void finish(
       Ticket ticket, Placement at, Optional<LeafBatch> batch, Queue<Asks.Asking> askings) {
     DecisionResult result =
-        batch.filter(its -> its.has(at.position())).map(its -> ticket.resultAt(its, at.position(), operator))
+        batch
+            .filter(its -> its.has(at.position()))
+            .map(its -> ticket.resultAt(its, at.position(), operator))
             .orElseGet(() -> NoReceiptResults.noLeader(ticket.id()));
     if (result instanceof DecisionResult.Issued issued) {
       askings.add(new Asks.Asking(ticket, at, issued));

@@ -24,7 +24,9 @@ public final class StoredBatches {
     var batch =
         LeafBatch.stored(
             store.window(Windows.windowOf(at.batchStart())),
-            at.batchStart(), store.leaves(at.batchStart(), at.batchSize()), store.archive()::leafHash);
+            at.batchStart(),
+            store.leaves(at.batchStart(), at.batchSize()),
+            store.archive()::leafHash);
     synchronized (batches) {
       batches.put(at.batchStart(), batch);
       if (batches.size() > KEPT) {

@@ -115,12 +115,13 @@ final class BatchSender {
             payout -> {
               long slot = payout.slot();
               Optional<LeafBatch> batch = receipts.unlessDamaged(() -> receipts.batchOf(slot));
- return batch.flatMap(its -> its.signed(world.operator()))
+              return batch
+                  .flatMap(its -> its.signed(world.operator()))
                   .flatMap(_ -> receipts.body(slot))
                   .map(
                       body -> {
                         LeafBatch signed = batch.orElseThrow();
-Decision decision = body.decrypt();
+                        Decision decision = body.decrypt();
                         // The backlog judges what follows another decision.
                         boolean inHand = !decision.follows();
                         return new Row(

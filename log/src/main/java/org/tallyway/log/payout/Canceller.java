@@ -63,7 +63,9 @@ record Canceller(PayoutWorld world, Lane lane, Courier courier) {
 
   private List<Courier.Load> loads(LaneStore store, List<Tracked> payouts) {
     var receipts = new StoredReceipts(store, world.operator());
-    return NotFetched.each(payouts, payout -> receipts.unlessDamaged(() -> receipts.publicPartOf(payout.slot()))).stream()
+    return NotFetched.each(
+            payouts, payout -> receipts.unlessDamaged(() -> receipts.publicPartOf(payout.slot())))
+        .stream()
         .flatMap(Optional::stream)
         .map(part -> new Courier.Load(new SlotId(part.lane(), part.slot()), part.format()))
         .toList();

@@ -378,8 +378,13 @@ final class LaneAnswers {
                   receipt.map(Receipt::format).orElse(""),
                   Optional.of(decision));
             });
-    List<Long> givenUp = stored.stream().filter(each -> each.id().isEmpty()).map(Stored::slot).filter(receipts::isGivenUp).toList();
-return new Listed(withParticulars(store, stored, booked), givenUp, found.next());
+    List<Long> givenUp =
+        stored.stream()
+            .filter(each -> each.id().isEmpty())
+            .map(Stored::slot)
+            .filter(receipts::isGivenUp)
+            .toList();
+    return new Listed(withParticulars(store, stored, booked), givenUp, found.next());
   }
 
   private record FeedPage(FeedPlace from, List<DatedChange> changes) {
@@ -427,7 +432,12 @@ return new Listed(withParticulars(store, stored, booked), givenUp, found.next())
                   change.remarks(),
                   particulars);
             });
-    List<Long> givenUp = events.stream().filter(each -> each.id().isEmpty()).map(PayoutEvent::slot).filter(receipts::isGivenUp).toList();
+    List<Long> givenUp =
+        events.stream()
+            .filter(each -> each.id().isEmpty())
+            .map(PayoutEvent::slot)
+            .filter(receipts::isGivenUp)
+            .toList();
     return out -> {
       Json.writeList(out, Questions.GIVEN_UP, givenUp, (to, slot) -> to.writeNumber(slot));
       Json.writeList(out, "events", events, PayoutEvent::write);
@@ -548,13 +558,14 @@ return new Listed(withParticulars(store, stored, booked), givenUp, found.next())
   }
 
   private void reply(RpcRequest request, List<Payout> payouts, Listed listed) {
- OptionalLong next = listed.next();
+    OptionalLong next = listed.next();
     reply(
         request,
         out -> {
           Json.writeList(out, "payouts", payouts, Payout::write);
-          Json.writeList(out, Questions.GIVEN_UP, listed.givenUp(), (to, slot) -> to.writeNumber(slot));
-if (next.isPresent()) {
+          Json.writeList(
+              out, Questions.GIVEN_UP, listed.givenUp(), (to, slot) -> to.writeNumber(slot));
+          if (next.isPresent()) {
             out.writeNumberField("next", next.getAsLong());
           }
         });

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.pack.BeingFetched;
 import org.tallyway.archive.pack.NotFetched;

@@ -252,7 +252,8 @@ final class Questions {
   /** A leader cannot read an id without its bank's key, and no cursor may pass over one unread. */
   private static void requireNamed(JsonValue page, String items) {
     List<Long> givenUp = page.list(GIVEN_UP, JsonValue::number);
-    if (page.get(items).list().stream().anyMatch(item -> item.text("id").isEmpty() && !givenUp.contains(item.number("slot")))) {
+    if (page.get(items).list().stream()
+        .anyMatch(item -> item.text("id").isEmpty() && !givenUp.contains(item.number("slot")))) {
       throw Problem.unavailable("A lane's leader lacks a bank's key. See `tallyway status`.");
     }
   }

@@ -242,7 +242,8 @@ final class Sending implements Errand {
         NotFetched.each(
                 found.items(),
                 payout ->
-                    receipts.unlessDamaged(() -> receipts.receipt(payout.slot()))
+                    receipts
+                        .unlessDamaged(() -> receipts.receipt(payout.slot()))
                         .map(receipt -> new Due(payout, receipt, receipt.body().decrypt())))
             .stream()
             .flatMap(Optional::stream)

@@ -1,8 +1,8 @@
 package org.tallyway.log.payout;
 
-import org.tallyway.archive.pack.NotFetched;
-import java.util.function.Supplier;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.payout.Particulars;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.StoredHandlings;
@@ -11,7 +11,6 @@ import org.tallyway.log.issue.StoredBatches;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
-import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
@@ -58,7 +57,8 @@ final class StoredReceipts {
   }
 
   /** For a slot that the book has, like the next. */
-  Optional<LeafBatch> batchOf(long slot) { return holding(span(slot).orElseThrow().placement(slot));
+  Optional<LeafBatch> batchOf(long slot) {
+    return holding(span(slot).orElseThrow().placement(slot));
   }
 
   Optional<PublicPart> publicPartOf(long slot) {
@@ -117,7 +117,13 @@ final class StoredReceipts {
             handling ->
                 operator
                     .bankKey(handling.bank())
-                    .flatMap(bank -> NotFetched.unlessGivenUp(() -> store.body(slot)).map(body -> body.with(bank.lock(handling.lockedKey(), body.commitment())))));
+                    .flatMap(
+                        bank ->
+                            NotFetched.unlessGivenUp(() -> store.body(slot))
+                                .map(
+                                    body ->
+                                        body.with(
+                                            bank.lock(handling.lockedKey(), body.commitment())))));
   }
 
   private Optional<StoredHandlings.Span> span(long slot) {

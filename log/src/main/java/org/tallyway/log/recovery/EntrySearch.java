@@ -126,11 +126,16 @@ final class EntrySearch {
   private CompletableFuture<Boolean> refill(LaneStore store, long tile, HistoryApi watch) {
     return helpers
         .read(store, () -> store.archive().refill().startsIn(tile))
-        .thenCompose(starts -> starts.map(all -> allAnswer(all, slot -> refillFrom(store, slot, watch))).orElse(completedFuture(false)));
+        .thenCompose(
+            starts ->
+                starts
+                    .map(all -> allAnswer(all, slot -> refillFrom(store, slot, watch)))
+                    .orElse(completedFuture(false)));
   }
 
   private CompletableFuture<Boolean> refillFrom(LaneStore store, long slot, HistoryApi watch) {
-    return watch.records(lane.number(), slot)
+    return watch
+        .records(lane.number(), slot)
         .thenCompose(
             records ->
                 records.isEmpty()

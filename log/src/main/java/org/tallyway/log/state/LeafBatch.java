@@ -1,14 +1,14 @@
 package org.tallyway.log.state;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.tallyway.protocol.crypto.Hash;
-import java.util.Objects;
 import java.util.ArrayList;
-import java.util.function.LongFunction;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.MemoryTree;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Leaf;
@@ -38,8 +38,11 @@ public final class LeafBatch {
     this.leaves = leaves;
   }
 
-  /** {@code hashAt} gives the hash of a slot whose leaf is lost, which the others' receipts need. */
-  public static LeafBatch stored(ReservedWindow window, long firstSlot, List<Optional<Leaf>> held, LongFunction<Hash> hashAt) {
+  /**
+   * {@code hashAt} gives the hash of a slot whose leaf is lost, which the others' receipts need.
+   */
+  public static LeafBatch stored(
+      ReservedWindow window, long firstSlot, List<Optional<Leaf>> held, LongFunction<Hash> hashAt) {
     List<Leaf> leaves = new ArrayList<>();
     Map<Integer, Hash> lost = new HashMap<>();
     for (Optional<Leaf> leaf : held) {
@@ -82,7 +85,8 @@ public final class LeafBatch {
   private synchronized @Nullable SignedBatch sign(Operator operator) {
     if (signed == null) {
       var tree = new MemoryTree();
-      for (int at = 0; at < leaves.size(); at++) { tree.add(has(at) ? leaves.get(at).hash() : Objects.requireNonNull(lost.get(at)));
+      for (int at = 0; at < leaves.size(); at++) {
+        tree.add(has(at) ? leaves.get(at).hash() : Objects.requireNonNull(lost.get(at)));
       }
       var header =
           new BatchHeader(

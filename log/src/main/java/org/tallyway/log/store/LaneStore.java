@@ -514,13 +514,18 @@ public final class LaneStore {
     return Decoder.parse(stored, ReservedWindow::decode);
   }
 
-  /** The leaves of one batch whose ids are stored, but for any that was given up. Call it inside {@link #read}. */
+  /**
+   * The leaves of one batch whose ids are stored, but for any that was given up. Call it inside
+   * {@link #read}.
+   */
   public List<Optional<Leaf>> leaves(long firstSlot, int count) {
     List<Optional<RawEntry>> entries = archive.entriesOrGaps(firstSlot, count);
     if (entries.size() != count) {
       throw new DamagedException("The archive lacks the batch at slot " + firstSlot + ".");
     }
-    return entries.stream().map(entry -> entry.map(raw -> Decoder.parse(raw.leaf().array(), Leaf::decode))).toList();
+    return entries.stream()
+        .map(entry -> entry.map(raw -> Decoder.parse(raw.leaf().array(), Leaf::decode)))
+        .toList();
   }
 
   /** The body in a used slot. Call it inside {@link #read}. */

@@ -164,7 +164,7 @@ paths:
       operationId: resumePayouts
       tags: [engine, log]
       summary: Pay what waits for a person and was never sent
-      description: Give either `ids` or `bank`. It is safe to repeat. What is over a limit needs another caller than its sender, who gets 403 `own_payout` if nothing else is resumed.
+      description: Give either `ids` or `bank`. A repeat pays nothing twice, and with `seen_at_ms` it ends no later listing. What is over a limit needs another caller than its sender, who gets 403 `own_payout` if nothing else is resumed.
       security: [log: []]
       requestBody:
         required: true
@@ -175,6 +175,7 @@ paths:
               properties:
                 ids: {type: array, maxItems: 10000, items: {type: string}}
                 bank: {type: string}
+                seen_at_ms: {type: object, additionalProperties: {type: integer, minimum: 0}, description: "For any of `ids`, the `outcome_at_ms` with which it was listed. One with a later event is left `unchanged`."}
                 over_limit: {type: boolean, description: "With `bank`: those that are over a limit, in place of the others."}
                 reason: {type: string}
             example: {ids: [wk01-000016]}

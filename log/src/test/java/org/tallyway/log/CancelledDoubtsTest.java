@@ -12,9 +12,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.brakes.BatchReport;
+import org.tallyway.client.control.Freeze;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.WaitReason;
+import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.log.book.Origin;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -157,6 +159,24 @@ class CancelledDoubtsTest {
     rig.run(5);
 
     assertThat(both).allSatisfy(answer -> assertThat(answer).isCompleted());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCancellationIsFinishedInAFreezeAndInAnOpenBatch(boolean frozen) {
+    rig.gateway.takesNoCancellations = true;
+    if (frozen) {
+      rig.gateway.freezes =
+          Freezes.of(new Freeze("f", Rig.BANK, "why", "ann", RigNode.FOUNDED.toEpochMilli(), 0));
+      rig.run(5);
+    }
+    engine.send(new Origin("engine", frozen ? "" : BATCH), List.of(wage));
+    cancel(true);
+
+    rig.gateway.takesNoCancellations = false;
+    rig.run(25);
+
+    assertThat(engine.lookUp(wage.id()).outcome()).isEqualTo(PaymentOutcome.CANCELLED);
   }
 
   private long fallIntoDoubt() {

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
@@ -170,6 +171,62 @@ class ChangedOutcomesTest {
 
     assertThat(log.listed()).isEmpty();
     assertThat(log.executed).contains("back");
+  }
+
+  @Test
+  void aResumptionEndsOnlyTheListingThatThePersonSaw() {
+    log.pay(BACK);
+    log.giveBack("wage", 70);
+    Payout first = theListing();
+    assertThat(resumeAsSeen(first)).isOne();
+
+    log.giveBack("wage", 80);
+    Payout second = theListing();
+    assertThat(resumeAsSeen(first)).as("a repeat").isZero();
+
+    log.giveBack("wage");
+    Payout third = theListing();
+    assertThat(resumeAsSeen(second)).as("more is owed by now").isZero();
+    assertThat(resumeAsSeen(third)).isOne();
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void aHoldWhoseExcessWasReleasedIsListedAgainIfMoreComesBack() {
+    log.pay("hold", Kind.HOLD, 100, "wage");
+    log.giveBack("wage", 50);
+    assertThat(log.listed()).containsExactly("hold ref_returned");
+    log.resume("hold");
+    log.pay("freed", Kind.RELEASE, 50, "hold");
+    assertThat(log.listed()).isEmpty();
+
+    log.giveBack("wage");
+
+    assertThat(log.listed()).containsExactly("hold ref_returned");
+  }
+
+  @Test
+  void aTakerThatIsLateIsNotBarredByOneThatFitsBesideIt() {
+    log.pay("hold", Kind.HOLD, 10, "wage");
+    log.rig.pause();
+    assertThat(log.pay(BACK)).startsWith("Retry");
+    assertThat(log.pay("late", Kind.HOLD, 10, "wage")).startsWith("Retry");
+    log.rig.order(log.rig.node(0), Control.Order.RESUME);
+    log.rig.run(8);
+
+    assertThat(log.pay("other", Kind.CLAWBACK, 10, "wage")).isEqualTo("paid");
+    assertThat(log.pay("more", Kind.HOLD, 10, "wage")).isEqualTo("paid");
+    assertThat(log.pay("late", Kind.HOLD, 10, "wage")).isEqualTo("paid");
+    assertThat(log.pay(BACK)).isEqualTo("paid");
+  }
+
+  private Payout theListing() {
+    assertThat(log.listed()).containsExactly("back ref_returned");
+    return log.engine().needingPerson().getFirst();
+  }
+
+  private long resumeAsSeen(Payout line) {
+    return log.rig.clock.await(log.engine().lookUps().resumeAsSeen(line)).count();
   }
 
   @Test

@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -201,7 +204,8 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
   private Exit cancel(PayoutQueries log) throws IOException {
     Exit exit = Exit.DONE;
     long number = 0;
-    for (List<String> some : namedIds()) {
+    for (List<ResumeFile.Line> lines : named()) {
+      List<String> some = lines.stream().map(ResumeFile.Line::id).toList();
       Iterator<String> ids = some.iterator();
       for (PaymentResult result : log.cancel(some)) {
         ResultLine line = CancelCommand.line(++number, ids.next(), result);
@@ -219,22 +223,26 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
   }
 
   /** Those of --id or FILE, a request at a time. */
-  private List<List<String>> namedIds() throws IOException {
-    List<String> ids;
+  private List<List<ResumeFile.Line>> named() throws IOException {
+    List<ResumeFile.Line> ids;
     if (id == null) {
       try (InputStream in = open()) {
-        ids = ResumeFile.ids(in);
+        ids = ResumeFile.read(in);
       }
     } else {
-      ids = List.of(id);
+      ids = List.of(new ResumeFile.Line(id, OptionalLong.empty()));
     }
     return ids.stream().gather(Gatherers.windowFixed(IDS_AT_ONCE)).toList();
   }
 
   private Exit resumeIds(PayoutQueries log) throws IOException {
     boolean all = true;
-    for (List<String> some : namedIds()) {
-      for (Resumed.Result result : log.resume(some).results()) {
+    for (List<ResumeFile.Line> lines : named()) {
+      List<String> some = lines.stream().map(ResumeFile.Line::id).toList();
+      Map<String, Long> seenAtMs = new HashMap<>();
+      lines.forEach(
+          line -> line.seenAtMs().ifPresent(ms -> seenAtMs.merge(line.id(), ms, Math::max)));
+      for (Resumed.Result result : log.resume(some, seenAtMs).results()) {
         print(result::writeFields);
         all &= result.status() == Resumed.Status.RESUMED;
       }

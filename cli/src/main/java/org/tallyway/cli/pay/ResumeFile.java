@@ -4,21 +4,32 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
 
 /** The lines of {@code payout --needs-person} that a person has kept. */
 final class ResumeFile {
   private ResumeFile() {}
 
+  /** {@code seenAtMs} tells its listing from a later one. */
+  record Line(String id, OptionalLong seenAtMs) {}
+
   /** Reads them all first, so that a bad line changes nothing. */
-  static List<String> ids(InputStream in) throws IOException {
+  static List<Line> read(InputStream in) throws IOException {
     var lines = new Lines(in);
-    List<String> ids = new ArrayList<>();
+    List<Line> all = new ArrayList<>();
     while (lines.advance()) {
       try {
-        ids.add(lines.json().sound().text("id"));
+        JsonValue line = lines.json().sound();
+        all.add(
+            new Line(
+                line.text("id"),
+                line.has("outcome_at_ms")
+                    ? OptionalLong.of(line.number("outcome_at_ms"))
+                    : OptionalLong.empty()));
       } catch (JsonException unreadable) {
         throw new Failure(
             Exit.USAGE,
@@ -26,6 +37,6 @@ final class ResumeFile {
             "Nothing was resumed or cancelled. Give it lines that `payout --needs-person` wrote.");
       }
     }
-    return ids;
+    return all;
   }
 }

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -27,6 +28,8 @@ import org.tallyway.runtime.json.JsonValue;
 public final class PayoutQueries {
   /** The reason of the 404 for an id with no slot. */
   public static final String NO_SUCH_ID = "no_such_id";
+
+  public static final String SEEN = "seen_at_ms";
 
   /** Longer than the log waits for an event, or for a gateway. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -110,6 +113,24 @@ public final class PayoutQueries {
   /** Has the log pay those of these payouts that wait for a person and were never sent. */
   public Resumed resume(List<String> ids) {
     return resume(order(out -> Json.writeList(out, "ids", ids, JsonGenerator::writeString)));
+  }
+
+  /**
+   * The same, but it leaves alone each payout that has had a later event than the person has seen.
+   *
+   * @param seenAtMs for some of the ids, the {@code outcome_at_ms} with which they were listed
+   */
+  public Resumed resume(List<String> ids, Map<String, Long> seenAtMs) {
+    return resume(
+        order(
+            out -> {
+              Json.writeList(out, "ids", ids, JsonGenerator::writeString);
+              out.writeObjectFieldStart(SEEN);
+              for (var each : seenAtMs.entrySet()) {
+                out.writeNumberField(each.getKey(), each.getValue());
+              }
+              out.writeEndObject();
+            }));
   }
 
   /** The same for all of one bank's payouts, but those that are over a limit. */

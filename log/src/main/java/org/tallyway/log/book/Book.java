@@ -234,7 +234,17 @@ public final class Book {
       for (Listing listing : listings) {
         Change seen = listing.seen();
         if (seen.outcome().isCarriedOut() && stands(seen)) {
-          toChange(seen.slot()).finish(seen.with(listing.reason())).ifPresent(this::announce);
+          // A listing for another amount is a new one, which an earlier resumption must not end.
+          boolean owesOtherwise =
+              listing.reason().isPresent()
+                  && stored
+                      .grounds(seen.slot())
+                      .filter(had -> !had.listed().equals(listing.grounds().listed()))
+                      .isPresent();
+          toChange(seen.slot())
+              .finish(seen.with(listing.reason()))
+              .or(() -> Optional.of(seen).filter(_ -> owesOtherwise))
+              .ifPresent(this::announce);
           keep(seen, listing.grounds());
         }
       }

@@ -471,6 +471,11 @@ final class Page implements Wire {
     return from(fromSlot).filter(this::isOpen).mapToObj(this::tracked);
   }
 
+  /** Those that were cancelled by their ids, and have not ended. */
+  Stream<Tracked> cancelledById(long fromSlot) {
+    return from(fromSlot).filter(cancelling::get).mapToObj(this::tracked);
+  }
+
   Stream<Tracked> in(Group group, long fromSlot) {
     return from(fromSlot)
         .filter(this::isOpen)

@@ -79,6 +79,19 @@ public final class StoredBook {
 
   private Found open(
       long fromSlot, Predicate<byte[]> listed, Predicate<Tracked> wanted, int limit) {
+    UnaryOperator<Tracked> withTurns = withTurns();
+    return search(
+        openPages(fromSlot, listed),
+        page -> page.open(fromSlot).map(this::withBank).map(withTurns).filter(wanted),
+        limit);
+  }
+
+  /** Up to {@code limit} decisions whose cancellation by id has not ended, from a slot on. */
+  public Found cancelledById(long fromSlot, int limit) {
+    return search(openPages(fromSlot, _ -> true), page -> page.cancelledById(fromSlot), limit);
+  }
+
+  private List<Long> openPages(long fromSlot, Predicate<byte[]> listed) {
     List<Long> pages = new ArrayList<>();
     Keys.UNFINISHED.scan(
         store,
@@ -86,11 +99,7 @@ public final class StoredBook {
         (key, listing) ->
             !listed.test(listing)
                 || (pages.add(Keys.numberIn(key)) && pages.size() <= PAGES_IN_SEARCH));
-    UnaryOperator<Tracked> withTurns = withTurns();
-    return search(
-        pages,
-        page -> page.open(fromSlot).map(this::withBank).map(withTurns).filter(wanted),
-        limit);
+    return pages;
   }
 
   /** The offsets of the unfinished decisions in this slot's page. */

@@ -2,6 +2,7 @@ package org.tallyway.log.payout;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import org.tallyway.protocol.payment.SlotId;
  */
 record Canceller(PayoutWorld world, Lane lane, Courier courier) {
   private static final int AT_ONCE = 2 * CancelRequest.MAX_RECEIPTS;
+  private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(10);
 
   /** Those that may be on their way do not wait for the others. */
   void start(CurrentClearing clearing) {
@@ -31,6 +33,35 @@ record Canceller(PayoutWorld world, Lane lane, Courier courier) {
       new BatchRounds(world, clearing, BatchStanding.Phase.CANCELLED, part, this::cancelSome)
           .start();
     }
+    world.loop().schedule(BETWEEN_SWEEPS, () -> sweep(0));
+  }
+
+  /**
+   * {@link Checking} finishes a cancellation by id, but sees nothing that is uncleared or frozen.
+   */
+  private void sweep(long from) {
+    CompletableFuture<OptionalLong> step =
+        lane.leadsWhole() && world.gateways().areKnown()
+            ? cancelFound(book -> unchecked(book.cancelledById(from, AT_ONCE)))
+            : completedFuture(OptionalLong.empty());
+    var _ =
+        Rounds.orElse(OptionalLong.empty(), step)
+            .thenAcceptAsync(
+                next ->
+                    world
+                        .loop()
+                        .schedule(
+                            next.isPresent() ? Duration.ZERO : BETWEEN_SWEEPS,
+                            () -> sweep(next.orElse(0))),
+                world.loop());
+  }
+
+  private StoredBook.Found unchecked(StoredBook.Found found) {
+    return new StoredBook.Found(
+        found.items().stream()
+            .filter(each -> each.isUncleared() || world.rules().clock().isFrozen(each.bank()))
+            .toList(),
+        found.next());
   }
 
   /** For those whose cancellation has not ended. What fails comes round again. */

@@ -3,7 +3,9 @@ package org.tallyway.log.payout;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,6 +30,7 @@ import org.tallyway.log.issue.WarmUp;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Practice;
@@ -169,19 +172,22 @@ public final class PayoutRoutes {
   }
 
   private void resume(Exchange call) {
-    JsonValue body = Json.parse(call.body()).only(Set.of("ids", "bank", "over_limit", Act.REASON));
+    JsonValue body =
+        Json.parse(call.body())
+            .only(Set.of("ids", PayoutQueries.SEEN, "bank", "over_limit", Act.REASON));
     if (body.has("ids") == body.has("bank")) {
       throw Problem.badRequest("Give either 'ids' or 'bank'.");
     }
     List<String> ids = body.has("ids") ? idsIn(body) : List.of();
     String bank = body.has("ids") ? "" : payouts.knownBank(body.text("bank"));
+    Map<String, Long> seenAtMs = seenIn(body, Set.copyOf(ids));
     String reason = Act.reason(body.get(Act.REASON));
     boolean overLimit = body.has("over_limit") && body.bool("over_limit");
     call.after(
         body.has("ids")
             ? acts.record(call.caller(), "resume_payouts", reason, ids)
                 .thenComposeAsync(
-                    _ -> payouts.resuming().ids(call.caller().name(), ids), call.loop())
+                    _ -> payouts.resuming().ids(call.caller().name(), ids, seenAtMs), call.loop())
             : acts.record(
                     call.caller(),
                     "resume_payouts",
@@ -194,6 +200,19 @@ public final class PayoutRoutes {
                     _ -> payouts.resuming().bank(call.caller().name(), bank, overLimit),
                     call.loop()),
         resumed -> call.respond(Response.json(resumed::writeFields)));
+  }
+
+  private static Map<String, Long> seenIn(JsonValue body, Set<String> ids) {
+    Map<String, Long> times = new HashMap<>();
+    JsonValue seen = body.get(PayoutQueries.SEEN);
+    if (seen.isPresent()) {
+      seen.names().forEach(id -> times.put(id, seen.number(id)));
+    }
+    if (!ids.containsAll(times.keySet())
+        || times.values().stream().anyMatch(ms -> ms < 0 || ms > Decoder.MAX_NUMBER)) {
+      throw Problem.badRequest("'seen_at_ms' may only give the outcome_at_ms of some of 'ids'.");
+    }
+    return times;
   }
 
   private void logged(Exchange call) {

@@ -121,7 +121,8 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
         Decision follower = followers.get(i);
         long taken = chain.takenBy(follower, link, named.decision().orElseThrow());
         long held = link == Link.REF && follower.kind() == Kind.HOLD ? follower.amountMinor() : 0;
-        needs.put(i, new Reserving.Need(new ReservedPart(follower.id(), taken), link, named, held));
+        needs.put(
+            i, new Reserving.Need(new ReservedPart(follower.id(), taken, 0, held), link, named));
       }
     }
     return Reserving.reserve(questions, List.copyOf(needs.values()), this::cancel)

@@ -2,7 +2,6 @@ package org.tallyway.log.payout;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,16 +58,8 @@ final class Reserving {
           "The payment that ref names is held, and a release has yet to be executed.",
           RefVerdict.Cause.UNDER_WAY);
 
-  /**
-   * A decision's part of one of its sources, which the log can open.
-   *
-   * @param heldMinor the amount of a hold, whose part is only its place among the others
-   */
-  record Need(ReservedPart part, Link link, Payout named, long heldMinor) {
-    Need(ReservedPart part, Link link, Payout named) {
-      this(part, link, named, 0);
-    }
-  }
+  /** A decision's part of one of its sources, which the log can open. */
+  record Need(ReservedPart part, Link link, Payout named) {}
 
   private record Key(int lane, long slot, Link link) {
     static Key of(Payout named, Link link) {
@@ -83,11 +74,11 @@ final class Reserving {
     final Hash secret;
     final long limit;
     final List<ReservedPart> wanted = new ArrayList<>();
-    final Map<String, Long> wantedHolds = new HashMap<>();
     final List<String> dropped = new ArrayList<>();
     final List<ReservedPart> corrected = new ArrayList<>();
     Optional<List<ReservedPart>> earlier = Optional.empty();
     boolean needsSearch;
+    boolean needsStaleParts;
 
     /** Empty unless the lane answered the last order. */
     Optional<List<ReservedPart>> held = Optional.empty();
@@ -111,7 +102,7 @@ final class Reserving {
     boolean covers(ReservedPart want) {
       List<ReservedPart> all = held.orElse(List.of());
       return ReservedPart.sum(all) <= limit
-          && (all.size() == 1 || !wantedHolds.containsKey(want.id()))
+          && (all.size() == 1 || !want.isHold())
           && all.stream()
               .anyMatch(each -> each.id().equals(want.id()) && each.minor() >= want.minor())
           && (want.minor() == 0 || all.stream().allMatch(each -> each.minor() > 0));
@@ -157,6 +148,7 @@ final class Reserving {
         .order(asked)
         .thenCompose(_ -> attempt.searchEarlier(asked))
         .thenCompose(_ -> attempt.correctRivals(asked))
+        .thenCompose(_ -> attempt.takeStaleParts(asked))
         .thenRun(
             () ->
                 asked.stream()
@@ -202,9 +194,6 @@ final class Reserving {
     Source source = sourceOf(need);
     ReservedPart want = need.part();
     source.wanted.add(want);
-    if (need.heldMinor() > 0) {
-      source.wantedHolds.merge(want.id(), need.heldMinor(), Math::max);
-    }
     return () -> verdict(source, want);
   }
 
@@ -284,6 +273,28 @@ final class Reserving {
             });
   }
 
+  /** A bar is for ever, so it comes only once all else has left a decision waiting. */
+  private CompletableFuture<?> takeStaleParts(List<Source> asked) {
+    for (Source source : asked) {
+      source.dropped.clear();
+      source.corrected.clear();
+      source.needsStaleParts =
+          source.rivals().stream()
+                  .anyMatch(
+                      each ->
+                          rivals.filter(found -> found.lacks(each.id())).isPresent()
+                              && source.isStale(each))
+              && isContested(source);
+    }
+    return asked.stream().anyMatch(source -> source.needsStaleParts)
+        ? correctRivals(asked)
+        : CompletableFuture.completedFuture(true);
+  }
+
+  private boolean isContested(Source source) {
+    return source.wanted.stream().anyMatch(want -> verdict(source, want).equals(CONTESTED));
+  }
+
   private CompletableFuture<FoundIds> withChains(List<String> ids, FoundIds found) {
     List<Decision> logged =
         ids.stream().map(found.chain().known()).flatMap(Optional::stream).toList();
@@ -316,7 +327,7 @@ final class Reserving {
   private CompletableFuture<FoundIds> withReleases(List<Source> asked, FoundIds found) {
     List<Payout> holds =
         asked.stream()
-            .filter(source -> !source.wantedHolds.isEmpty())
+            .filter(source -> source.wanted.stream().anyMatch(ReservedPart::isHold))
             .flatMap(source -> source.rivals().stream().filter(rival -> isHold(source, rival)))
             .flatMap(rival -> Stream.ofNullable(found.payouts().get(rival.id())))
             .toList();
@@ -342,7 +353,9 @@ final class Reserving {
                         .filter(
                             each ->
                                 found.barred().contains(each.id())
-                                    || (found.lacks(each.id()) && source.isStale(each))))
+                                    || (source.needsStaleParts
+                                        && found.lacks(each.id())
+                                        && source.isStale(each))))
             .map(ReservedPart::id)
             .toList();
     return questions.search().orBar(ids).thenApply(new FoundIds(found.payouts(), Set.of())::and);
@@ -421,10 +434,10 @@ final class Reserving {
     if (hasNoPlace) {
       return RefRule.overRef(0, true);
     }
-    Long heldMinor = source.wantedHolds.get(want.id());
-    return heldMinor == null || want.minor() > 0
-        ? new Standings(source.limit, parts).judge(want, CONTESTED)
-        : amongHolds(source, want, logged).judge(new ReservedPart(want.id(), heldMinor), CONTESTED);
+    return want.isHold()
+        ? amongHolds(source, want, logged)
+            .judge(new ReservedPart(want.id(), want.heldMinor()), CONTESTED)
+        : new Standings(source.limit, parts).judge(want, CONTESTED);
   }
 
   /** A payment's holds share it among themselves, as its claw-backs do. */
@@ -433,9 +446,9 @@ final class Reserving {
     for (ReservedPart place : source.rivals()) {
       Standings.Part stands = standing(source, place, logged);
       Payout payout = logged.get(place.id());
-      if (place.id().equals(want.id()) || (payout == null && place.minor() == 0)) {
-        long most = source.wantedHolds.getOrDefault(place.id(), source.limit);
-        parts.add(new Standings.Part(place.id(), most, stands.progress(), stands.doubt()));
+      if (place.id().equals(want.id()) || (payout == null && place.isHold())) {
+        parts.add(
+            new Standings.Part(place.id(), place.heldMinor(), stands.progress(), stands.doubt()));
       } else if (payout != null && isHold(source, place) && !isFreed(source, payout)) {
         Releases.Kept kept = releases.keptBy(payout, source::isStale);
         long leaving = kept.leavingMinor();
@@ -459,7 +472,7 @@ final class Reserving {
     if (rivals.isEmpty()
         || source.key.link() != Link.REF
         || ReservedPart.sum(source.rivals()) <= source.limit
-        || source.wanted.stream().noneMatch(want -> verdict(source, want).equals(CONTESTED))) {
+        || !isContested(source)) {
       return List.of();
     }
     Map<String, Payout> logged = rivals.get().payouts();

@@ -1,6 +1,7 @@
 package org.tallyway.log.payout;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.Resumed;
+import org.tallyway.log.book.DatedChange;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
@@ -22,7 +24,6 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Caller;
 import org.tallyway.runtime.http.Problem;
@@ -50,6 +51,8 @@ final class Resuming {
     }
   }
 
+  private record Seen(long slot, long atMs) {}
+
   /** {@code own} counts those that were left out because the caller sent them. */
   private record Chosen(List<Long> slots, int own, OptionalLong next) {}
 
@@ -67,10 +70,14 @@ final class Resuming {
     this.working = working;
   }
 
-  CompletableFuture<Resumed> ids(String caller, List<String> ids) {
+  /**
+   * @param seenAtMs by id, the last event that the person knows of. A later listing is left alone.
+   */
+  CompletableFuture<Resumed> ids(String caller, List<String> ids, Map<String, Long> seenAtMs) {
     return questions
         .find(ids)
-        .thenCompose(found -> resume(caller, found).thenApply(slots -> answer(ids, found, slots)));
+        .thenCompose(
+            found -> resume(caller, found, seenAtMs).thenApply(slots -> answer(ids, found, slots)));
   }
 
   /**
@@ -101,13 +108,17 @@ final class Resuming {
             });
   }
 
-  private CompletableFuture<Set<SlotId>> resume(String caller, Map<String, Payout> found) {
-    Map<Integer, List<Long>> byLane = new TreeMap<>();
-    for (Payout payout : found.values()) {
-      if (payout.needsPerson()) {
-        byLane.computeIfAbsent(payout.lane(), _ -> new ArrayList<>()).add(payout.slot());
-      }
-    }
+  private CompletableFuture<Set<SlotId>> resume(
+      String caller, Map<String, Payout> found, Map<String, Long> seenAtMs) {
+    Map<Integer, List<Seen>> byLane = new TreeMap<>();
+    found.forEach(
+        (id, payout) -> {
+          if (payout.needsPerson()) {
+            byLane
+                .computeIfAbsent(payout.lane(), _ -> new ArrayList<>())
+                .add(new Seen(payout.slot(), seenAtMs.getOrDefault(id, Decoder.MAX_NUMBER)));
+          }
+        });
     List<CompletableFuture<Map.Entry<Integer, JsonValue>>> replies = new ArrayList<>();
     byLane.forEach(
         (inLane, slots) ->
@@ -117,7 +128,11 @@ final class Resuming {
                         inLane,
                         SLOTS,
                         out ->
-                            out.list(slots.stream().sorted().toList(), Encoder::number)
+                            out.list(
+                                    slots.stream()
+                                        .sorted(Comparator.comparingLong(Seen::slot))
+                                        .toList(),
+                                    (to, each) -> to.number(each.slot).number(each.atMs))
                                 .text(caller))
                     .thenApply(reply -> Map.entry(inLane, reply))));
     return Questions.all(replies)
@@ -171,15 +186,16 @@ final class Resuming {
         BoundedReads.ofList(
             leaders.loop(),
             request -> {
-              Map.Entry<List<Long>, String> asked =
+              Map.Entry<List<Seen>, String> asked =
                   Decoder.parse(
                       request.body(),
                       in ->
                           Map.entry(
-                              in.list(Integer.MAX_VALUE, Decoder::number),
+                              in.list(
+                                  Integer.MAX_VALUE,
+                                  from -> new Seen(from.number(), from.number())),
                               in.text(Caller.MAX_NAME_BYTES)));
-              serve(
-                  request, answers, asked.getValue(), book -> resumable(book.get(asked.getKey())));
+              serve(request, answers, asked.getValue(), book -> resumable(book, asked.getKey()));
             }));
     leaders.serve(
         BANK,
@@ -205,9 +221,18 @@ final class Resuming {
             }));
   }
 
-  private static StoredBook.Found resumable(List<Optional<Tracked>> known) {
+  private static StoredBook.Found resumable(StoredBook book, List<Seen> asked) {
+    Map<Long, DatedChange> last = book.lastChanges(asked.stream().map(Seen::slot).toList());
+    List<Long> unchanged =
+        asked.stream()
+            .filter(
+                each ->
+                    Optional.ofNullable(last.get(each.slot)).map(DatedChange::utcMs).orElse(0L)
+                        <= each.atMs)
+            .map(Seen::slot)
+            .toList();
     return new StoredBook.Found(
-        known.stream()
+        book.get(unchanged).stream()
             .flatMap(Optional::stream)
             .filter(each -> each.isResumable() || (each.isFinished() && each.needsPerson()))
             .toList(),

@@ -33,7 +33,9 @@ public record Excess(
         || lineMinor > settled.lineMinor
         || (successorUnderWay && !settled.successorUnderWay)) {
       return Optional.of(WaitReason.PAID_AND_REPLACED);
-    } else if (minor > settled.minor) {
+    } else if (minor > settled.minor
+        // A hold is settled by a release, which lowers its excess too.
+        || (kind == Kind.HOLD && minor > 0 && backMinor > settled.backMinor)) {
       return Optional.of(
           backMinor > 0 && !kind.paysWorker() ? WaitReason.REF_RETURNED : WaitReason.OVER_REF);
     }

@@ -1,5 +1,6 @@
 package org.tallyway.log.ref;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,17 +79,22 @@ public record ReservationOrder(
       byId.computeIfPresent(now.id(), (_, had) -> had.minor() < now.minor() ? null : had);
       byId.merge(
           now.id(),
-          new ReservedPart(now.id(), now.minor(), utcMs),
-          (had, _) -> new ReservedPart(now.id(), now.minor(), had.utcMs()));
+          new ReservedPart(now.id(), now.minor(), utcMs, 0),
+          (had, _) -> new ReservedPart(now.id(), now.minor(), had.utcMs(), had.heldMinor()));
     }
     long taken = ReservedPart.sum(byId.values());
     for (ReservedPart want : wanted) {
       ReservedPart had = byId.get(want.id());
       long more = want.minor() - (had == null ? 0 : had.minor());
       boolean hasPlace = had == null ? byId.size() < MAX_RESERVATIONS : more > 0;
+      long held = Math.max(want.heldMinor(), had == null ? 0 : had.heldMinor());
       if (hasPlace && (more == 0 || taken + more <= limit)) {
-        byId.put(want.id(), new ReservedPart(want.id(), want.minor(), utcMs));
+        byId.put(want.id(), new ReservedPart(want.id(), want.minor(), utcMs, held));
         taken += more;
+      } else if (had != null && held > had.heldMinor()) {
+        // Those behind it were judged by its smaller amount.
+        byId.remove(want.id());
+        byId.put(want.id(), new ReservedPart(want.id(), had.minor(), utcMs, held));
       }
     }
     return List.copyOf(byId.values());
@@ -100,15 +106,26 @@ public record ReservationOrder(
   public record Kept(List<ReservedPart> parts, boolean isWhole) {}
 
   public Bytes encrypt(List<ReservedPart> all) {
-    return new RefCipher(secret).encrypt(out -> out.list(all).bool(true));
+    return new RefCipher(secret)
+        .encrypt(
+            out -> {
+              out.list(all, (to, part) -> part.encodeBare(to)).bool(true);
+              all.forEach(part -> out.number(part.heldMinor()));
+            });
   }
 
   public Kept decrypt(StoredReservations stored) {
     return stored.exists()
-        ? new RefCipher(secret)
-            .decrypt(
-                stored.content(),
-                in -> new Kept(ReservedPart.decodeAll(in), in.remaining() > 0 && in.bool()))
+        ? new RefCipher(secret).decrypt(stored.content(), ReservationOrder::decodeKept)
         : new Kept(List.of(), false);
+  }
+
+  private static Kept decodeKept(Decoder in) {
+    List<ReservedPart> parts = new ArrayList<>(in.list(in.remaining(), ReservedPart::decodeBare));
+    boolean isWhole = in.remaining() > 0 && in.bool();
+    if (in.remaining() > 0) {
+      parts.replaceAll(part -> part.holding(in.number()));
+    }
+    return new Kept(parts, isWhole);
   }
 }

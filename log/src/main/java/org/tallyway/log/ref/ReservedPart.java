@@ -12,17 +12,29 @@ import org.tallyway.protocol.wire.Wire;
  *
  * @param minor 0 for a hold, and for a decision that has failed but could be paid after all
  * @param utcMs when it was made, by its lane's calendar
+ * @param heldMinor a hold's amount, which counts only among the holds
  */
-public record ReservedPart(String id, long minor, long utcMs) implements Wire {
+public record ReservedPart(String id, long minor, long utcMs, long heldMinor) implements Wire {
   /** One that is only asked for. */
   public ReservedPart(String id, long minor) {
-    this(id, minor, 0);
+    this(id, minor, 0, 0);
+  }
+
+  public boolean isHold() {
+    return heldMinor > 0;
+  }
+
+  ReservedPart holding(long amountMinor) {
+    return new ReservedPart(id, minor, utcMs, amountMinor);
   }
 
   public static List<ReservedPart> decodeAll(Decoder in) {
-    return in.list(
-        in.remaining(),
-        from -> new ReservedPart(from.text(Decision.MAX_ID_BYTES), from.number(), from.number()));
+    return in.list(in.remaining(), from -> decodeBare(from).holding(from.number()));
+  }
+
+  /** As release 0.3.0 stored it. */
+  static ReservedPart decodeBare(Decoder in) {
+    return new ReservedPart(in.text(Decision.MAX_ID_BYTES), in.number(), in.number(), 0);
   }
 
   /** It stops above every limit, and so never overflows. */
@@ -34,6 +46,11 @@ public record ReservedPart(String id, long minor, long utcMs) implements Wire {
 
   @Override
   public void encode(Encoder out) {
+    encodeBare(out);
+    out.number(heldMinor);
+  }
+
+  void encodeBare(Encoder out) {
     out.text(id).number(minor).number(utcMs);
   }
 }

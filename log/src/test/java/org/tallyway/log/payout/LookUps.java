@@ -38,7 +38,16 @@ public record LookUps(Payouts payouts) {
   }
 
   public CompletableFuture<Resumed> resume(String caller, List<String> ids) {
-    return payouts.resuming().ids(caller, ids);
+    return payouts.resuming().ids(caller, ids, Map.of());
+  }
+
+  public CompletableFuture<Resumed> resumeAsSeen(Payout line) {
+    return payouts
+        .resuming()
+        .ids(
+            Origin.OPERATOR.caller(),
+            List.of(line.id()),
+            Map.of(line.id(), line.particulars().outcomeAtMs()));
   }
 
   public CompletableFuture<Resumed> resumeBank(String bank) {

@@ -7,11 +7,9 @@
 **Cause.** Each hold was judged alone.
 
 **Fix.** A hold already had a place among its payment's reservations. It is now judged against the holds before it, each less what has been released of it. One that needs a release that is still under way waits for it.
-Holds that an undo puts over their payment are listed as `over_ref`. The amounts come from the decisions and their outcomes, so no stored part has to follow each release.
+Holds that an undo puts over their payment are listed as `over_ref`. What was released comes from the decisions and their outcomes, so no stored part has to follow each release.
 
 Holds and claw-backs each have the whole payment, as the manual allowed. Counting them together would refuse an engine that holds, claws back from the payment, and then releases.
-
-**What remains inexact.** A hold that is not logged yet counts, for the others in its own list, at the amount in that list. A larger hold that races it for the same id could win.
 
 **Cost.** A hold that is not its payment's only follower takes up to three more look-ups.
 

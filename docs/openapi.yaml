@@ -654,6 +654,22 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/payments/recall:
+    post:
+      operationId: postPaymentsRecall
+      tags: [gateway]
+      summary: Park cancelled payouts, and withdraw them from bank files that have not left
+      description: The log makes this call by itself, when a payout that may be on its way is cancelled. A result is `unknown` unless the ledger has recorded it.
+      security: [gateway: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
+            example: {slots: [{lane: 0, slot: 5}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/payments/follow:
     post:
       operationId: postPaymentsFollow

@@ -30,6 +30,7 @@ import org.tallyway.gateway.doubt.Inquiries;
 import org.tallyway.gateway.doubt.Issuance;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.gateway.doubt.LogKeys;
+import org.tallyway.gateway.doubt.Recalls;
 import org.tallyway.gateway.doubt.ReturnFeed;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.gateway.doubt.SealedDecisions;
@@ -137,6 +138,7 @@ public final class GatewayRoutes {
     routes.post("/v1/payments/follow", Access.TOKEN, this::follow);
     routes.post("/v1/payments/park", Access.TOKEN, call -> park(call, true));
     routes.post("/v1/payments/unpark", Access.TOKEN, call -> park(call, false));
+    routes.post("/v1/payments/recall", Access.TOKEN, this::recall);
     routes.get("/v1/banks", Access.TOKEN, this::banks);
     routes
         .taking("lane", "slot", "end")
@@ -274,6 +276,11 @@ public final class GatewayRoutes {
     OUTCOMES
         .handler((slots, done) -> LedgerOutcomes.readOnceParked(ledger, slots, parked, done))
         .accept(call);
+  }
+
+  private void recall(Exchange call) {
+    World world = core(call).world();
+    OUTCOMES.handler((slots, done) -> Recalls.recall(world, slots, done)).accept(call);
   }
 
   private void banks(Exchange call) {

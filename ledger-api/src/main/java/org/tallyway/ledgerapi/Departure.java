@@ -33,6 +33,13 @@ public record Departure(HeldAttempt held, String bank, String expected, String f
    */
   public static final String FROZEN = "frozen";
 
+  /**
+   * Given as the file, it cancels the payment if a cancellation has met it, even at a frozen bank.
+   * The caller vouches that nothing has left under the expected name. It is also the answer to that
+   * if the payment is cancelled, now or before.
+   */
+  public static final String CANCELLED = "cancelled";
+
   public static final int MAX_FILE_BYTES = 64;
 
   private static final String BEFORE_TICKET = "+";
@@ -60,7 +67,8 @@ public record Departure(HeldAttempt held, String bank, String expected, String f
     return !name.equals(UNNAMED)
         && !name.equals(NEVER)
         && !name.equals(SPENT)
-        && !name.equals(FREED);
+        && !name.equals(FREED)
+        && !name.equals(CANCELLED);
   }
 
   @Override

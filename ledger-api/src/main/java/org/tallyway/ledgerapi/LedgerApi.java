@@ -107,6 +107,9 @@ public interface LedgerApi extends OutcomeReader {
   /** Bars the log's own claims from these slots, or lifts that, and says whether it is durable. */
   void park(int shard, List<SlotId> slots, boolean parked, Consumer<Boolean> done);
 
+  /** Parks cancelled payouts, and lets those that are held be withdrawn from their files. */
+  void recall(int shard, List<SlotId> slots, Consumer<Boolean> done);
+
   /** Adds these freezes to the shard's, even while it grants nothing. */
   void freezes(int shard, ShardFreezes.Offer offer, Consumer<Optional<ShardFreezes>> done);
 

@@ -273,6 +273,11 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void recall(int shard, List<SlotId> slots, Consumer<Boolean> done) {
+    command(shard, LedgerMethods.RECALL, LedgerWire.SLOTS.encode(slots), done);
+  }
+
+  @Override
   public void freezes(int shard, ShardFreezes.Offer offer, Consumer<Optional<ShardFreezes>> done) {
     call(shard, LedgerMethods.FREEZES, offer.toBytes(), ShardFreezes.FORMAT, done);
   }

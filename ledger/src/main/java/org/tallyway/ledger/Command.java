@@ -69,7 +69,8 @@ record Command(Type type, byte[] body) implements Wire {
     /** The leader's own: the map after an amendment. */
     TAKE_MAP,
     /** Holds another command. See {@link #withAmountsHidden}. */
-    ENCRYPTED
+    ENCRYPTED,
+    RECALL
   }
 
   static Command beginEra(RandomGenerator random) {

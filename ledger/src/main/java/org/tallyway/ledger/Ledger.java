@@ -236,6 +236,7 @@ public final class Ledger implements AutoCloseable {
     serve(
         LedgerMethods.EXECUTE_LATE, request -> submitWitnessed(Command.Type.EXECUTE_LATE, request));
     serve(LedgerMethods.PARK, request -> submitWitnessed(Command.Type.PARK, request));
+    serve(LedgerMethods.RECALL, request -> submitWitnessed(Command.Type.RECALL, request));
     serve(LedgerMethods.UNPARK, request -> submit(Command.Type.UNPARK, request, request::reply));
     serve(LedgerMethods.DISOWN, this::disown);
     serve(

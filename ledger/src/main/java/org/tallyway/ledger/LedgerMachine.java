@@ -86,7 +86,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     spending = new Spending(store, loop::nanoTime, openClaims, witnessed);
     facts = new FactListing(store, spending, witnessed);
     checking = new Checking(store);
-    departing = new Departing(store);
+    departing = new Departing(store, spending);
     sourcing = new Sourcing(store, openClaims);
     earmarking = new Earmarking(store, loop::nanoTime);
     reporting = new Reporting(store, spending, openClaims);
@@ -190,6 +190,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case RETELL -> retell(LedgerWire.RETELLING.decode(body));
             case DISOWN -> done(sourcing::disown, LedgerWire.DISOWNING.decode(body));
             case PARK -> park(LedgerWire.SLOTS.decode(body), true);
+            case RECALL -> recall(LedgerWire.SLOTS.decode(body));
             case UNPARK -> park(LedgerWire.SLOTS.decode(body), false);
             case ENROL -> done(sourcing::enrol, Decoder.parse(body, BankRegister.Entry::decode));
             case BARE_ENROL ->
@@ -261,6 +262,11 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private Supplier<byte[]> park(List<SlotId> slots, boolean parked) {
     slots.forEach(slot -> InvalidException.require(holds(slot.run()), "wrong shard"));
     return done(all -> all.forEach(slot -> store.parked().set(slot, parked)), slots);
+  }
+
+  private Supplier<byte[]> recall(List<SlotId> slots) {
+    slots.forEach(slot -> InvalidException.require(holds(slot.run()), "wrong shard"));
+    return done(all -> all.forEach(spending::recall), slots);
   }
 
   private Supplier<byte[]> executeLate(LateExecution word) {

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.control.Freeze;
 import org.tallyway.client.gateway.ReturnChanges.Change;
 import org.tallyway.ledger.store.Resumption;
@@ -85,6 +86,34 @@ class FileBanksTest {
             .toBytes());
     assertThat(depart(2, BANK, Departure.FROZEN, Departure.FROZEN)).isEqualTo("a");
     assertThat(depart(2, BANK, "a", ticket)).isEqualTo(ticket);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAttemptIsWithdrawnOnlyAfterACancellationAndUnderTheNameThatItHas(boolean byReceipt) {
+    present(new Presentation.Claim(BANK, 2));
+    depart(2, BANK, UNNAMED, "a");
+    apply(Command.Type.PARK, LedgerWire.SLOTS.encode(List.of(SLOT)));
+    assertThat(depart(2, BANK, "a", Departure.CANCELLED)).as("only parked").isEqualTo("a");
+
+    if (byReceipt) {
+      present(new Presentation.Cancel(true));
+    } else {
+      apply(Command.Type.RECALL, LedgerWire.SLOTS.encode(List.of(SLOT)));
+    }
+    var freeze = new Freeze("f", "", "why", "ann", 1, 0);
+    apply(
+        Command.Type.FREEZES,
+        new ShardFreezes.Offer(Freezes.of(freeze), ShardFreezes.Lack.NONE, "").toBytes());
+    reopen();
+    assertThat(depart(2, BANK, UNNAMED, Departure.CANCELLED)).isEqualTo("a");
+    assertThat(depart(2, BANK, "a", Departure.CANCELLED)).isEqualTo(Departure.CANCELLED);
+
+    reopen();
+    present(new Presentation.Claim(BANK, 3));
+    assertThat(depart(2, BANK, "a", Departure.CANCELLED)).isEqualTo(Departure.CANCELLED);
+    assertThat(depart(2, BANK, "a", Departure.handedOver("a", "t"))).isEqualTo(NEVER);
+    assertThat(doubts()).isEmpty();
   }
 
   @Test

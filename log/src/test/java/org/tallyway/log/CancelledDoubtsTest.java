@@ -179,6 +179,20 @@ class CancelledDoubtsTest {
     assertThat(engine.lookUp(wage.id()).outcome()).isEqualTo(PaymentOutcome.CANCELLED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPayoutInAFileThatIsNotFetchedIsCancelled(boolean byId) {
+    rig.gateway.inUnfetchedFile.add(goOut(PaymentOutcome.AT_BANK));
+
+    if (byId) {
+      cancel(true);
+    } else {
+      assertThat(rig.clock.await(cancelBatch(BATCH)).alreadyLeft()).isZero();
+    }
+
+    assertThat(engine.lookUp(wage.id()).outcome()).isEqualTo(PaymentOutcome.CANCELLED);
+  }
+
   private long fallIntoDoubt() {
     return goOut(PaymentOutcome.IN_DOUBT);
   }

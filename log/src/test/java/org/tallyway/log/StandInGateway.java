@@ -49,6 +49,7 @@ final class StandInGateway {
 
   final Set<Long> paidSlots = new HashSet<>();
   final Set<Long> parked = new HashSet<>();
+  final Set<Long> inUnfetchedFile = new HashSet<>();
   final Queue<PaymentResult> firstAnswers = new ArrayDeque<>();
 
   /** What the ledger says of a slot, in place of paid or not sent. */
@@ -157,6 +158,7 @@ final class StandInGateway {
               PaymentReply::write);
       case "/v1/payments/outcomes", "/v1/payments/follow" -> reportsOn(request, _ -> {});
       case "/v1/payments/park" -> reportsOn(request, parked::add);
+      case "/v1/payments/recall" -> reportsOn(request, this::recall);
       case "/v1/payments/unpark" -> reportsOn(request, parked::remove);
       default -> new byte[0];
     };
@@ -170,17 +172,24 @@ final class StandInGateway {
     return frameAnswers.apply(answer.drain().body());
   }
 
+  private void recall(long slot) {
+    parked.add(slot);
+    if (inUnfetchedFile.remove(slot)) {
+      reports.put(slot, PaymentReport.of(PaymentOutcome.CANCELLED));
+    }
+  }
+
   private byte[] reportsOn(Request request, Consumer<Long> first) {
-    boolean refused = ledgerDown || (takesNoParking && request.path().endsWith("park"));
+    boolean refused = ledgerDown || (takesNoParking && request.path().matches(".*(park|recall)"));
     return Json.list(
         "results",
         Json.parse(request.body())
             .list("slots", slot -> key(slot.count("lane"), slot.number("slot"))),
         (out, slot) -> {
-          PaymentReport report = report(slot);
           if (!refused) {
             first.accept(slot);
           }
+          PaymentReport report = report(slot);
           out.writeStartObject();
           ReportJson.writeFields(out, refused ? PaymentReport.UNKNOWN : report);
           out.writeEndObject();

@@ -84,6 +84,18 @@ public final class LedgerRule {
   }
 
   /**
+   * Releases a held attempt that provably never left, and cancels its receipt in the same step.
+   * Says whether it did.
+   */
+  public static boolean withdraw(Slot slot, long attempt) {
+    Hash leaf = slot.leaf();
+    return leaf != null
+        && slot.state() == HELD
+        && settle(slot, attempt, Ending.RELEASED)
+        && spend(slot, CANCELLED, leaf, 0, "");
+  }
+
+  /**
    * Executes a receipt at no bank, if the slot is free. No attempt is held, so none can fall into
    * doubt.
    */

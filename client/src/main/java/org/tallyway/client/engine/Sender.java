@@ -248,6 +248,12 @@ public final class Sender {
     new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
   }
 
+  /** For the log: parks cancelled payouts, and takes them out of bank files that have not left. */
+  public void recall(List<SlotId> slots, Duration patience, Progress<PaymentReport> progress) {
+    var api = new OutcomesApi("/v1/payments/recall", outcomes.gateways(), outcomes.token());
+    new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
+  }
+
   /**
    * For the log: their outcomes, once the banks have been asked about claims that nobody attends.
    */

@@ -160,6 +160,11 @@ public interface Bank {
     return false;
   }
 
+  /** Cancels those of these recalled payments that still wait to leave, on a rail where any do. */
+  default void withdraw(List<String> references, Runnable done) {
+    done.run();
+  }
+
   /** Finds out whether the bank is taking transfers, without sending any. */
   void probe(Consumer<Boolean> up);
 

@@ -343,6 +343,11 @@ public final class BankDesk {
     return bank.weighsRulings();
   }
 
+  /** See {@link Bank#withdraw}. */
+  public void withdraw(List<String> references, Runnable done) {
+    bank.withdraw(references, done);
+  }
+
   /** See {@link Bank#admit}. */
   public void admit(RulingOn ruling, Consumer<Optional<String>> obstacle) {
     bank.admit(ruling, obstacle);

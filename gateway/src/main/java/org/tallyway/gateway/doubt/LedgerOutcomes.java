@@ -35,6 +35,12 @@ public final class LedgerOutcomes {
     read(ledger, slots, (shard, own, ready) -> ledger.park(shard, own, parked, ready), done);
   }
 
+  /** The same, once they are {@linkplain LedgerApi#recall recalled}. */
+  static void readOnceRecalled(
+      LedgerApi ledger, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
+    read(ledger, slots, ledger::recall, done);
+  }
+
   private static void read(
       LedgerApi ledger, List<SlotId> slots, FirstStep first, Consumer<List<PaymentReport>> done) {
     var outcomes = new ArrayList<>(Collections.nCopies(slots.size(), PaymentReport.UNKNOWN));

@@ -16,8 +16,10 @@ import org.tallyway.spend.Settlement;
 public final class Departing {
   private final ClaimStore store;
   private final Departures departures;
+  private final Spending spending;
 
-  public Departing(ClaimStore store) {
+  public Departing(ClaimStore store, Spending spending) {
+    this.spending = spending;
     this.store = store;
     departures = store.departures();
   }
@@ -42,9 +44,13 @@ public final class Departing {
         && departures.freedIn(slot).contains(departure.held().attempt())) {
       return Departure.FREED;
     }
+    boolean withdraws = departure.file().equals(Departure.CANCELLED);
     WholeClaim claim = heldIn(slot);
     if (claim == null) {
       ClaimState state = new StoredSlot(store, slot, 0).state();
+      if (withdraws && state == ClaimState.CANCELLED) {
+        return Departure.CANCELLED;
+      }
       boolean spent = state == ClaimState.EXECUTED || state == ClaimState.REJECTED;
       return spent ? Departure.SPENT : Departure.NEVER;
     }
@@ -61,6 +67,9 @@ public final class Departing {
     }
     if (!named.equals(departure.expected()) || named.equals(departure.file())) {
       return named;
+    }
+    if (withdraws) {
+      return spending.withdraw(slot, claim) ? Departure.CANCELLED : named;
     }
     departures.keep(slot, departure.file());
     return departure.file();

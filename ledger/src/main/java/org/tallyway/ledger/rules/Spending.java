@@ -281,6 +281,25 @@ public final class Spending {
             && slot.isBarred());
   }
 
+  /** The log has cancelled this payout. Its receipt follows, unless the slot is held. */
+  public void recall(SlotId id) {
+    store.parked().set(id, true);
+    if (at(id).state().isHeld()) {
+      store.cancelling().set(id, true);
+    }
+  }
+
+  /** Cancels a claim that never left, if that was asked for. No rollback's bar may cover it. */
+  boolean withdraw(SlotId id, WholeClaim held) {
+    if (!store.cancelling().has(id) || !LedgerRule.withdraw(at(id), held.attempt())) {
+      return false;
+    }
+    openClaims.ended(new Settlement(id, held.attempt(), Settlement.Ending.RELEASED), held);
+    refusals.ended(id);
+    store.departures().forget(id);
+    return true;
+  }
+
   /** Lets any gateway send a held attempt, and says whether that is now so. */
   public boolean share(Sharing wish) {
     HeldAttempt asked = wish.held();

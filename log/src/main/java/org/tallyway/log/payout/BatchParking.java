@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.tallyway.log.book.Note;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.brakes.LaneBatches;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Wire;
 
 /**
@@ -25,6 +27,7 @@ final class BatchParking {
 
   private final PayoutWorld world;
   private final Lane lane;
+  private final Notes notes;
   private final Parking parking;
 
   /** A new round ends the last, and answers for it. */
@@ -32,9 +35,10 @@ final class BatchParking {
 
   private long lastRound;
 
-  BatchParking(PayoutWorld world, Lane lane) {
+  BatchParking(PayoutWorld world, Lane lane, Notes notes) {
     this.world = world;
     this.lane = lane;
+    this.notes = notes;
     parking = new Parking(world.gateways(), world.loop(), lane.number());
   }
 
@@ -91,6 +95,27 @@ final class BatchParking {
                 world.loop());
   }
 
+  /** Enters what was withdrawn from a file, or the answer would count that as having left. */
+  private CompletableFuture<Boolean> recall(List<Tracked> payouts) {
+    List<Long> slots =
+        payouts.stream().filter(payout -> !payout.isFinished()).map(Tracked::slot).toList();
+    return parking
+        .recall(slots)
+        .thenCompose(
+            reports -> {
+              if (reports.isEmpty()) {
+                return completedFuture(false);
+              }
+              List<Note> news = new ArrayList<>();
+              for (int i = 0; i < slots.size(); i++) {
+                if (reports.get().get(i).outcome() == PaymentOutcome.CANCELLED) {
+                  news.add(new Note(slots.get(i), PaymentOutcome.CANCELLED, Note.Next.CARRY));
+                }
+              }
+              return news.isEmpty() ? completedFuture(true) : notes.enter(news);
+            });
+  }
+
   /** Empty if that failed. */
   private CompletableFuture<Optional<StoredBook.Found>> parkSome(long from) {
     return lane.readBook(
@@ -101,13 +126,7 @@ final class BatchParking {
             found ->
                 found.isEmpty()
                     ? completedFuture(found)
-                    : parking
-                        .park(
-                            found.get().items().stream()
-                                .filter(payout -> !payout.isFinished())
-                                .map(Tracked::slot)
-                                .toList())
-                        .thenApply(parked -> found.filter(_ -> parked)),
+                    : recall(found.get().items()).thenApply(parked -> found.filter(_ -> parked)),
             world.loop());
   }
 }

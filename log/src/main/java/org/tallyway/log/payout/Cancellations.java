@@ -71,10 +71,10 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
   private CompletableFuture<Void> stop(Loop loop, int lane, List<Long> slots) {
     return questions
         .ask(lane, REMEMBER, out -> out.list(slots, Encoder::number))
-        .thenComposeAsync(_ -> new Parking(gateways, loop, lane).park(slots), loop)
+        .thenComposeAsync(_ -> new Parking(gateways, loop, lane).recall(slots), loop)
         .thenAccept(
             parked -> {
-              if (!parked) {
+              if (parked.isEmpty()) {
                 throw Problem.unavailable("No gateway reaches the ledger.");
               }
             });

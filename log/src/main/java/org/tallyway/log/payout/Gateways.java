@@ -212,6 +212,16 @@ public final class Gateways {
         done);
   }
 
+  /** The same, once these cancelled payouts are parked, and out of any file that has not left. */
+  void recall(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
+    ask(
+        loop,
+        slots,
+        QUERY_PATIENCE,
+        progress -> from(loop).recall(slots, QUERY_PATIENCE, progress),
+        done);
+  }
+
   /** A lane's facts after a cursor, if a gateway gives any. It completes on the loop. */
   CompletableFuture<Optional<FactPage>> facts(Loop loop, int lane, String after, boolean patient) {
     if (!areKnown()) {

@@ -3,6 +3,7 @@ package org.tallyway.log.payout;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -57,9 +58,18 @@ record Parking(Gateways gateways, Loop loop, int lane) {
     return set(slots, false).thenApply(Parking::allAnswered);
   }
 
-  /** Says whether all of these slots are parked. */
-  CompletableFuture<Boolean> park(List<Long> slots) {
-    return set(slots, true).thenApply(Parking::allAnswered);
+  /**
+   * Parks cancelled payouts, and keeps them from leaving in a bank's file. Gives their outcomes
+   * afterwards, if that is so for all.
+   */
+  CompletableFuture<Optional<List<PaymentReport>>> recall(List<Long> slots) {
+    var reports = new CompletableFuture<List<PaymentReport>>();
+    gateways.recall(loop, inLane(slots), reports::complete);
+    return reports.thenApply(all -> Optional.of(all).filter(Parking::allAnswered));
+  }
+
+  private List<SlotId> inLane(List<Long> slots) {
+    return slots.stream().map(slot -> new SlotId(lane, slot)).toList();
   }
 
   /** The same notes, less those that let a payout go on if its slot may still be parked. */
@@ -87,11 +97,7 @@ record Parking(Gateways gateways, Loop loop, int lane) {
 
   private CompletableFuture<List<PaymentReport>> set(List<Long> slots, boolean parked) {
     var reports = new CompletableFuture<List<PaymentReport>>();
-    gateways.park(
-        loop,
-        slots.stream().map(slot -> new SlotId(lane, slot)).toList(),
-        parked,
-        reports::complete);
+    gateways.park(loop, inLane(slots), parked, reports::complete);
     return reports;
   }
 }

@@ -126,7 +126,7 @@ public final class Payouts {
             () -> plain.map(path -> path.allowance().room()).orElse(Intake.PIECE))
         .start();
     new Canceller(world, lane, courier).start(clearing);
-    new BatchParking(world, lane).serveOn(leaders);
+    new BatchParking(world, lane, notes).serveOn(leaders);
     var answers = new LaneAnswers(world, lane, earlier, barring, awaited, reconciler);
     answers.serveOn(leaders);
     pages = new LanePages(world, lane, leaders, barring, notes);

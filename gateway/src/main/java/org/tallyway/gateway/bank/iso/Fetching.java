@@ -41,15 +41,18 @@ final class Fetching {
   private final Records records;
   private final Register register;
   private final StuckFiles stuck;
+  private final Withdrawals withdrawals;
 
   /** Only in memory, since a ticket that a restore brought back would be honoured again. */
   private final Map<String, Begun> begun = new LinkedHashMap<>();
 
-  Fetching(Share share, Records records, Register register, StuckFiles stuck) {
+  Fetching(
+      Share share, Records records, Register register, StuckFiles stuck, Withdrawals withdrawals) {
     this.share = share;
     this.records = records;
     this.register = register;
     this.stuck = stuck;
+    this.withdrawals = withdrawals;
   }
 
   /**
@@ -62,7 +65,7 @@ final class Fetching {
       if (!register.namesIfFree(attempts).keySet().containsAll(attempts)) {
         return SILENCE;
       }
-      Optional<Fetched> answer = finish(earlier, inTime);
+      Optional<Fetched> answer = finish(earlier, true, inTime);
       if (answer.isPresent()) {
         return answer.get();
       }
@@ -124,17 +127,22 @@ final class Fetching {
           messageId, file, "is damaged, and is not handed over. Check the disk, and delete it.");
       return Optional.empty();
     }
-    List<Attempt> attempts;
+    List<Credit> credits;
     try {
-      attempts = TransferFile.read(xml).stream().map(Credit::attempt).toList();
+      credits = TransferFile.read(xml);
     } catch (InvalidException malformed) {
       stuck.add(
           messageId, file, "is not handed over, since " + malformed.getMessage() + "." + BY_HAND);
       return Optional.empty();
     }
+    List<Attempt> attempts = credits.stream().map(Credit::attempt).toList();
     Map<Attempt, String> names = register.namesIfFree(attempts);
     if (!names.keySet().containsAll(attempts)) {
       return Optional.of(SILENCE);
+    }
+    Withdrawals.Result sifted = withdrawals.from(file, messageId, credits, messageId);
+    if (sifted != Withdrawals.Result.STAYS) {
+      return answerTo(sifted);
     }
     records.touch(messageId, share.clock().instant());
     Files.move(file, records.draftOf(messageId), StandardCopyOption.ATOMIC_MOVE);
@@ -145,7 +153,7 @@ final class Fetching {
     var fresh =
         new Begun(messageId, xml, names, Departure.handedOver(messageId, records.uniqueName()));
     begun.put(messageId, fresh);
-    return finish(fresh, inTime);
+    return finish(fresh, false, inTime);
   }
 
   /** A stuck file that a person has moved here may have another name in the ledger, or none. */
@@ -154,7 +162,8 @@ final class Fetching {
         || (Departure.isFile(name) && !Departure.isHandedOver(name));
   }
 
-  private Optional<Fetched> finish(Begun file, BooleanSupplier inTime) throws IOException {
+  private Optional<Fetched> finish(Begun file, boolean resumed, BooleanSupplier inTime)
+      throws IOException {
     String messageId = file.messageId();
     if (!Folders.has(records.draftOf(messageId))) {
       // A person has taken it, and may have sent it by hand.
@@ -165,7 +174,17 @@ final class Fetching {
     if (!names.keySet().containsAll(file.names().keySet())) {
       return Optional.of(SILENCE);
     }
-    if (!names.values().stream().allMatch(file.ticket()::equals)) {
+    boolean whole = names.values().stream().allMatch(file.ticket()::equals);
+    // A cancellation may have come since it began. What had another name may have left under that.
+    if ((resumed || !whole) && file.names().values().stream().allMatch(messageId::equals)) {
+      Withdrawals.Result sifted =
+          withdrawals.from(
+              records.draftOf(messageId), messageId, TransferFile.read(file.xml()), file.ticket());
+      if (sifted != Withdrawals.Result.STAYS) {
+        return answerTo(sifted);
+      }
+    }
+    if (!whole) {
       begun.remove(messageId);
       return refuse(messageId);
     }
@@ -177,6 +196,10 @@ final class Fetching {
     }
     begun.remove(messageId);
     return Optional.of(new Fetched.File(messageId, new String(file.xml(), UTF_8)));
+  }
+
+  private static Optional<Fetched> answerTo(Withdrawals.Result sifted) {
+    return Optional.of(SILENCE).filter(_ -> sifted == Withdrawals.Result.NO_ANSWER);
   }
 
   private Optional<Fetched> refuse(String messageId) throws IOException {

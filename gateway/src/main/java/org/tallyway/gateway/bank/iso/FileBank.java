@@ -248,6 +248,20 @@ public final class FileBank implements Bank {
         answers);
   }
 
+  /** A hung disk must not hold up the answer to a cancellation. */
+  @Override
+  public void withdraw(List<String> references, Runnable done) {
+    long began = loop.nanoTime();
+    offLoop(
+        Duration.ofNanos(2 * SLICE_NANOS),
+        _ -> {
+          exchange.withdraw(references, () -> loop.nanoTime() - began < SLICE_NANOS);
+          return true;
+        },
+        false,
+        _ -> done.run());
+  }
+
   @Override
   public boolean weighsRulings() {
     return true;
@@ -278,12 +292,17 @@ public final class FileBank implements Bank {
   }
 
   private <T> void offLoop(Function<BooleanSupplier, T> work, T ifLate, Consumer<T> done) {
+    offLoop(PATIENCE, work, ifLate, done);
+  }
+
+  private <T> void offLoop(
+      Duration patience, Function<BooleanSupplier, T> work, T ifLate, Consumer<T> done) {
     if (queued == MAX_QUEUED_TASKS) {
       loop.execute(() -> done.accept(ifLate));
       return;
     }
     queued++;
-    long deadline = loop.nanoTime() + PATIENCE.toNanos();
+    long deadline = loop.nanoTime() + patience.toNanos();
     var answered = new AtomicBoolean();
     Consumer<T> once =
         result -> {
@@ -291,7 +310,7 @@ public final class FileBank implements Bank {
             done.accept(result);
           }
         };
-    Loop.Timer timer = loop.schedule(PATIENCE, () -> once.accept(ifLate));
+    Loop.Timer timer = loop.schedule(patience, () -> once.accept(ifLate));
     worker.execute(
         () -> {
           T result = work.apply(() -> loop.nanoTime() - deadline < 0);

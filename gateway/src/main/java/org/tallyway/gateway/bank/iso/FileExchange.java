@@ -52,6 +52,7 @@ public final class FileExchange {
   private final Inbox inbox;
   private final Outbox outbox;
   private final OutboxCheck outboxCheck;
+  private final Withdrawals withdrawals;
   private final Fetching fetching;
   private final OutcomeCheck outcomeCheck;
   private final Disputes disputes;
@@ -110,7 +111,8 @@ public final class FileExchange {
             share.resolve("inbox"), records, disputes, shortages, outcomeCheck, reader, this::warn);
     forgotten = new ForgottenAttempts(records, share.clock());
     outbox = new Outbox(share, records, register);
-    fetching = new Fetching(share, records, register, stuck);
+    withdrawals = new Withdrawals(share, records, register, stuck);
+    fetching = new Fetching(share, records, register, stuck, withdrawals);
     outboxCheck = new OutboxCheck(outbox, inbox, stuck);
     gathering =
         new Gathering(
@@ -200,6 +202,7 @@ public final class FileExchange {
   void sendWhatIsDue(Instant now, BooleanSupplier inTime) {
     try {
       if (isUsable()) {
+        withdrawals.searchOn(inTime);
         gathering.sendWhatIsDue(now, inTime);
         outboxCheck.lookAtNewFiles();
       }
@@ -221,6 +224,23 @@ public final class FileExchange {
     return transfers.stream()
         .map(transfer -> requireNonNull(answers.get(transfer.decision().currency())))
         .toList();
+  }
+
+  /**
+   * Takes these payments out of the files that have not left, if the ledger has their
+   * cancellations.
+   *
+   * @param inTime false once the rest must be left to {@link #sendWhatIsDue}
+   */
+  void withdraw(List<String> references, BooleanSupplier inTime) {
+    try {
+      if (isUsable()) {
+        withdrawals.seek(references);
+        withdrawals.searchOn(inTime);
+      }
+    } catch (IOException | UncheckedIOException failure) {
+      warnOf(failure);
+    }
   }
 
   /** Gives the transport its next file. */

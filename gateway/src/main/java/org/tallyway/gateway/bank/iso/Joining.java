@@ -37,7 +37,10 @@ final class Joining {
   enum Progress {
     UNFINISHED,
     DONE,
-    /** Some parts are left, because of a freeze, the ledger's silence or another gateway. */
+    /**
+     * Some parts are left, because of a freeze, a cancellation, the ledger's silence or another
+     * gateway.
+     */
     FAILED
   }
 
@@ -76,6 +79,12 @@ final class Joining {
       choose();
       if (parts.isEmpty()) {
         return leftSome ? Progress.FAILED : Progress.DONE;
+      }
+      Map<Attempt, String> sifted = tools.outbox().register().withdraw(names);
+      if (!sifted.keySet().containsAll(names.keySet())
+          || sifted.containsValue(Departure.CANCELLED)) {
+        // The next try finds those no longer held, and leaves them out.
+        return Progress.FAILED;
       }
       messageId = records.draft(now, tools.debtor(), credits);
     }

@@ -62,9 +62,20 @@ public interface Register {
     return names;
   }
 
+  /**
+   * Ends as {@link Departure#CANCELLED} those that a cancellation has met, and gives all names.
+   *
+   * @param unsent for each, a name under which it has not left
+   */
+  default Map<Attempt, String> withdraw(Map<Attempt, String> unsent) {
+    return name(unsent, Departure.CANCELLED);
+  }
+
   static Map<Attempt, String> unnamed(Collection<Attempt> attempts) {
-    return attempts.stream()
-        .distinct()
-        .collect(Collectors.toMap(Function.identity(), _ -> Departure.UNNAMED));
+    return allNamed(attempts, Departure.UNNAMED);
+  }
+
+  static Map<Attempt, String> allNamed(Collection<Attempt> attempts, String name) {
+    return attempts.stream().distinct().collect(Collectors.toMap(Function.identity(), _ -> name));
   }
 }

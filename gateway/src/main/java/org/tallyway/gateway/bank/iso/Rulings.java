@@ -170,9 +170,11 @@ final class Rulings {
     boolean executed = ruling.ending() == Ending.EXECUTED;
     for (Trace trace : traces) {
       if (trace.isUnheardOf()) {
-        Optional<Path> found = placeOf(trace.files().getFirst().messageId(), !executed);
-        if (found.isPresent()) {
-          return found;
+        for (FileReports file : trace.files()) {
+          Optional<Path> found = placeOf(file.messageId(), !executed);
+          if (found.isPresent()) {
+            return found;
+          }
         }
       }
     }

@@ -19,7 +19,7 @@ final class Tracing {
   /**
    * What the directory knows of one attempt.
    *
-   * @param files the file that it was drafted in, and then the released one that took it from there
+   * @param files the file that it was drafted in, and then each released one that took it on
    * @param unlessReported how far it has come
    */
   record Trace(Attempt attempt, List<FileReports> files, BankAnswer unlessReported) {
@@ -86,19 +86,21 @@ final class Tracing {
     Progress own = progressOf(drafted, fence);
     var way = new ArrayList<>(List.of(own.reports()));
     BankAnswer unlessReported = own.unlessReported();
-    String joined = records.joinedInto(drafted).orElse(null);
-    if (Records.NO_FILE.equals(joined)) {
-      unlessReported = BankAnswer.NOT_SEEN;
-    } else if (joined != null && records.isReleased(joined)) {
-      Progress whole = progressOf(joined, false);
-      if (whole.reports().mayHold(attempt)) {
-        way.add(whole.reports());
-        unlessReported = whole.unlessReported();
-      } else {
-        unlessReported = BankAnswer.NOT_SEEN;
+    while (true) {
+      String joined = records.joinedInto(way.getLast().messageId()).orElse(null);
+      if (Records.NO_FILE.equals(joined)) {
+        return new Trace(attempt, way, BankAnswer.NOT_SEEN);
       }
+      if (joined == null || !records.isReleased(joined)) {
+        return new Trace(attempt, way, unlessReported);
+      }
+      Progress whole = progressOf(joined, false);
+      if (!whole.reports().mayHold(attempt)) {
+        return new Trace(attempt, way, BankAnswer.NOT_SEEN);
+      }
+      way.add(whole.reports());
+      unlessReported = whole.unlessReported();
     }
-    return new Trace(attempt, way, unlessReported);
   }
 
   private Progress progressOf(String messageId, boolean fence) throws IOException {

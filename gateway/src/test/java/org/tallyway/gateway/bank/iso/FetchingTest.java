@@ -16,8 +16,10 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.spend.Settlement.Ending;
 import org.tallyway.testkit.Iso20022;
@@ -125,6 +127,79 @@ class FetchingTest {
     assertThat(gateway.fetch(() -> true)).isInstanceOf(Fetched.Unavailable.class);
     ledger.frozen = false;
     assertThat(fetchThrough(gateway)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "30, false", "30, true"})
+  void aCancelledTransferIsLeftOutAndTheOthersArePaid(int gatherSeconds, boolean joined) {
+    FileExchange running = site.gateway(gatherSeconds);
+    site.handOver(running, 1, 2, 3);
+    if (joined) {
+      site.roundAfter(1, running);
+    }
+    ledger.recalled.add(attempt(2));
+
+    List<String> files = fetchAll(running);
+
+    assertThat(referencesIn(files)).containsExactly(attempt(1).reference(), attempt(3).reference());
+    assertThat(ledger.cancelled).containsExactly(attempt(2));
+    site.report(running, files.getFirst(), "ACSC");
+    assertThat(ask(running, 1, 2, 3))
+        .containsExactly(BankAnswer.EXECUTED, BankAnswer.NOT_SEEN, BankAnswer.EXECUTED);
+    assertThat(running.concerns("east")).isEmpty();
+  }
+
+  @Test
+  void aRecallWaitsForNeitherTheTransportNorTheEndOfAFreeze() {
+    site.handOver(gateway, 1);
+    assertThat(fetchThrough(gateway)).hasSize(1);
+    site.handOver(gateway, 2, 4);
+    site.handOver(site.gateway(30), 3);
+    ledger.frozen = true;
+    ledger.recalled.addAll(List.of(attempt(1), attempt(2), attempt(3)));
+
+    gateway.withdraw(ledger.recalled.stream().map(Attempt::reference).toList(), () -> true);
+
+    assertThat(ledger.cancelled).containsExactlyInAnyOrder(attempt(2), attempt(3));
+    ledger.frozen = false;
+    site.roundAfter(5, gateway);
+    assertThat(rule(gateway, attempt(4), Ending.REJECTED, true).orElseThrow())
+        .contains("has not left");
+    assertThat(referencesIn(fetchAll(gateway))).containsExactly(attempt(4).reference());
+  }
+
+  @Test
+  void aHandOverThatNobodyReceivedHeedsALaterCancellation() {
+    site.handOver(gateway, 1, 2);
+    ledger.onceNamed = () -> ledger.recalled.add(attempt(1));
+    assertThat(gateway.fetch(ledger.recalled::isEmpty)).isInstanceOf(Fetched.Unavailable.class);
+
+    assertThat(referencesIn(fetchAll(gateway))).containsExactly(attempt(2).reference());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoreNeitherCancelsNorResendsWhatWasFetched(boolean cancelledFirst) throws IOException {
+    site.handOver(gateway, 1, 2);
+    site.copyTo(home.resolve("backup"));
+    if (cancelledFirst) {
+      ledger.recalled.add(attempt(1));
+    }
+    assertThat(fetchAll(gateway)).hasSize(1);
+    site.restoreFrom(home.resolve("backup"));
+    ledger.recalled.add(attempt(1));
+
+    assertThat(fetchAll(gateway)).isEmpty();
+    assertThat(ledger.cancelled).hasSize(cancelledFirst ? 1 : 0);
+  }
+
+  private List<String> fetchAll(FileExchange running) {
+    var files = new ArrayList<String>();
+    for (int round = 0; round < 4; round++) {
+      files.addAll(fetchThrough(running));
+      site.roundAfter(30, running);
+    }
+    return files;
   }
 
   @Test

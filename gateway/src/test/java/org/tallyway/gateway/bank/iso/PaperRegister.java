@@ -18,6 +18,8 @@ final class PaperRegister implements Register {
   private final Map<Attempt, String> names = new HashMap<>();
   final Map<Attempt, PaymentOutcome> outcomes = new HashMap<>();
   private final Set<Attempt> freed = new HashSet<>();
+  final Set<Attempt> recalled = new HashSet<>();
+  final Set<Attempt> cancelled = new HashSet<>();
   boolean silent;
   boolean frozen;
   boolean awaitsRetelling;
@@ -50,6 +52,17 @@ final class PaperRegister implements Register {
     expected.forEach(
         (attempt, had) -> {
           names.putIfAbsent(attempt, Departure.UNNAMED);
+          if (file.equals(Departure.CANCELLED)) {
+            if (recalled.contains(attempt) && names.replace(attempt, had, Departure.NEVER)) {
+              cancelled.add(attempt);
+            }
+            after.put(
+                attempt,
+                cancelled.contains(attempt)
+                    ? file
+                    : names.getOrDefault(attempt, Departure.UNNAMED));
+            return;
+          }
           names.replace(attempt, had, file);
           after.put(
               attempt,
@@ -59,6 +72,7 @@ final class PaperRegister implements Register {
         });
     if (!file.equals(Departure.UNNAMED)
         && !file.equals(Departure.FREED)
+        && !file.equals(Departure.CANCELLED)
         && !file.equals(Departure.FROZEN)) {
       Runnable once = onceNamed;
       onceNamed = () -> {};

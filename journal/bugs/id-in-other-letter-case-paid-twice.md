@@ -9,6 +9,7 @@
 **Fix.** Before a table sends an id that no guess would find, it has the log keep its spelling (`KeptSpellings`). That is two bars in the id index, on names that no decision can have:
 one for the worker's id in any case, and one for this case. A row with the first and not the second is refused. Bars already follow added lanes, repairs and restores, so no command or peer message is new.
 The worker is part of the mark, since short random ids of two workers may differ only in case. For ids with no marks, one or two capitals inside the first long word are guessed too.
+Independent testing also paid `wk01–7` beside `wk01-7`, so a dash counts as another spelling of a hyphen.
 
 | Rejected (reasoned) | Why |
 | --- | --- |

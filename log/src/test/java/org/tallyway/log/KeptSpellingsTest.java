@@ -31,6 +31,7 @@ class KeptSpellingsTest {
     for (int run = 0; run < 2; run++) {
       assertThat(respelt(List.of("PayRun-7"), "W", true)).containsExactly("PayRun-7");
     }
+    assertThat(respelt(List.of("payRun–7"), "w", true)).containsExactly("payRun–7");
     assertThat(rig.decide(Rig.decision("payRun-7"))).isInstanceOf(Issued.class);
     assertThat(rig.decide(Rig.decision("payrun-7"))).isInstanceOf(Issued.class);
     rig.assertSealsMatchReceipts();

@@ -8,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.client.payout.Spelling;
 
 /** The other ids under which a table's row may have been logged, before its file was changed. */
 final class IdTwins {
@@ -54,6 +55,7 @@ final class IdTwins {
             ungrouped(id),
             redated(id),
             LetterCases.guessedFrom(id),
+            Stream.of(Spelling.withHyphens(id)),
             recoded(id))
         .flatMap(twins -> twins)
         .filter(twin -> !twin.isEmpty() && !twin.equals(id));
@@ -63,7 +65,8 @@ final class IdTwins {
   static Stream<String> plainer(String id) {
     return NAME.matcher(id).matches()
         ? Stream.empty()
-        : Stream.concat(unmarked(id), ungrouped(id).limit(1))
+        : Stream.of(unmarked(id), ungrouped(id).limit(1), Stream.of(Spelling.withHyphens(id)))
+            .flatMap(twins -> twins)
             .filter(twin -> !twin.isEmpty() && !twin.equals(id));
   }
 

@@ -131,7 +131,7 @@ final class ResavedRows implements Rows<Decision> {
               row.line(),
               id,
               id,
-              "An earlier table had this worker's id in another letter case, so it may be paid. Run that table, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line."));
+              "An earlier table had this worker's id in another letter case or with other dashes, so it may be paid. Run that table, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line."));
     }
     Set<String> twins = page.twins();
     return (twins.isEmpty() ? Stream.<String>empty() : IdTwins.of(id))

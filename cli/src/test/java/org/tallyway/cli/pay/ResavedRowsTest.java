@@ -81,6 +81,7 @@ class ResavedRowsTest {
         "-Vx3k|#-Vx3k",
         "000779|#779",
         "wk01-7|Wk01-7",
+        "wk01-7|wk01–7",
         "pay-2027-W01-17|PAY-2027-W01-17",
         "payRun-7|PAYRUN-7",
         "PayRun-W01-7|payrun-w01-7",
@@ -111,6 +112,7 @@ class ResavedRowsTest {
   @ParameterizedTest
   @CsvSource({
     "wk01-7,#wk01-7",
+    "wk01-7,wk01–7",
     "wk01-7,// wk01-7",
     "10042,010042",
     "10042,> 010042",
@@ -136,6 +138,7 @@ class ResavedRowsTest {
   @ParameterizedTest
   @CsvSource({
     "payRun-7,PAYRUN-7",
+    "wk01–7,wk01-7",
     "po_1Nv0FGq9RKhgCVdK,po_1nv0fgq9rkhgcvdk",
     "a-b-c-d-E-f,A-B-C-D-E-F",
     "straße-7,STRASSE-7"
@@ -248,10 +251,16 @@ class ResavedRowsTest {
   private Set<String> respeltAmong(List<Spelling> rows) {
     rows.stream()
         .filter(Spelling::keep)
-        .forEach(row -> kept.putIfAbsent(row.id().toUpperCase(Locale.ROOT), row.id()));
+        .forEach(
+            row ->
+                kept.putIfAbsent(
+                    Spelling.withHyphens(row.id()).toUpperCase(Locale.ROOT), row.id()));
     return rows.stream()
         .map(Spelling::id)
-        .filter(id -> !kept.getOrDefault(id.toUpperCase(Locale.ROOT), id).equals(id))
+        .filter(
+            id ->
+                !kept.getOrDefault(Spelling.withHyphens(id).toUpperCase(Locale.ROOT), id)
+                    .equals(id))
         .collect(Collectors.toSet());
   }
 

@@ -77,6 +77,6 @@ record KeptSpellings(IdSearch search) {
   }
 
   private static String folded(String text) {
-    return text.toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT);
+    return Spelling.withHyphens(text).toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT);
   }
 }

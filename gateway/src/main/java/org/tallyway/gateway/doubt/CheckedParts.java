@@ -36,7 +36,7 @@ public final class CheckedParts implements BankNews {
       new ConcurrentSkipListMap<>(
           Comparator.comparing((Item item) -> item.reference().isBlank())
               .thenComparing(Item::reference)
-              .thenComparing(Item::earlier));
+              .thenComparingInt(Item::earlier));
 
   /**
    * By reference, what each unclear item gave. None need be a running total, so they add up. On the

@@ -220,6 +220,22 @@ class ChangedOutcomesTest {
     assertThat(log.pay(BACK)).isEqualTo("paid");
   }
 
+  @Test
+  void aReissueThatIsStoppedInDoubtAndProvesUnsentAwaitsItsRef() {
+    log.giveBack("wage");
+    log.turnedAway.add("again");
+    log.pay(successor("again", WAGE));
+    log.rig.gateway.reports.put(log.keyOf("again"), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    log.rig.run(5);
+    log.undo("wage");
+    log.rig.run(8);
+
+    log.rig.gateway.reports.remove(log.keyOf("again"));
+    log.rig.run(55);
+
+    assertThat(log.listed()).contains("again awaiting_ref");
+  }
+
   private Payout theListing() {
     assertThat(log.listed()).containsExactly("back ref_returned");
     return log.engine().needingPerson().getFirst();

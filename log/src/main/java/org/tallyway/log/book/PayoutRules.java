@@ -166,7 +166,9 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
         report.outcome() == PaymentOutcome.RETURNED ? PaymentOutcome.PAID : report.outcome();
     if (heard != PaymentOutcome.UNKNOWN && heard != had.outcome()) {
       Remarks remarks = heard == PaymentOutcome.REJECTED ? Remarks.of(report) : Remarks.NONE;
-      return Optional.of(new Note(slot, heard, Note.Next.CARRY, remarks));
+      // One that was stopped for its ref keeps that reason.
+      Note.Next next = had.stopped() && had.awaitsRef() ? Note.Next.NO_CHANGE : Note.Next.CARRY;
+      return Optional.of(new Note(slot, heard, next, remarks));
     }
     if (had.withheld()) {
       return Optional.empty();

@@ -58,7 +58,10 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
             never.add(each.load(lane.number()));
         // A hold that never took effect may have left the money with the worker, or with the
         // platform. Only a person knows whether the payment that names it is still due.
-        case RefVerdict.Never _ -> stops.add(new Note(each.payout().slot(), Note.Next.STOP));
+        case RefVerdict.Never _ -> {
+          stops.add(new Note(each.payout().slot(), Note.Next.AWAIT_REF));
+          stops.add(new Note(each.payout().slot(), Note.Next.STOP));
+        }
       }
     }
     notes.send(lane.number(), stops);

@@ -25,4 +25,6 @@ A payout can overstay by the time that its bank takes to give a transfer back. A
 and `NeedsPersonTest.oneBanksFreezeKeepsOnlyItsOwnRowsOfABatchYoung` and `aYoungPayThatWasStoppedGoesOnceItsRivalForAHoldIsCancelled`.
 `BatchesTest.aBatchAgesOnlyWhileItStandsStill` had required payment after two standstills of 40 s, under a limit of 60 s. It now requires a listing as `too_old` there, and payment if the second pause is 22 s, which counts as moving.
 
-**On real processes,** five of the six scripts show no bug. The one for a late doubt still reports one. Its transfer was sent seven times in 17 s and then no more, but its fault lasts 22 s under an age limit of 20 s. So the stop may be right, and that is not settled.
+**On real processes,** five of the six scripts show no bug. The one for a late doubt was wrong: its fault of 22 s outlasts its age limit of 20 s, so the stop is right. With a limit of 40 s, 0.3.0 leaves the transfer in doubt, and this release pays it.
+
+Overdue payouts were once neither paid nor listed after 73 s and a restart of the log. A listing comes 50 s after the stop. With a limit of 30 s and two restarts, `status` named all 61 at 70 s, and they were listed at 85 s.

@@ -12,20 +12,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.evidence.Offence;
+import org.tallyway.protocol.merkle.Frontier;
+import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Encoder;
 
 /** Each cheat is played in window 3, among honest decisions. */
 class CheatTest {
@@ -246,6 +255,33 @@ class CheatTest {
 
     assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
     assertFalse(rig.board.bondStands());
+  }
+
+  @Test
+  void aWrongRootThatGivesEveryAccountItsTrueCountCostsTheBondAndSoScreensNoOther() {
+    var rig = new Rig(1);
+    // Every bucket holds one row that counts nothing.
+    byte[] row = new Encoder().put(Hash.ZERO).i64(0).toArray();
+    List<Hash> subtrees =
+        Stream.iterate(CountsTree.bucketHash(row, 0, row.length), hash -> Merkle.node(hash, hash))
+            .limit(CountsTree.DEPTH + 1)
+            .toList();
+    rig.board.seal(new Seal(0, 0, Frontier.EMPTY, subtrees.getLast()));
+    rig.log.answering = false;
+
+    for (int second = 0; second < 30; second++) {
+      rig.run(1);
+      for (OpenDemand open : rig.board.open()) {
+        var proof =
+            new CountProof(
+                ((Demand.NthEntry) open.demand()).tag(),
+                Bytes.wrap(row),
+                subtrees.subList(0, CountsTree.DEPTH));
+        rig.board.take(open.demand().id(), new Answer.Count(0, 0, proof));
+      }
+    }
+
+    assertConvictedOf(Offence.MISSED_DEMAND, rig);
   }
 
   @Test

@@ -397,7 +397,10 @@ final class PaperBoard implements BoardApi, BoardFacts {
 
   Progress take(Hash demandId, Answer answer) {
     answer.check(sealed(answer.lane(), answer.window()));
-    if (openDemand(demandId).filter(answer::answers).isPresent()) {
+    if (openDemand(demandId)
+        .filter(answer::answers)
+        .filter(its -> answer.hasFormAskedBy(its.demand()))
+        .isPresent()) {
       open.remove(demandId);
       answers.put(demandId, answer);
     }

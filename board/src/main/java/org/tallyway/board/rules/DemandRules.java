@@ -85,9 +85,7 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
     }
     require(answer.answers(open), "that is not the answer to this demand");
     require(
-        !(state.level() >= Level.FIFTH
-            && answer instanceof Answer.Count count
-            && !count.proof().isCanonical()),
+        state.level() < Level.FIFTH || answer.hasFormAskedBy(open.demand()),
         "the count's bucket is not in its one right form");
     boolean isConfession = open.demand() instanceof Demand.Range && answer instanceof Answer.Leaves;
     require(

@@ -160,9 +160,12 @@ class ComplaintRulesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {Level.FOURTH, Level.FIFTH})
-  void aWrongRootWithOnlyRightCountsHasAnAnswerOnlyBelowTheFifthLevel(int level) {
+  void aWrongRootWithOnlyRightCountsHasEveryAnswerOnlyBelowTheFifthLevel(int level) {
     chain.at(level).pledge(0, cast.signing);
-    assertThat(nameAndAnswer(chain.sealCount(TAG, 0)).isEmpty()).isEqualTo(level == Level.FOURTH);
+    Witness.SealedCount padded = chain.sealCount(TAG, 0);
+    assertThat(nameAndAnswer(padded)).isEmpty();
+    unaskedOrdinal = Answer.CANONICAL_ONLY;
+    assertThat(nameAndAnswer(padded).isEmpty()).isEqualTo(level == Level.FOURTH);
   }
 
   @Test

@@ -30,6 +30,9 @@ public sealed interface Answer extends Wire {
 
   int PATH_BYTES = Windows.BITS * Hash.BYTES;
 
+  /** From the fifth level, only a canonical bucket answers a demand for this ordinal. */
+  long CANONICAL_ONLY = Decoder.MAX_NUMBER - 1;
+
   int lane();
 
   long window();
@@ -39,6 +42,14 @@ public sealed interface Answer extends Wire {
 
   /** Whether this, once checked, is what the demand asked for. */
   boolean answers(OpenDemand open);
+
+  /** Any other demand takes a bucket in any form, since that may show whose count is false. */
+  default boolean hasFormAskedBy(Demand demand) {
+    return !(demand instanceof Demand.NthEntry asked
+        && asked.ordinal() == CANONICAL_ONLY
+        && this instanceof Count count
+        && !count.proof().isCanonical());
+  }
 
   /** Whether this, once checked, is one entry of that account with a higher ordinal. */
   default boolean passes(Demand.NthEntry asked) {

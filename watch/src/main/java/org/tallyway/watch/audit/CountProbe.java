@@ -252,9 +252,24 @@ final class CountProbe {
       return;
     }
     CountProof own = ownProofs.get(answer.window());
-    switch (own == null
-        ? new CountDifference.None()
-        : CountDifference.between(answer.proof(), own, belowLevel, world.random())) {
+    CountDifference difference =
+        own == null
+            ? new CountDifference.None()
+            : CountDifference.between(answer.proof(), own, belowLevel, world.random());
+    if (difference instanceof CountDifference.Found || answer.proof().isCanonical()) {
+      follow(difference, answer);
+    } else {
+      // A tag whose demand has cost a bond costs no other, so this is a new one in that bucket.
+      var neighbour = new Hash(answer.proof().tag().w0(), world.random().nextLong(), 0, 0);
+      demand(
+          entry(neighbour, Answer.CANONICAL_ONLY, named),
+          _ -> follow(difference, answer),
+          this::fallBack);
+    }
+  }
+
+  private void follow(CountDifference difference, Answer.Count answer) {
+    switch (difference) {
       case CountDifference.Near(Hash next, int level) -> askCount(next, level);
       case CountDifference.Found(CountProof theirs, long ownCount) ->
           accuse(new Witness.SealedCount(archive.lane(), answer.window(), theirs), ownCount);

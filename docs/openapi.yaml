@@ -2327,7 +2327,7 @@ components:
         time_ms: {$ref: "#/components/schemas/Count"}
         utc_ms: {$ref: "#/components/schemas/Count"}
         items: {$ref: "#/components/schemas/Count"}
-        kind: {enum: [empty, windows, orders, evidence, answers, demands, foundings, amendments, marks]}
+        kind: {enum: [empty, windows, orders, evidence, answers, demands, foundings, amendments, marks, complaints]}
         raw: {$ref: "#/components/schemas/Bytes"}
         prev: {$ref: "#/components/schemas/Bytes"}
         hash: {$ref: "#/components/schemas/Bytes"}

@@ -21,7 +21,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [ceremony-and-trust](ceremony-and-trust.md) | Each party is its own certificate authority, under one fingerprint. |
 | [counts-on-disk](counts-on-disk.md) | Buckets as a base and a patch in an append-only stream, measured against RocksDB; undo records; borrowing damaged pages. |
 | [naming-a-seal](naming-a-seal.md) | How a demand reaches a counts root that is wrong only once, and why no honest log is slashed by it. |
-| [pace-of-the-audit](pace-of-the-audit.md) | Not built: how a log that starves the watches could be stopped, and why demands alone cannot show it. |
+| [pace-of-the-audit](pace-of-the-audit.md) | How a log that starves the watches is stopped, and why demands alone cannot show it. |
 | [publishing-retirements](publishing-retirements.md) | How every node learns of a retired certificate. |
 | [ids-in-tables](ids-in-tables.md) | A table brings only ids that a spreadsheet leaves alone. |
 | [second-decision-version](second-decision-version.md) | One new form of a decision for releases, reissues and addresses, which readers get first. |

@@ -45,4 +45,4 @@ for that entry has no answer.
 
 ## What remains
 
-A lane that never pledges can cheat in this way for its first 7 days at level 4. A root that differs only by junk, and gives every account its true count, convicts nobody and deceives nobody.
+A lane that never pledges can cheat in this way for its first 7 days at level 4. A root that differs only by junk, and gives every account its true count, convicts only from [level 5](pace-of-the-audit.md).

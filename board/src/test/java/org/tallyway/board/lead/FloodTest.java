@@ -168,7 +168,6 @@ class FloodTest {
     assertThat(end.notices().size()).as("filings and answers").isGreaterThan(2_000);
   }
 
-  /** Random, since a block packs what repeats. */
   /** As random as a bucket's one form allows, so that it packs as badly as can be. */
   private static Bytes fullBucket(long number, Chain chain) {
     Random random = chain.cast.random;

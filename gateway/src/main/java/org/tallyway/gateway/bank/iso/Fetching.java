@@ -140,7 +140,9 @@ final class Fetching {
     if (!names.keySet().containsAll(attempts)) {
       return Optional.of(SILENCE);
     }
-    Withdrawals.Result sifted = withdrawals.from(file, messageId, credits, messageId);
+    // A part that a person has moved here has no name in the ledger.
+    String unsent = names.containsValue(messageId) || !records.isForLedger(messageId) ? messageId : Departure.UNNAMED;
+    Withdrawals.Result sifted = withdrawals.from(file, messageId, credits, unsent);
     if (sifted != Withdrawals.Result.STAYS) {
       return answerTo(sifted);
     }

@@ -193,6 +193,16 @@ class FetchingTest {
     assertThat(ledger.cancelled).hasSize(cancelledFirst ? 1 : 0);
   }
 
+  @Test
+  void aPartThatAPersonHasMovedToReadyHeedsACancellation() throws IOException {
+    site.handOver(site.gateway(30), 1, 2);
+    Path part = site.list("waiting").getFirst();
+    Files.move(part, Folders.made(site.directory.resolve("ready")).resolve(part.getFileName()));
+    ledger.recalled.add(attempt(1));
+
+    assertThat(referencesIn(fetchAll(gateway))).containsExactly(attempt(2).reference());
+  }
+
   private List<String> fetchAll(FileExchange running) {
     var files = new ArrayList<String>();
     for (int round = 0; round < 4; round++) {

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.doubt;
 
+import org.tallyway.gateway.bank.keyed.Provider;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -87,13 +88,16 @@ public final class CheckedParts implements BankNews {
   public void returned(String reference, Return.Extent extent, String code, Runnable heard) {
     if (extent instanceof Return.Part part) {
       listedPart(new Item(reference, 0), part, code, heard);
-    } else {
+    } else if (!isPutAsideAsKey(new Item(reference, 0), Long.MAX_VALUE, heard)) {
       ledger.returned(reference, extent, code, heard);
     }
   }
 
   @Override
   public void listedPart(Item item, Return.Part part, String code, Runnable heard) {
+    if (isPutAsideAsKey(item, part.minor(), heard)) {
+      return;
+    }
     Optional<SlotId> slot = ledger.slotOf(item.reference());
     Runnable tell = () -> ledger.returned(item.reference(), part, code, heard);
     if (slot.isPresent()) {
@@ -124,6 +128,9 @@ public final class CheckedParts implements BankNews {
 
   @Override
   public void unclearReturn(Item item, long minor, String why, Runnable heard) {
+    if (isPutAsideAsKey(item, minor, heard)) {
+      return;
+    }
     if (item.reference().isBlank()) {
       putAside(item, new Aside(why, 0));
     }
@@ -133,6 +140,14 @@ public final class CheckedParts implements BankNews {
             slot ->
                 ledger.loop().dispatch(() -> review(item, slot, minor, Optional.of(why), heard)),
             heard);
+  }
+
+  /** The ledger forgets which attempt was executed, so a key may name another than that. */
+  private boolean isPutAsideAsKey(Item item, long minor, Runnable heard) {
+    Optional<String> reference = Provider.referenceInKey(item.reference());
+    String why = "It is listed under the key " + item.reference() + ", not under its reference.";
+    reference.ifPresent(its -> unclearReturn(new Item(its, item.earlier()), minor, why, heard));
+    return reference.isPresent();
   }
 
   /** {@code why} is empty while it may yet turn out to be sound. */

@@ -1,5 +1,9 @@
 package org.tallyway.gateway.scenarios;
 
+import org.tallyway.gateway.bank.keyed.Provider;
+import org.tallyway.gateway.bank.Attempt;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -192,6 +196,35 @@ class PartsTest {
         .singleElement()
         .asString()
         .contains(item(0).reference(), "It is nameless.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"whole", "part", "unclear"})
+  void aReturnThatIsListedUnderItsKeyIsNamedUntilAPersonRecordsIt(String kind) {
+    CheckedParts news = news();
+    String reference = item(0).reference();
+    var listed = new BankNews.Item(Provider.keyOf(new Attempt(reference, 0xabc)), 0);
+    List<String> heard = new ArrayList<>();
+    Runnable hear = () -> heard.add(kind);
+    Runnable tell =
+        () -> {
+          switch (kind) {
+            case "whole" -> news.returned(listed.reference(), hear);
+            case "part" -> news.listedPart(listed, new Return.Part(Return.Source.BANK, "total", 5, 100), "", hear);
+            default -> news.unclearReturn(listed, 5, "It is odd.", hear);
+          }
+          side.runFor(Duration.ofSeconds(2));
+        };
+
+    tell.run();
+    assertThat(heard).isEmpty();
+    assertThat(news.concerns()).singleElement().asString().contains(reference + ":");
+
+    news.returned(reference, () -> {});
+    side.runFor(Duration.ofSeconds(1));
+    tell.run();
+    assertThat(heard).hasSize(1);
+    assertThat(news.concerns()).isEmpty();
   }
 
   private CheckedParts news() {

@@ -131,6 +131,13 @@ public interface Provider {
     returns(cursor, done, failed);
   }
 
+  /** The reference in a text that has the form of a {@linkplain #keyOf key}. */
+  static Optional<String> referenceInKey(String text) {
+    return Optional.of(text.strip())
+        .filter(key -> key.matches("[^.]+\\.\\p{XDigit}{16}"))
+        .map(key -> key.substring(0, key.indexOf('.')));
+  }
+
   static String keyOf(Attempt attempt) {
     return attempt.reference() + "." + attempt.numberInHex();
   }

@@ -1,5 +1,7 @@
 package org.tallyway.log;
 
+import org.tallyway.client.records.ExportPage;
+import org.tallyway.runtime.http.Routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -225,6 +227,20 @@ class CallersTest {
           .isEqualTo(Receipt.withoutPrivatePart(result.text("receipt")))
           .isNotEqualTo(result.text("receipt"));
     }
+  }
+
+  @Test
+  void aUsersTextInAnAnswerInBytesIsNotTakenForAReceipt() {
+    String reader = create("reader", "'read'");
+    byte[] page = "{\"type\":\"toll\",\"receipt\":\"scan.2027-01-08.pdf\"}".getBytes(UTF_8);
+    RigNode node = rig.node(1);
+    node.core.controls().addTo(http.listen("pages", node.loop))
+        .get("/page", Routes.Access.READ, call -> call.respond(Response.of(200, ExportPage.BYTES, page)));
+
+    Request request = Request.get(URI.create("http://pages"), "/page", Duration.ofSeconds(20));
+    var answer = (HttpResult.Answered) rig.clock.await(client.send(request.withToken(reader)));
+
+    assertThat(answer.response().body()).asString(UTF_8).isEqualTo(new String(page, UTF_8));
   }
 
   @Test

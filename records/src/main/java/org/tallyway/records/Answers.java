@@ -102,7 +102,11 @@ record Answers(Lanes lanes, Genesis genesis) {
   ExportPage export(RowKey start, Optional<RowKey> cursor, long toMs, int limit) {
     ExportPage page = export(cursor.map(start::orLater).orElse(start), toMs, limit);
     long untilMs = page.coverage().until().toEpochMilli();
-    if (!page.coverage().closed() && cursor.filter(after -> after.atMs() > untilMs).isPresent()) {
+    // A cursor past a closed period is sound if a later export gave it.
+    if (cursor
+        .filter(after -> after.atMs() > untilMs)
+        .filter(after -> !lanes.readClosed(after.atMs(), (_, reached) -> reached.closed()))
+        .isPresent()) {
       throw Problem.badRequest("'after' is beyond the end. Give the 'next' of an earlier answer.");
     }
     return page;

@@ -193,6 +193,10 @@ class AnswersTest {
     var mistyped = Optional.of(RowKey.ofCursor("7" + soFar.next().substring(1)));
     assertThatThrownBy(() -> index.export(RowKey.firstAt(0), mistyped, NEVER, 100))
         .hasMessageContaining("beyond the end");
+    assertThatThrownBy(() -> index.export(RowKey.firstAt(0), mistyped, FEBRUARY, 100))
+        .hasMessageContaining("beyond the end");
+    var later = Optional.of(RowKey.ofCursor(soFar.next()));
+    assertThat(index.export(RowKey.firstAt(0), later, FEBRUARY, 100).rows()).isEmpty();
   }
 
   @Test

@@ -17,7 +17,7 @@ import org.tallyway.runtime.http.Scope;
  * the JSON on its way out, so that no route can forget to.
  */
 record WithoutPayableReceipts(Routes server) implements Routes {
-  /** Inside a string each quote is escaped, so no user's text matches. */
+  /** In JSON, and only there, a user's text has each quote escaped, so it never matches. */
   private static final Pattern RECEIPT = Pattern.compile("(?<=\"receipt\":\")[^\"\\\\]+");
 
   @Override
@@ -37,6 +37,10 @@ record WithoutPayableReceipts(Routes server) implements Routes {
   }
 
   private static Response cut(Response answer) {
+    String type = answer.header("content-type");
+    if (type != null && !type.contains("json")) {
+      return answer;
+    }
     String body =
         RECEIPT
             .matcher(new String(answer.body(), ISO_8859_1))

@@ -25,7 +25,11 @@ public final class Engine {
             || logged.refusal().isPresent()) {
           throw new IllegalStateException(payout.id() + " is refused or unanswered: " + answer);
         }
-        // A pending payout needs no further call: the log finishes it.
+        if (logged.needsPerson()) {
+          throw new IllegalStateException(
+              payout.id() + " needs a person: " + logged.remarks().reason().orElseThrow());
+        }
+        // Any other pending payout needs no further call: the log finishes it.
         String status = logged.isExecuted() ? "executed" : logged.isReturned() ? "returned" : "pending";
         System.out.println(payout.id() + " slot " + logged.issued().slot() + " " + status);
       }

@@ -18,7 +18,7 @@ from typing import Any
 Json = dict[str, Any]
 
 UNFINISHED = {"retry", "unknown"}
-# A pending payout needs no further call: the log finishes it.
+# A pending payout needs no further call: the log finishes it, unless it needs a person.
 TAKEN = {"executed", "pending"}
 WAIT_MS = 5000
 PATIENCE_SECONDS = 60
@@ -67,6 +67,8 @@ def main() -> None:
     for decision, result in zip(decisions, pay_out(trust, decisions), strict=True):
         if result["status"] not in TAKEN:
             sys.exit(f"{decision['id']} is refused or unanswered: {result.get('detail')}")
+        if result.get("needs_person"):
+            sys.exit(f"{decision['id']} needs a person: {result['reason']}")
         print(decision["id"], "slot", result["slot"], result["status"])
 
 

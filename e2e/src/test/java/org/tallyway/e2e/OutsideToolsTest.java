@@ -3,6 +3,8 @@ package org.tallyway.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -93,10 +95,28 @@ class OutsideToolsTest {
   }
 
   private void assertPaysOnce(String prefix, String... command) throws Exception {
+    assertFailsOverALimit(prefix + "-wk01-1", command);
     String first = run(command);
     assertThat(first.lines()).hasSize(2).allMatch(line -> line.endsWith(" executed"));
     assertThat(run(command)).isEqualTo(first);
     assertThat(cluster.paidIds()).containsOnlyOnce(prefix + "-wk01-1", prefix + "-wk01-2");
+  }
+
+  /** It then has the payout paid. */
+  private void assertFailsOverALimit(String id, String... command) throws Exception {
+    URI log = cluster.url(Role.LOG);
+    String token = cluster.token(Token.LOG);
+    cluster.run("limits", "--per-payout", "EUR=100").expect(0);
+    try {
+      assertThat(outputOf(command).expect(1).err()).contains(id + " needs a person");
+    } finally {
+      byte[] none = "{\"limits\": []}".getBytes(StandardCharsets.UTF_8);
+      assertThat(Web.call(log, "PUT", "/v1/limits", token, none).status()).isEqualTo(200);
+    }
+    cluster.run("payout", "--resume", "--id", id).expect(0);
+    Web.until(
+        id + " is paid",
+        () -> Web.get(log, "/v1/payouts?id=" + id, token).body().contains("\"paid\""));
   }
 
   private static List<String> inRules(String pattern) throws IOException {
@@ -108,9 +128,13 @@ class OutsideToolsTest {
   }
 
   private String run(String... command) throws IOException, InterruptedException {
+    return outputOf(command).expect(0).out();
+  }
+
+  private Shell.Output outputOf(String... command) throws IOException, InterruptedException {
     Stream<String> token = Stream.of("LOG_TOKEN=" + cluster.token(Token.LOG));
     try (var shell = new Shell(Path.of("env"), cluster.file(""))) {
-      return shell.run(Stream.concat(token, Stream.of(command)).toList()).expect(0).out();
+      return shell.run(Stream.concat(token, Stream.of(command)).toList());
     }
   }
 

@@ -1,7 +1,5 @@
 package org.tallyway.log;
 
-import org.tallyway.client.records.ExportPage;
-import org.tallyway.runtime.http.Routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.control.Freeze;
 import org.tallyway.client.control.NamedToken;
 import org.tallyway.client.log.DecisionJson;
+import org.tallyway.client.records.ExportPage;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.log.node.LogRoutes;
 import org.tallyway.log.state.Command;
@@ -34,6 +33,7 @@ import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.store.Settings;
@@ -234,8 +234,13 @@ class CallersTest {
     String reader = create("reader", "'read'");
     byte[] page = "{\"type\":\"toll\",\"receipt\":\"scan.2027-01-08.pdf\"}".getBytes(UTF_8);
     RigNode node = rig.node(1);
-    node.core.controls().addTo(http.listen("pages", node.loop))
-        .get("/page", Routes.Access.READ, call -> call.respond(Response.of(200, ExportPage.BYTES, page)));
+    node.core
+        .controls()
+        .addTo(http.listen("pages", node.loop))
+        .get(
+            "/page",
+            Routes.Access.READ,
+            call -> call.respond(Response.of(200, ExportPage.BYTES, page)));
 
     Request request = Request.get(URI.create("http://pages"), "/page", Duration.ofSeconds(20));
     var answer = (HttpResult.Answered) rig.clock.await(client.send(request.withToken(reader)));

@@ -1,6 +1,5 @@
 package org.tallyway.gateway.doubt;
 
-import org.tallyway.gateway.bank.keyed.Provider;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
 import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.NewsToLedger;
+import org.tallyway.gateway.bank.keyed.Provider;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;

@@ -1,9 +1,5 @@
 package org.tallyway.gateway.scenarios;
 
-import org.tallyway.gateway.bank.keyed.Provider;
-import org.tallyway.gateway.bank.Attempt;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -15,12 +11,16 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.client.log.LockedKeys;
 import org.tallyway.gateway.GatewayRoutes;
+import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.NewsToLedger;
 import org.tallyway.gateway.bank.RecentRejections;
+import org.tallyway.gateway.bank.keyed.Provider;
 import org.tallyway.gateway.doubt.AmountCheck;
 import org.tallyway.gateway.doubt.CheckedParts;
 import org.tallyway.gateway.doubt.LogKeys;
@@ -210,7 +210,9 @@ class PartsTest {
         () -> {
           switch (kind) {
             case "whole" -> news.returned(listed.reference(), hear);
-            case "part" -> news.listedPart(listed, new Return.Part(Return.Source.BANK, "total", 5, 100), "", hear);
+            case "part" ->
+                news.listedPart(
+                    listed, new Return.Part(Return.Source.BANK, "total", 5, 100), "", hear);
             default -> news.unclearReturn(listed, 5, "It is odd.", hear);
           }
           side.runFor(Duration.ofSeconds(2));

@@ -141,7 +141,10 @@ final class Fetching {
       return Optional.of(SILENCE);
     }
     // A part that a person has moved here has no name in the ledger.
-    String unsent = names.containsValue(messageId) || !records.isForLedger(messageId) ? messageId : Departure.UNNAMED;
+    String unsent =
+        names.containsValue(messageId) || !records.isForLedger(messageId)
+            ? messageId
+            : Departure.UNNAMED;
     Withdrawals.Result sifted = withdrawals.from(file, messageId, credits, unsent);
     if (sifted != Withdrawals.Result.STAYS) {
       return answerTo(sifted);

@@ -35,7 +35,7 @@ class ShiftedRefillTest {
         ends.add(entries().size());
       }
       log.seal();
-      for (Entry entry : log.entriesIn((int) watch.sealedWindows())) {
+      for (Entry entry : log.entriesIn(watch.sealedWindows())) {
         if (entry.leaf().slot() == 0) {
           watch.appendHashOnly(entry.leaf());
         } else {

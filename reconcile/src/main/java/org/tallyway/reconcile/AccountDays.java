@@ -131,7 +131,7 @@ final class AccountDays {
     Span span = own.get(place);
     Span before = span.opening().isEmpty() ? null : before(place).orElse(null);
     if (before != null && !opensWhereAnotherCloses(span, before.last())) {
-      if (areOfTwoAccounts(before, span)) {
+      if (areOfTwoAccounts(span)) {
         return Optional.empty();
       }
       return Optional.of(
@@ -158,7 +158,7 @@ final class AccountDays {
   }
 
   /** Statements that name no account are of two if the balances of one run on past the other. */
-  private boolean areOfTwoAccounts(Span before, Span span) {
+  private boolean areOfTwoAccounts(Span span) {
     if (!span.own().name().isEmpty()) {
       return false;
     }

@@ -108,7 +108,7 @@ final class PaymentLines {
 
   /** A repeat is named beside whatever else is wrong. */
   boolean hasReportedAsMuchAs(Finding.Type type) {
-    return type == Finding.Type.REPEATED || type == Finding.Type.POSSIBLE_REPEAT
+    return (type == Finding.Type.REPEATED || type == Finding.Type.POSSIBLE_REPEAT)
         ? reported.contains(type) || reported.contains(Finding.Type.REPEATED)
         : reported.stream().anyMatch(its -> its.severity.compareTo(type.severity) >= 0);
   }

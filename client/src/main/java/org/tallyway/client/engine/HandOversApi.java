@@ -49,4 +49,9 @@ record HandOversApi(ListApi<Presented, PaymentResult> payments, String token)
   public Presented again(Presented receipt, JsonValue result) {
     return payments.again(receipt, result);
   }
+
+  @Override
+  public String toString() {
+    return "HandOversApi";
+  }
 }

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.tallyway.log.recovery.Recovery;
-import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.protocol.window.Tenure;
 import org.tallyway.runtime.Loop;
@@ -25,7 +24,6 @@ final class RestoreGuard {
   /** A watch looks five times in this. */
   private static final long COPY_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Lane lane;
   private final Loop loop;
   private final TenureCheck tenures;
   private final Recovery recovery;
@@ -35,8 +33,7 @@ final class RestoreGuard {
   private long offeredAtNanos;
   private CompletableFuture<Boolean> copied = completedFuture(true);
 
-  RestoreGuard(Lane lane, Loop loop, TenureCheck tenures, Recovery recovery) {
-    this.lane = lane;
+  RestoreGuard(Loop loop, TenureCheck tenures, Recovery recovery) {
     this.loop = loop;
     this.tenures = tenures;
     this.recovery = recovery;

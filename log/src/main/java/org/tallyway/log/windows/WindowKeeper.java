@@ -112,7 +112,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     relay =
         new Relay(lane.number(), loop, operator, peers, around.board()::write, lane::reportDamage);
     tenureCheck = new TenureCheck(lane, operator, loop, around.random(), this::bid);
-    restores = new RestoreGuard(lane, loop, tenureCheck, recovery);
+    restores = new RestoreGuard(loop, tenureCheck, recovery);
     pledger = new Pledger(lane.number(), operator, loop, around.board());
     impairment = new Impairment(lane, loop, peers);
     askedAtNanos = loop.nanoTime();

@@ -1,5 +1,6 @@
 package org.tallyway.log;
 
+import org.tallyway.client.payout.Payout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -191,6 +192,21 @@ class CancelledDoubtsTest {
     }
 
     assertThat(engine.lookUp(wage.id()).outcome()).isEqualTo(PaymentOutcome.CANCELLED);
+  }
+
+  @Test
+  void aCancelledPayoutThatIsRuledRejectedAfterARollbackReadsAsBefore() {
+    rig.gateway.bankDown = true;
+    engine.pay(wage);
+    new Caller(rig).cancel(engine.node(), wage.id());
+    rig.run(5);
+    Payout before = engine.lookUp(wage.id());
+
+    rig.gateway.reports.put(before.slot(), PaymentReport.of(PaymentOutcome.REJECTED));
+    rig.run(5);
+
+    assertThat(before.outcome()).isEqualTo(PaymentOutcome.CANCELLED);
+    assertThat(engine.lookUp(wage.id())).isEqualTo(before);
   }
 
   private long fallIntoDoubt() {

@@ -22,7 +22,7 @@ class ShortPausesTest {
   private static final int WORK_S = 5;
   private static final long BETWEEN_TRANSFERS = Duration.ofMillis(500).toNanos();
 
-  private enum Bank {
+  enum Bank {
     WORKS,
     IS_DOWN,
     GIVES_BACK

@@ -57,7 +57,10 @@ public final class OutcomeRule {
       case IN_DOUBT -> hasEnded(known.outcome()) && !cameBack ? known : present;
       case NOT_SENT, AT_BANK ->
           known.outcome() == PaymentOutcome.PAID && !cameBack ? known : present;
-      case UNKNOWN, REJECTED, CANCELLED, RETURNED, RECORDED -> present;
+      // After a rollback, a person restores a lost cancellation by ruling it rejected.
+      case REJECTED -> known.outcome() == PaymentOutcome.CANCELLED ? known : present;
+      case CANCELLED -> known.outcome() == PaymentOutcome.REJECTED ? known : present;
+      case UNKNOWN, RETURNED, RECORDED -> present;
     };
   }
 

@@ -858,6 +858,7 @@ paths:
       description: >-
         It changes what statements, look-ups and the feed say of an executed payment. The receipt stays spent.
         The outcome stays `paid` until all of the money is back. Sending the same again changes nothing.
+        Unless the answer is `paid` or `returned`, the return does not count yet, so send it again once the payment is settled.
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/Reason"

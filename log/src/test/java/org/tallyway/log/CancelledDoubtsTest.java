@@ -1,6 +1,5 @@
 package org.tallyway.log;
 
-import org.tallyway.client.payout.Payout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.control.Freeze;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.log.book.Origin;

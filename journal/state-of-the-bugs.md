@@ -37,7 +37,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 Each was seen once or only read, and has no test.
 
 - A return that was posted within a second of `paid` twice got 200 and did not count. By reading, the log tells of an execution before the ledger has it, and the route then answers 200 with `at_bank` or `in_doubt`. `tallyway returned` exits with 1 for that.
-- After a double payment is clawed back, a real return of the other payout lists nothing. A listed decision's `returned_minor` comes from the book, and is briefly stale.
+- After a double payment is clawed back, a real return of the other payout lists nothing.
 - A watch that has gone past a lost entry lends counts with shifted links. Once, with the counts lost on every replica, the account of an entry that was given up got `retry` for over a minute.
 - The test of restores lists its commands, so a new kind is not forced into it.
 - `pause` exits 0 while the newest seal is false, though no watch can then answer a count demand.

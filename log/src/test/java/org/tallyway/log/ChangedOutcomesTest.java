@@ -236,6 +236,18 @@ class ChangedOutcomesTest {
     assertThat(log.listed()).contains("again awaiting_ref");
   }
 
+  @Test
+  void aListedWagesNewestReturnBoundsItsClawBacks() {
+    log.giveBack("wage");
+    log.pay(successor("again", WAGE));
+    log.undo("wage");
+    assertThat(log.listed()).contains("wage paid_and_replaced");
+
+    log.giveBack("wage", 70);
+
+    assertThat(log.pay(BACK)).isEqualTo("over_ref");
+  }
+
   private Payout theListing() {
     assertThat(log.listed()).containsExactly("back ref_returned");
     return log.engine().needingPerson().getFirst();

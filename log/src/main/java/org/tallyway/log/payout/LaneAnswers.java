@@ -494,6 +494,9 @@ final class LaneAnswers {
                         || (had.isOverLimit() && outcome == PaymentOutcome.IN_DOUBT))
             .filter(Tracked::needsPerson)
             .map(Tracked::remarks)
+            // How much has come back is the ledger's to say, and the book may lag.
+            .map(
+                had -> outcome == PaymentOutcome.PAID ? Remarks.of(report).with(had.reason()) : had)
             .orElse(Remarks.of(report));
     Optional<Tracked> unsent = tracked.filter(_ -> outcome == PaymentOutcome.NOT_SENT);
     return new Payout(

@@ -113,7 +113,11 @@ class OutsideToolsTest {
       byte[] none = "{\"limits\": []}".getBytes(StandardCharsets.UTF_8);
       assertThat(Web.call(log, "PUT", "/v1/limits", token, none).status()).isEqualTo(200);
     }
-    cluster.run("payout", "--resume", "--id", id).expect(0);
+    String approver = "approves-" + id;
+    Files.writeString(
+        cluster.file(approver),
+        cluster.run("token", "create", approver, "--scopes", "read,approve").expect(0).out());
+    cluster.run("payout", "--resume", "--id", id, "--token-file", approver).expect(0);
     Web.until(
         id + " is paid",
         () -> Web.get(log, "/v1/payouts?id=" + id, token).body().contains("\"paid\""));

@@ -10,7 +10,9 @@
 Otherwise the replica asks its peers for the tile, and the watches for the entries with their own proof. A hash that is still unknown is stored as zeros.
 A block then gives its other entries as before, and no proof that would need that hash. None could be made anyway.
 
+The first fix also asked for the proof of an entry of which a watch had only the leaf. On real processes that passed for silence, so the packing waited for the watch.
+
 **Cost.** Earlier releases take such a block for damaged. Its entries without a proof are checked only by the node's digest of the block.
 A peer that has already packed the window lends its entries, and not a lost entry's hash, so that peer alone may keep the proofs.
 
-**Test.** `PackingTest.packingPassesAnEntryThatIsGivenUpThoughItsTileIsLostToo` and `packingPassesAWindowThatHasLostAllItsTiles`, and two in `GivingUpTest`.
+**Test.** `PackingTest.packingPassesAnEntryThatIsGivenUpThoughItsTileIsLostToo` and `packingPassesAWindowThatHasLostAllItsTiles`, and three in `GivingUpTest`.

@@ -4,7 +4,7 @@
 
 **How it showed.** A later entry of another account was damaged on every replica. Both watches proved it, but the lane never took it, and `give_up_before_window` gave it up.
 
-**Cause.** A link is a position in the stream of entries. A watch keeps no room for an entry that it never got, so all its later links fall short of the log's, which refused them as false.
+**Cause.** A link is a position in the stream of entries. A watch keeps at most the leaf of an entry that it never got, so all its later links fall short of the log's, which refused them as false.
 
 **Fix.** The refill takes a lender's link only as a hint. `LinkSearch` looks on from there for the account's entry before, and the record gets the log's own link.
 A refill can also start inside a tile, behind an entry that the watch lacks too.

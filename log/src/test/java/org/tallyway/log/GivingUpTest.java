@@ -47,6 +47,17 @@ class GivingUpTest {
   }
 
   @Test
+  void itDoesNotWaitForAWatchThatHasOnlyTheLeaf() {
+    rig.watch.lacksEntries = false;
+    rig.watch.hasOnlyLeaves = true;
+    rig.nodes.forEach(node -> damage(node, IN_FIRST_ENTRY));
+
+    pack(rig.node(0));
+
+    assertThat(archiveOf(rig.node(0)).packed().added().objects()).isPositive();
+  }
+
+  @Test
   void itWaitsForAPeerThatIsDown() {
     damage(rig.node(0), IN_FIRST_ENTRY);
     damage(rig.node(1), IN_FIRST_ENTRY);

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.journal.JournalCopy;
 import org.tallyway.archive.journal.PackedPieces;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
@@ -38,6 +39,9 @@ final class StandInWatch {
 
   /** It then answers that it has none, where one that gives none is silent. */
   boolean lacksEntries;
+
+  /** As after it has gone past lost entries whose leaves the board showed. */
+  boolean hasOnlyLeaves;
 
   /** Stands between the copy and a lane that asks for it. */
   UnaryOperator<List<JournalPiece>> spoiler = pieces -> pieces;
@@ -87,6 +91,13 @@ final class StandInWatch {
     return all;
   }
 
+  private static Bytes withoutBody(Bytes record) {
+    StoredEntry whole = StoredEntry.parse(record.array());
+    return Bytes.wrap(
+        new StoredEntry(whole.previous(), new RawEntry(whole.raw().leaf(), Optional.empty()))
+            .toRecord());
+  }
+
   HistoryApi seenBy(RigNode node) {
     return new HistoryApi() {
       @Override
@@ -97,7 +108,13 @@ final class StandInWatch {
 
       @Override
       public CompletableFuture<Optional<List<Bytes>>> records(int lane, long slot) {
-        return answer(() -> Optional.of(recordsFrom(lane, slot)).filter(_ -> givesEntries));
+        return answer(
+            () ->
+                Optional.of(
+                        recordsFrom(lane, slot).stream()
+                            .map(record -> hasOnlyLeaves ? withoutBody(record) : record)
+                            .toList())
+                    .filter(_ -> givesEntries));
       }
 
       @Override
@@ -108,6 +125,7 @@ final class StandInWatch {
                 windowsOf(window.lane()).stream()
                     .skip(window.window())
                     .findFirst()
+                    .filter(_ -> !hasOnlyLeaves)
                     .map(all -> all.stream().skip(first).limit(Math.min(limit, 500)).toList()));
       }
 

@@ -143,6 +143,17 @@ public final class EntryRefill {
     return mends;
   }
 
+  /**
+   * How many records, from the first on, are whole entries. A watch may have only a lost one's
+   * leaf.
+   */
+  public static int wholeIn(long firstSlot, List<Bytes> offered) {
+    return (int)
+        IntStream.range(0, offered.size())
+            .takeWhile(i -> parse(offered.get(i), firstSlot + i).isPresent())
+            .count();
+  }
+
   /** Has all the packed entries that the links lead to fetched at once. */
   private void requireLinkedEntries(long firstSlot, List<Bytes> offered) {
     List<Long> positions =

@@ -9,7 +9,7 @@ import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Windows;
 
 /**
- * Turns another archive's links into this one's. A watch keeps no room for an entry that was lost
+ * Turns another archive's links into this one's. A watch keeps less room for an entry that was lost
  * before it got it, so its later links fall short by that much. For one refill on one thread.
  */
 final class LinkSearch {

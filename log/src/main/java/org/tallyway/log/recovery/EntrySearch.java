@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.archive.store.Excerpt;
 import org.tallyway.archive.tree.Tile;
+import org.tallyway.archive.window.EntryRefill;
 import org.tallyway.archive.window.LastResort;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
@@ -146,10 +147,10 @@ final class EntrySearch {
   /** The watch must prove them, since the lane's own tile may be lost too. */
   private CompletableFuture<Boolean> take(
       LaneStore store, long slot, List<Bytes> records, HistoryApi watch) {
-    if (records.isEmpty()) {
+    int count = Math.min(EntryRefill.wholeIn(slot, records), Tile.WIDTH);
+    if (count == 0) {
       return completedFuture(true);
     }
-    int count = Math.min(records.size(), Tile.WIDTH);
     return helpers
         .read(store, () -> store.archive().record(Windows.windowOf(slot)))
         .thenCompose(

@@ -369,7 +369,10 @@ class CallersTest {
   void onlyAFreezeThatWouldStopNothingMoreIsRefusedForRoom() {
     addLiftedFreezes(4);
 
-    ok(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x', 'bank': 'bank-0'}");
+    String ofOneBank = "{'reason': 'x', 'bank': 'bank-0'}";
+    ok(0, "POST", "/v1/freezes", OPERATOR, ofOneBank);
+    assertThat(call(0, "POST", "/v1/freezes", OPERATOR, ofOneBank.replace('x', 'y')).status())
+        .isEqualTo(409);
     ok(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x'}");
     assertThat(call(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'y'}").status()).isEqualTo(409);
   }

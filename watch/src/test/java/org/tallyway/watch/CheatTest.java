@@ -285,6 +285,28 @@ class CheatTest {
   }
 
   @Test
+  void aFalseCountBehindAWindowThatIsGivenOnlyByLateAnswersConvicts() {
+    Rig rig = rig(1);
+    for (int i = 0; i < 40 * Demand.Range.MAX_SLOTS; i++) {
+      long slot = rig.log.decide(VICTIM).leaf().slot();
+      rig.servers.forEach(server -> server.lostSlots.add(slot));
+    }
+    rig.runHonestly(1);
+    undercountForOneSeal(rig);
+    for (int round = 0; round < 70; round++) {
+      rig.log.answering = false;
+      rig.runHonestly(1);
+      rig.run(14);
+      rig.log.answering = true;
+      rig.log.answerDemands();
+    }
+
+    assertEquals(OptionalLong.of(4), rig.report().stoppedAt());
+    assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
+    assertFalse(rig.board.bondStands());
+  }
+
+  @Test
   void aSearchGoesOnWhereARestartFoundIt() {
     Rig rig = rig(1);
     rig.log.answering = false;

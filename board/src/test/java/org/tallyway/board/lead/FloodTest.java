@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,8 +39,6 @@ import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Level;
 
 /**
@@ -129,8 +126,7 @@ class FloodTest {
   @Test
   void anEndlessFloodOfEntryDemandsOnTheFullestBucketsSlashesNobody() {
     Chain chain = new Chain(9, Timing.scaled(6_000, 12_000)).at(level);
-    List<Bytes> buckets =
-        IntStream.range(0, 4).mapToObj(number -> fullBucket(number, chain)).toList();
+    List<Bytes> buckets = Stream.generate(() -> fullBucket(chain)).limit(4).toList();
     Hash root =
         Merkle.rootFromPath(hashOf(buckets.getFirst()), 0, CountsTree.BUCKETS, pathOf(0, buckets));
     chain.reserve();
@@ -168,24 +164,11 @@ class FloodTest {
     assertThat(end.notices().size()).as("filings and answers").isGreaterThan(2_000);
   }
 
-  /** As random as a bucket's one form allows, so that it packs as badly as can be. */
-  private static Bytes fullBucket(long number, Chain chain) {
-    Random random = chain.cast.random;
-    var rows = new Encoder();
-    for (long start :
-        random
-            .longs(CountsTree.MAX_BUCKET_ROWS, 0, 1L << (Long.SIZE - CountsTree.DEPTH))
-            .sorted()
-            .toArray()) {
-      rows.put(
-              new Hash(
-                  number << (Long.SIZE - CountsTree.DEPTH) | start,
-                  random.nextLong(),
-                  random.nextLong(),
-                  random.nextLong()))
-          .i64(random.nextLong(1, Decoder.MAX_NUMBER));
-    }
-    return Bytes.wrap(rows.toArray());
+  /** Random, since a block packs what repeats. */
+  private static Bytes fullBucket(Chain chain) {
+    byte[] rows = new byte[CountsTree.MAX_BUCKET_ROWS * CountsTree.ROW_BYTES];
+    chain.cast.random.nextBytes(rows);
+    return Bytes.wrap(rows);
   }
 
   private static Hash hashOf(Bytes rows) {

@@ -5,18 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.log.LogState.LaneState;
+import org.tallyway.protocol.board.KeySchedule;
+import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.board.Standing;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.complaint.ReachReport;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.merkle.TreeHead;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.testkit.ReceiptPrinter;
 
 class WatchCoverTest {
   @Test
@@ -34,9 +46,9 @@ class WatchCoverTest {
 
   @Test
   void aWatchThatIsCutOffFromTheBoardCanAnswerNoDemand() {
-    assertThat(WatchCover.hearsBoard(Json.parse("{\"hears_board\": false}".getBytes(UTF_8))))
-        .isFalse();
-    assertThat(WatchCover.hearsBoard(Json.parse("{}".getBytes(UTF_8)))).isTrue();
+    assertThat(coversAnEmptyLane("\"hears_board\": false,")).isFalse();
+    assertThat(coversAnEmptyLane("\"hears_board\": true,")).isTrue();
+    assertThat(coversAnEmptyLane("")).as("an older watch does not say").isTrue();
   }
 
   @Test
@@ -48,6 +60,35 @@ class WatchCoverTest {
     assertFalse(WatchCover.followsPledge(older, pledged));
     assertTrue(
         WatchCover.followsPledge(Json.parse("{\"delivers\": true}".getBytes(UTF_8)), pledged));
+  }
+
+  private static boolean coversAnEmptyLane(String fields) {
+    var board =
+        (BoardApi)
+            Proxy.newProxyInstance(
+                BoardApi.class.getClassLoader(),
+                new Class<?>[] {BoardApi.class},
+                (_, _, _) -> CompletableFuture.completedFuture(Optional.empty()));
+    var status =
+        new Status(
+            1,
+            Hash.ZERO,
+            0,
+            0,
+            Standing.ACTIVE,
+            1,
+            100,
+            Hash.ZERO,
+            KeySchedule.initial(new ReceiptPrinter(1).genesis()),
+            List.of(LaneStatus.EMPTY),
+            TreeHead.EMPTY,
+            TreeHead.EMPTY,
+            0);
+    String report = "{%s \"lane\": 0, \"mirrored_windows\": 0}".formatted(fields);
+    return new WatchCover(board, status, Timing.DEFAULT)
+        .isWhole(
+            new LaneState(0, "log-0", true, true, true, "", OptionalLong.empty()),
+            Json.parse(report.getBytes(UTF_8)));
   }
 
   private static String olderReport(List<Vouch.Span> excluded) {

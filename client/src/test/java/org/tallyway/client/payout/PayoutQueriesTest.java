@@ -2,6 +2,7 @@ package org.tallyway.client.payout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.tallyway.testkit.SimulatedClock;
 
 class PayoutQueriesTest {
   private final List<Request> sent = new ArrayList<>();
+  private Json.Fields answer = new Resumed(0, List.of())::writeFields;
 
   @Test
   void everyResumptionGivesItsReason() {
@@ -31,13 +33,25 @@ class PayoutQueriesTest {
         .containsExactly("meant", "meant", "meant");
   }
 
+  @Test
+  void aBarredIdCountsAsTakenBesideALoggedOne() {
+    answer =
+        out -> {
+          Json.writeList(out, "ids", List.of("paid"), JsonGenerator::writeString);
+          Json.writeList(out, "barred", List.of("010042"), JsonGenerator::writeString);
+        };
+    var log = new PayoutQueries(new Log(), List.of(URI.create("http://log")), "token");
+
+    assertThat(log.loggedAmong(List.of("paid", "010042", "10042"))).containsOnly("paid", "010042");
+  }
+
   private final class Log implements HttpClient {
     private final Loop loop = new SimulatedClock().newLoop();
 
     @Override
     public void send(Request request, Consumer<HttpResult> done) {
       sent.add(request);
-      done.accept(new HttpResult.Answered(Response.json(new Resumed(0, List.of())::writeFields)));
+      done.accept(new HttpResult.Answered(Response.json(answer)));
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
@@ -36,16 +37,26 @@ import org.tallyway.client.records.ExportRow;
 import org.tallyway.client.records.LoggedDecision;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.PackedReceipts;
+import org.tallyway.log.book.Figures;
+import org.tallyway.log.book.Movement;
+import org.tallyway.log.state.Command.CopyActs;
+import org.tallyway.log.state.Command.Encrypted;
 import org.tallyway.log.state.Command.TakeNotes;
+import org.tallyway.log.state.Command.TakeTurn;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.PartySignature;
+import org.tallyway.protocol.complaint.Complaint;
+import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PostalAddress;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
@@ -55,6 +66,8 @@ import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Ballot;
 import org.tallyway.replication.wire.MessageCodec;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
 
 /**
  * Fuzzes every binary decoder, found by its signature so that a new one is covered unasked. An
@@ -123,6 +136,8 @@ class BinaryFuzzTest {
                 listsOfParties(),
                 textsWithAForm(),
                 records(),
+                logCommands().map(BinaryFuzzTest::bare),
+                complaintItems().map(BinaryFuzzTest::bare),
                 Stream.of(amendment(), raftFrame()))
             .flatMap(each -> each)
             .toList();
@@ -237,6 +252,28 @@ class BinaryFuzzTest {
                 .put(new ExportRow(0, "", logged, false, DatedOutcome.NONE, DatedOutcome.NONE)),
             new Encoder().number(1).put(new TakeNotes(1, List.of())))
         .map(Encoder::toArray);
+  }
+
+  /** One accepted kind satisfies the test, so nothing else leads it into these. */
+  private static Stream<Wire> logCommands() {
+    Bytes details = Bytes.wrap(new byte[] {'{', '}'});
+    return Stream.of(
+        new CopyActs(0, List.of(new ActList.Placed(1, new Act(1, "operator", "rule", details)))),
+        new Encrypted(new Figures(Figures.Form.ENCRYPTED, Bytes.wrap(new byte[64]))),
+        new TakeTurn(3, 1, Optional.of(0L), Movement.NONE.at(1, 0).at(2, 0)));
+  }
+
+  private static Stream<Wire> complaintItems() {
+    var signature = SigningKey.generate(new SplittableRandom(1)).sign(new byte[0]);
+    return Stream.of(
+        new ComplaintItem.Pledge(new Signed<>(new ComplaintItem.DeliveryPledge(0), signature)),
+        new ComplaintItem.Lodge(new Signed<>(new ComplaintItem.Lack(0, "watch", 1, 2), signature)),
+        new ComplaintItem.Close(
+            new Complaint(0, "watch", 1, 2, 1, 3), List.of(new PartySignature(0, signature))));
+  }
+
+  private static byte[] bare(Wire value) {
+    return new Encoder().put(value).toArray();
   }
 
   /** It holds the hash of one of its own fields. */

@@ -2,19 +2,26 @@ package org.tallyway.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.log.LogState;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.sandbox.cluster.Shell;
 
 /** Watches that are several processes, each with a share of the lanes. */
 @Tag("long")
@@ -51,6 +58,7 @@ class WatchProcessesTest {
       assertThat(cluster.run("status").expect(1).out()).contains("watch-0-part-1");
 
       cluster.run("pause").expect(0);
+      assertThat(pauseWithNoCopyOfTheJournal(cluster).expect(3).err()).contains("whole journal");
       Web.until(
           "its teammate has heard that lane 1 is mirrored",
           () -> {
@@ -67,7 +75,44 @@ class WatchProcessesTest {
       JsonValue unwatched =
           cluster.run("statement", "--passbook", passbook(cluster), "--json").expect(1).json();
       assertThat(unwatched.list("unwatched_lanes", JsonValue::number)).containsExactly(1L);
+
+      Web.until("a watch says that it hears the board", () -> hearsBoard(cluster));
+      for (LocalNode party : cluster.nodes(Role.BOARD)) {
+        cluster.kill(party);
+      }
+      Web.until("it says that it no longer does", () -> !hearsBoard(cluster));
     }
+  }
+
+  /** The watches are real, and a stand-in answers for the log. */
+  private static Shell.Output pauseWithNoCopyOfTheJournal(Cluster cluster) throws Exception {
+    var lane =
+        new LogState.LaneState(0, "log-0-0", true, true, false, "paused", OptionalLong.empty());
+    byte[] state = Json.object(new LogState(List.of(lane))::writeFields);
+    var log = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    log.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, state.length);
+          exchange.getResponseBody().write(state);
+          exchange.close();
+        });
+    log.start();
+    try {
+      return cluster.run(
+          "pause", "--timeout", "2", "--log", "http://127.0.0.1:" + log.getAddress().getPort());
+    } finally {
+      log.stop(0);
+    }
+  }
+
+  private static boolean hearsBoard(Cluster cluster) {
+    return Web.get(cluster.node("watch-0").node().url(), "/v1/audit", "")
+        .json()
+        .get("lanes")
+        .list()
+        .getFirst()
+        .bool("hears_board");
   }
 
   /** None is executed before a vouch for its lane. */

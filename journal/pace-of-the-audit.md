@@ -48,7 +48,7 @@ a count that is lowered to 0 no longer named its victim, and convicted a deadlin
 
 The watch needs every earlier entry to work out a root. So it can still be starved where no complaint reaches:
 
-- behind any undelivered window of a bond that is gone. It passes a missed one by itself, but learns each withheld ordinal by about ten demands, at the operator's pace;
+- behind any undelivered window of a bond that is gone, whatever took that bond. Independent testing of the fix showed this on real processes. The watch passes a missed one by itself, but learns each withheld ordinal by about ten demands, at the operator's pace;
 - behind a backlog of over 24 D, such as one from before the lane's pledge.
 
 Letting complaints reach further back would let one account hold an honest log's counts for as long as its history takes to deliver, or stop a lane that has lost an entry.

@@ -1,8 +1,8 @@
 package org.tallyway.archive.counts;
 
 import java.util.Arrays;
-import org.tallyway.archive.store.Bisection;
 import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.wire.Bisection;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 

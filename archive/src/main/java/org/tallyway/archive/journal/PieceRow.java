@@ -1,8 +1,8 @@
 package org.tallyway.archive.journal;
 
 import java.util.function.LongFunction;
-import org.tallyway.archive.store.Bisection;
 import org.tallyway.protocol.archive.JournalPiece;
+import org.tallyway.protocol.wire.Bisection;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 

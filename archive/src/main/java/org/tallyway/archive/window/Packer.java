@@ -12,13 +12,13 @@ import org.tallyway.archive.pack.BlockWriter;
 import org.tallyway.archive.pack.PackedMark;
 import org.tallyway.archive.pack.PackedWindows;
 import org.tallyway.archive.pack.StoredEntry;
-import org.tallyway.archive.store.Bisection;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.merkle.Subtrees;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bisection;
 import org.tallyway.runtime.store.DamagedException;
 
 /**

@@ -37,6 +37,9 @@ public final class Refusals {
   /** Each time that so many more are left in doubt by unknown codes, the bank is paused. */
   private static final int PAYEES_TO_PAUSE = 10;
 
+  /** One execution is evidence against no more payees than this. */
+  private static final int MOST_REJECTED_IN_A_ROW = 10;
+
   private static final int MOST_ATTEMPTS_REMEMBERED = 20_000;
 
   /** Refusals that are further apart than this do not count as in a row. */
@@ -68,6 +71,11 @@ public final class Refusals {
 
     /** Whether a transfer that may be from this purse has been executed since the last refusal. */
     boolean interrupted;
+
+    int rejected;
+
+    /** Whether a long run has ended, so that the next refusal may mean that its cause is back. */
+    boolean mayRelapse;
 
     /** Since when the payer's own account has seemed to be blocked. */
     OptionalLong suspectedSince = OptionalLong.empty();
@@ -142,7 +150,7 @@ public final class Refusals {
     if (fault == Fault.UNDECLARED) {
       return doubt(refused.id(), refused.account(), Purse.of(refused), said, now);
     }
-    if (isThePayees(refused.id(), Purse.of(refused), fault, now)) {
+    if (isThePayees(refused.id(), Purse.of(refused), fault, now) && admitsRejection(Purse.of(refused), now)) {
       payments.forget(refused.id());
       return BankAnswer.REJECTED;
     }
@@ -356,6 +364,17 @@ public final class Refusals {
     return !suspected && payments.remembers(payment, now) && !payments.isWaiting(payment, now);
   }
 
+  /** Counts one more rejection, or else suspects the payer's account anew. */
+  private boolean admitsRejection(Purse purse, long now) {
+    Streak streak = streaks.get(purse);
+    if (streak == null || (!streak.mayRelapse && ++streak.rejected <= MOST_REJECTED_IN_A_ROW)) {
+      return true;
+    }
+    streak.mayRelapse = false;
+    streak.suspectedSince = OptionalLong.of(now);
+    return false;
+  }
+
   private boolean hasPaidSinceRefusing(String payment, Purse purse) {
     Long sentAt = lastGoodSending.get(purse);
     return sentAt != null
@@ -449,7 +468,9 @@ public final class Refusals {
       if (streak.payees >= PAYEES_TO_PAUSE) {
         // So many probably had one cause, which is now gone.
         payments.endWaits(now);
+        streak.mayRelapse = true;
       }
+      streak.rejected = 0;
       streak.payees = 0;
       streak.lastPayee = "";
       // A transfer that is answered any sooner may have been taken before the block.

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -52,11 +53,19 @@ class BlockedAccountTest {
   }
 
   @Test
-  void aPaymentThatIsSentAfterwardsAndTakenShowsThatTheAccountsAreThePayees() {
+  void paymentsThatAreSentAfterwardsAndTakenShowThatTheAccountsAreThePayees() {
     refuseAllAt(0);
     refusals.accepted(decision("later", Kind.PAY), nanos(40), nanos(40));
 
-    assertThat(refuseAllAt(41)).containsOnly(BankAnswer.REJECTED);
+    assertThat(refuseAllAt(41)).as("the block may be back").containsOnly(BankAnswer.NOT_EXECUTED);
+
+    var waiting = new ArrayList<>(payday);
+    for (int round = 1; round <= 6; round++) {
+      long now = nanos(41 + 31 * round);
+      refusals.accepted(decision("later" + round, Kind.PAY), now, now);
+      waiting.removeIf(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", now) == BankAnswer.REJECTED);
+      assertThat(waiting).hasSize(60 - 10 * round);
+    }
   }
 
   @Test

@@ -463,6 +463,34 @@ class WhoseFaultTest {
     assertThat(trickleThatIsRefusedWith("resource_missing")).containsOnly(WAITS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"HTTP, 2, 0", "HTTP_KEYS, 2, 0", "HTTP, 3, 10"})
+  void aBlockOfThePayerThatComesBackDoesNotRejectTheBacklog(Adapter adapter, int blocks, int rejected) {
+    start(adapter);
+    List<Receipt> payday = issue(60);
+    for (int block = 0; block < blocks; block++) {
+      int taken = 5 * block;
+      rule = _ -> executed.size() < taken ? EXECUTED : rejection("AC06");
+      keepPresenting(payday, 65);
+      assertThat(executed).hasSize(taken);
+    }
+
+    rule = _ -> EXECUTED;
+    keepPresenting(payday, 35);
+    assertThat(executed).hasSize(60 - rejected);
+  }
+
+  @Test
+  void manyBlockedPayeesAreStillAllRejectedWhileOthersArePaid() {
+    start(Adapter.HTTP);
+    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
+    List<Receipt> blocked = issue(25);
+
+    presentAmongOthers(blocked, "EUR", 240);
+
+    assertThat(outcomes(blocked)).containsOnly(PaymentOutcome.REJECTED);
+  }
+
   private List<String> trickleThatIsRefusedWith(String code) {
     rule = _ -> rejection(code);
     var results = new ArrayList<String>();

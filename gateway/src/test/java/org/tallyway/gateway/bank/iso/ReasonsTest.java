@@ -26,6 +26,12 @@ class ReasonsTest {
     assertThat(reasons.nameFault()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"AIB Dublin", "Dublino", "Wien-Döbling", "Dobler", "Doblas"})
+  void norIsABranchsPlace(String place) {
+    assertThat(saying("Account closed at " + place).nameFault()).isTrue();
+  }
+
   @Test
   void aPayeeWhoIsAlreadyDeadIsNoDuplicate() {
     var reasons = new Reasons(Fault::of);
@@ -42,6 +48,7 @@ class ReasonsTest {
         "pago duplicado",
         "Doppeleinreichung",
         "Dublette",
+        "Dublikat",
         "Duplizierte Zahlung",
         "Dubbelop aangeleverd",
         "DUPLPMT",

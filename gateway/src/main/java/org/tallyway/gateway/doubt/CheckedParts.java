@@ -40,7 +40,7 @@ public final class CheckedParts implements BankNews {
               .thenComparingInt(Item::earlier));
 
   /**
-   * By reference, what each unclear item gave. None need be a running total, so they add up. On the
+   * By reference, what each unclear item gave. On the
    * ledger's loop, like the next.
    */
   private final Map<String, Map<Item, Long>> unclearMinor = new HashMap<>();
@@ -166,9 +166,7 @@ public final class CheckedParts implements BankNews {
       listed.put(item, Math.clamp(minor, 1, Decoder.MAX_NUMBER));
       unclearMinor.put(item.reference(), listed);
     }
-    long inAll =
-        listed.values().stream()
-            .reduce(0L, (sum, each) -> Math.min(sum + each, Decoder.MAX_NUMBER));
+    long inAll = leastTotalOf(listed);
     // Only a person takes the ledger beyond both what it had and what the bank has told it.
     long withoutPerson =
         Math.max(
@@ -187,6 +185,16 @@ public final class CheckedParts implements BankNews {
     } else if (known.outcome() == PaymentOutcome.PAID && why.isPresent()) {
       putAside(item, now);
     }
+  }
+
+  /** An amount above all before it may be a running total. Any other comes on top. */
+  private static long leastTotalOf(Map<Item, Long> listed) {
+    long total = 0;
+    for (var each : listed.entrySet().stream().sorted(Map.Entry.comparingByKey(Comparator.comparing(Item::earlier))).toList()) {
+      long minor = each.getValue();
+      total = minor > total ? minor : Math.min(total + minor, Decoder.MAX_NUMBER);
+    }
+    return total;
   }
 
   @Override

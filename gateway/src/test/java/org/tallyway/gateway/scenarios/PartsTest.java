@@ -171,6 +171,20 @@ class PartsTest {
   }
 
   @Test
+  void runningTotalsThatWereRecordedAreNotNamedAgainAfterARestart() {
+    lockWith(side.stage.bankKey);
+    side.sealAndAudit();
+    assertThat(report(part(slot, 50, 100)).returnedMinor()).isEqualTo(50);
+    CheckedParts news = news();
+    long[] totals = {30, 50, 60};
+    for (int earlier = 0; earlier < totals.length; earlier++) {
+      news.listedPart(item(earlier), new Return.Part(Return.Source.BANK, "total", totals[earlier], 99), "", () -> {});
+      side.runFor(Duration.ofSeconds(2));
+      assertThat(news.concerns()).hasSize(totals[earlier] > 50 ? 1 : 0);
+    }
+  }
+
+  @Test
   void aBanksSoundPartDismissesNoUnclearReturn() {
     lockWith(side.stage.bankKey);
     side.sealAndAudit();

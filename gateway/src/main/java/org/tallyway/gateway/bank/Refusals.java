@@ -150,7 +150,8 @@ public final class Refusals {
     if (fault == Fault.UNDECLARED) {
       return doubt(refused.id(), refused.account(), Purse.of(refused), said, now);
     }
-    if (isThePayees(refused.id(), Purse.of(refused), fault, now) && admitsRejection(Purse.of(refused), now)) {
+    if (isThePayees(refused.id(), Purse.of(refused), fault, now)
+        && admitsRejection(Purse.of(refused), now)) {
       payments.forget(refused.id());
       return BankAnswer.REJECTED;
     }

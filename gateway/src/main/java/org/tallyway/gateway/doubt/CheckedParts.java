@@ -39,10 +39,7 @@ public final class CheckedParts implements BankNews {
               .thenComparing(Item::reference)
               .thenComparingInt(Item::earlier));
 
-  /**
-   * By reference, what each unclear item gave. On the
-   * ledger's loop, like the next.
-   */
+  /** By reference, what each unclear item gave. On the ledger's loop, like the next. */
   private final Map<String, Map<Item, Long>> unclearMinor = new HashMap<>();
 
   /** By reference, the largest sound part that the bank has listed. */
@@ -190,7 +187,10 @@ public final class CheckedParts implements BankNews {
   /** An amount above all before it may be a running total. Any other comes on top. */
   private static long leastTotalOf(Map<Item, Long> listed) {
     long total = 0;
-    for (var each : listed.entrySet().stream().sorted(Map.Entry.comparingByKey(Comparator.comparing(Item::earlier))).toList()) {
+    for (var each :
+        listed.entrySet().stream()
+            .sorted(Map.Entry.comparingByKey(Comparator.comparing(Item::earlier)))
+            .toList()) {
       long minor = each.getValue();
       total = minor > total ? minor : Math.min(total + minor, Decoder.MAX_NUMBER);
     }

@@ -1,9 +1,9 @@
 package org.tallyway.gateway.bank;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -63,7 +63,8 @@ class BlockedAccountTest {
     for (int round = 1; round <= 6; round++) {
       long now = nanos(41 + 31 * round);
       refusals.accepted(decision("later" + round, Kind.PAY), now, now);
-      waiting.removeIf(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", now) == BankAnswer.REJECTED);
+      waiting.removeIf(
+          each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", now) == BankAnswer.REJECTED);
       assertThat(waiting).hasSize(60 - 10 * round);
     }
   }

@@ -178,7 +178,11 @@ class PartsTest {
     CheckedParts news = news();
     long[] totals = {30, 50, 60};
     for (int earlier = 0; earlier < totals.length; earlier++) {
-      news.listedPart(item(earlier), new Return.Part(Return.Source.BANK, "total", totals[earlier], 99), "", () -> {});
+      news.listedPart(
+          item(earlier),
+          new Return.Part(Return.Source.BANK, "total", totals[earlier], 99),
+          "",
+          () -> {});
       side.runFor(Duration.ofSeconds(2));
       assertThat(news.concerns()).hasSize(totals[earlier] > 50 ? 1 : 0);
     }

@@ -465,7 +465,8 @@ class WhoseFaultTest {
 
   @ParameterizedTest
   @CsvSource({"HTTP, 2, 0", "HTTP_KEYS, 2, 0", "HTTP, 3, 10"})
-  void aBlockOfThePayerThatComesBackDoesNotRejectTheBacklog(Adapter adapter, int blocks, int rejected) {
+  void aBlockOfThePayerThatComesBackDoesNotRejectTheBacklog(
+      Adapter adapter, int blocks, int rejected) {
     start(adapter);
     List<Receipt> payday = issue(60);
     for (int block = 0; block < blocks; block++) {

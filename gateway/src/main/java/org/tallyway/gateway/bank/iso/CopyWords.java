@@ -10,9 +10,11 @@ import java.util.regex.Pattern;
 /** The words in which a bank calls a transfer a copy, and how they differ from a payee's own. */
 final class CopyWords {
   /**
-   * Words that overrule even a fault's code. They are stems, less the endings that only names have, since a miss could pay twice.
+   * Words that overrule even a fault's code. They are stems, less the endings that only names have,
+   * since a miss could pay twice.
    */
-  static final Pattern DUPLICATE = Pattern.compile("DUPL|DOPP[EI]|DOUBL|DOBL(?!AS|ER|ING)|DUBB?E?L(?!IN)|DOBBEL");
+  static final Pattern DUPLICATE =
+      Pattern.compile("DUPL|DOPP[EI]|DOUBL|DOBL(?!AS|ER|ING)|DUBB?E?L(?!IN)|DOBBEL");
 
   /** The same, unless it is an account that is already closed, or a payee who is already dead. */
   static final Pattern ALREADY =

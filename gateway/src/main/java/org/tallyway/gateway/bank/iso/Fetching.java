@@ -29,7 +29,7 @@ final class Fetching {
   private static final String IN_USE = ".fetched";
 
   private static final String BY_HAND =
-      " Ask the bank. If it has none of the file's transfers, and `tallyway doubts` lists them all, send it yourself, once. Then delete it.";
+      " Ask the bank. If it has none of the file's transfers, `tallyway doubts` lists them all, and the ledger has not been rolled back since it was made, send it yourself, once. Then delete it.";
   private static final Fetched SILENCE =
       new Fetched.Unavailable(
           "The bank is frozen, or this gateway cannot reach the ledger's quorum.");

@@ -46,7 +46,7 @@ final class Joining {
 
   /** For a file that a gateway may send no more. */
   static final String ADVICE =
-      "If `tallyway doubts` lists all of its attempts, and the bank has none of them, move it to the outbox, or to the ready folder if the transport runs `tallyway fetch`. Otherwise delete it.";
+      "If `tallyway doubts` lists all of its attempts, the ledger has not been rolled back since it was made, and the bank has none of them, move it to the outbox, or to the ready folder if the transport runs `tallyway fetch`. Otherwise delete it.";
 
   private final Tools tools;
   private final Records records;
@@ -185,6 +185,8 @@ final class Joining {
         // A share that was restored to the middle of a join would also show that file as withdrawn.
         if (records.isWithdrawn(name)) {
           stick(part, "is not sent, since a gateway stopped as it was sending its transfers. ");
+        } else if (name.equals(part.messageId())) {
+          stick(part, "is not sent, since the ledger does not know that it was taken back. ");
         }
         return;
       }

@@ -203,6 +203,23 @@ class FetchingTest {
     assertThat(referencesIn(fetchAll(gateway))).containsExactly(attempt(2).reference());
   }
 
+  @Test
+  void aFileThatWasTakenBackIsInDoubtOnceTheLedgerHasForgottenThat() throws IOException {
+    site.handOver(gateway, 1, 2);
+    String messageId =
+        Iso20022.texts(Files.readString(site.list("ready").getFirst()), "MsgId").getFirst();
+    ledger.recalled.add(attempt(1));
+    gateway.withdraw(List.of(attempt(1).reference()), () -> true);
+    ledger.nameFirst(List.of(attempt(2)), messageId);
+
+    assertThat(fetchAll(gateway)).isEmpty();
+    assertThat(ask(gateway, 2)).containsExactly(BankAnswer.DISPUTED);
+    assertThat(gateway.concerns("east"))
+        .singleElement()
+        .asString()
+        .contains("no gateway will send");
+  }
+
   private List<String> fetchAll(FileExchange running) {
     var files = new ArrayList<String>();
     for (int round = 0; round < 4; round++) {

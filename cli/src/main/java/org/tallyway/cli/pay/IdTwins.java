@@ -44,8 +44,7 @@ final class IdTwins {
   /** Such ids were logged before {@link FragileIds} barred them, or by another way than a table. */
   static Stream<String> of(String id) {
     if (NAME.matcher(id).matches()) {
-      return Stream.concat(
-          Stream.concat(wrapped(id), Stream.of("#" + id)), LetterCases.guessedFrom(id));
+      return Stream.concat(wrapped(id), recased(id));
     }
     return Stream.of(
             wrapped(id),
@@ -54,10 +53,11 @@ final class IdTwins {
             withExponent(id),
             ungrouped(id),
             redated(id),
-            LetterCases.guessedFrom(id),
-            Stream.of(Spelling.withHyphens(id)),
+            unedited(id),
+            unedited(id).flatMap(IdTwins::recased),
             recoded(id))
         .flatMap(twins -> twins)
+        .distinct()
         .filter(twin -> !twin.isEmpty() && !twin.equals(id));
   }
 
@@ -65,9 +65,18 @@ final class IdTwins {
   static Stream<String> plainer(String id) {
     return NAME.matcher(id).matches()
         ? Stream.empty()
-        : Stream.of(unmarked(id), ungrouped(id).limit(1), Stream.of(Spelling.withHyphens(id)))
-            .flatMap(twins -> twins)
+        : Stream.concat(unedited(id), ungrouped(id).limit(1))
             .filter(twin -> !twin.isEmpty() && !twin.equals(id));
+  }
+
+  /** The id, and what it was if an editor gave it its dashes or any of its leading marks. */
+  static Stream<String> unedited(String id) {
+    return Stream.of(id, Spelling.withHyphens(id)).flatMap(IdTwins::unmarked).distinct();
+  }
+
+  /** In other letter cases, and in any case as a comment. */
+  private static Stream<String> recased(String id) {
+    return Stream.concat(LetterCases.guessedFrom(id), LetterCases.recased(id).map("#"::concat));
   }
 
   /** Forms that nobody means as another id. Releases up to 0.2.0 logged them as they stood. */

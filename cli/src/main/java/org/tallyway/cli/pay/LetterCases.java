@@ -38,7 +38,7 @@ final class LetterCases {
    * With each word small, in capitals or with a first capital. Words beyond the third change
    * together.
    */
-  private static Stream<String> recased(String id) {
+  static Stream<String> recased(String id) {
     List<String> forms = List.of("");
     Matcher words = WORD.matcher(id);
     int end = 0;

@@ -30,7 +30,9 @@ final class TwinLines {
             });
     IdTwins.plainer(id).forEach(form -> pair(line, plainerForms.putIfAbsent(form, line)));
     // Short random ids of two workers may differ in nothing but some letter's case.
-    pair(line, plainerForms.putIfAbsent((id + "\n" + worker).toLowerCase(Locale.ROOT), line));
+    IdTwins.unedited(id)
+        .map(form -> (form + "\n" + worker).toLowerCase(Locale.ROOT))
+        .forEach(form -> pair(line, plainerForms.putIfAbsent(form, line)));
   }
 
   /** The refusal of a row that has a twin, once all rows are added. Any thread may then ask. */

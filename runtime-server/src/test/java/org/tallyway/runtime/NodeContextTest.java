@@ -23,6 +23,7 @@ import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.http.SameRelease;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeContextTest {
@@ -69,7 +70,10 @@ class NodeContextTest {
 
       Response health = get(client, node, "/health", "");
       assertThat(health.status()).isEqualTo(503);
-      assertThat(health.body()).asString().isEqualTo("{\"ready\":false,\"leader\":true}");
+      assertThat(health.body())
+          .asString()
+          .isEqualTo(
+              "{\"ready\":false,\"leader\":true,\"peer_version\":%s}", SameRelease.PEER_VERSION);
       assertThat(get(client, node, "/metrics", "").body())
           .asString()
           .contains(

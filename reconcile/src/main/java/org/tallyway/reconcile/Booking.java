@@ -106,6 +106,11 @@ public record Booking(
     return movement == Movement.CREDIT || movement == Movement.RETURN;
   }
 
+  /** Whether it came back, and is not the debit that reverses a return. */
+  boolean isCredit() {
+    return cameBack() && flow != Flow.OUT;
+  }
+
   /** Whether it can only be a transfer that left the account. */
   boolean isClearDebit() {
     return flow == Flow.OUT && movement.fits(Kind.PAY);
@@ -152,9 +157,7 @@ public record Booking(
 
   /** A credit as one that records nothing by itself. */
   Booking doubted() {
-    return cameBack() && flow != Flow.OUT && flow != Flow.UNSURE
-        ? as(movement, Flow.DOUBTED)
-        : this;
+    return isCredit() && flow != Flow.UNSURE ? as(movement, Flow.DOUBTED) : this;
   }
 
   /** Without its text, and with this in place of its account. */
@@ -193,8 +196,7 @@ public record Booking(
 
   /** Its direction and amount, which are the same on each statement that shows the booking. */
   String money() {
-    return (cameBack() && flow != Flow.OUT ? "a credit of " : "a debit of ")
-        + Money.words(amountMinor, currency);
+    return (isCredit() ? "a credit of " : "a debit of ") + Money.words(amountMinor, currency);
   }
 
   String facts() {

@@ -39,7 +39,7 @@ enum Likeness {
           : DIFFERENT;
     }
     if (its.isAdvice() && others.isAdvice()) {
-      return ofAdvices(first, second);
+      return ofAdvices(first, second, one.isCredit());
     }
     if (its.isAdvice() || others.isAdvice()) {
       return its.isAdvice()
@@ -67,6 +67,28 @@ enum Likeness {
           && origin.time().isPresent()
           && other.origin.time().isPresent()
           && !origin.time().equals(other.origin.time());
+    }
+
+    /** For two lines of one day. A statement cannot show what was booked outside its hours. */
+    Likeness byHours(Line other) {
+      boolean sameTime = origin.time().isPresent() && origin.time().equals(other.origin.time());
+      return !sameTime && (isOutside(other.statement) || other.isOutside(statement))
+          ? UNSURE
+          : SAME_DAY;
+    }
+
+    private boolean isOutside(Statement listing) {
+      Period hours = listing.hours().orElse(null);
+      if (hours == null || !statement.isAdvice() || listing.form() == Statement.Form.NOTIFICATION) {
+        return false;
+      }
+      return origin
+          .time()
+          .map(time -> time.isBefore(hours.from()) || time.isAfter(hours.to().plusSeconds(1)))
+          .orElseGet(
+              () ->
+                  statement.form() == Statement.Form.REPORT
+                      && statement.hours().filter(own -> !own.overlaps(hours)).isPresent());
     }
 
     boolean isNear(Line other) {
@@ -123,20 +145,24 @@ enum Likeness {
             || one.statement.samples().areOfOtherHours(other.statement.samples(), one.day));
   }
 
-  private static Likeness ofAdvices(Line one, Line other) {
+  private static Likeness ofAdvices(Line one, Line other, boolean areCredits) {
     boolean sameDay = one.day.equals(other.day);
     if (one.statement.form() != other.statement.form()) {
       if (!one.isNear(other)) {
         return DIFFERENT;
       }
-      return one.hasNameOf(other) ? SAME_NAME : sameDay ? SAME_DAY : UNSURE;
+      return one.hasNameOf(other) ? SAME_NAME : sameDay ? one.byHours(other) : UNSURE;
     }
     boolean sameMoment = sameDay && !one.isTimedOtherwiseThan(other);
     if (one.hasNameOf(other)) {
       return sameMoment ? SAME_NAME : UNSURE; // The name may be that of the payer's file.
     }
-    if (!sameMoment || one.isNamedOtherwiseThan(other)) {
+    if (!sameMoment) {
       return DIFFERENT;
+    }
+    if (one.isNamedOtherwiseThan(other)) {
+      // A bank may advise one booking under two names. In doubt, debits count high and credits low.
+      return areCredits ? UNSURE : DIFFERENT;
     }
     boolean timed = one.origin.time().isPresent() && other.origin.time().isPresent();
     boolean overlap =
@@ -158,7 +184,7 @@ enum Likeness {
       return SAME_NAME;
     }
     if (advice.day.equals(listed.day)) {
-      return SAME_DAY;
+      return advice.byHours(listed);
     }
     OwnAccount account = listed.statement.span().own();
     boolean noOtherPlace =

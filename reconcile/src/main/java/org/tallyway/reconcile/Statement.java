@@ -1,5 +1,6 @@
 package org.tallyway.reconcile;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Optional;
@@ -86,6 +87,20 @@ public record Statement(
             : span.number() > 0
                 && span.number() + 1 == next.span.number()
                 && !span.hasBalancesOf(next.span));
+  }
+
+  /** Whether the period that it names has a line's time, or else all hours of its days. */
+  boolean namesTheHourOf(Booking line) {
+    long days = span.last().toEpochDay() - span.first().toEpochDay() + 1;
+    return hours
+        .map(its -> new Period(its.from(), its.to().plusSeconds(1)))
+        .filter(
+            its ->
+                line.origin()
+                    .time()
+                    .map(its::contains)
+                    .orElseGet(() -> Duration.between(its.from(), its.to()).toDays() >= days))
+        .isPresent();
   }
 
   /** A camt that names no period may be one of several of its day. */

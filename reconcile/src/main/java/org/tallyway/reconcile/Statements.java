@@ -51,6 +51,29 @@ final class Statements {
     return line.day().filter(day -> other.relists(of(line), day)).isPresent();
   }
 
+  /** Whether a listing, or one that opens where it closes, has the bookings that follow a day. */
+  boolean runOnPast(Statement listing, LocalDate day) {
+    Span span = listing.span();
+    return span.last().isAfter(day)
+        || day.plusDays(1)
+            .datesUntil(day.plusDays(1L + Coverage.MOST_QUIET_DAYS))
+            .flatMap(later -> covering(later).stream())
+            .anyMatch(next -> next.span().own().is(span.own()) && span.leadsTo(next.span()));
+  }
+
+  /** Whether a listing opens where one of an earlier day closes. */
+  boolean joinTheEveOf(Statement listing) {
+    Span span = listing.span();
+    return span.first()
+        .minusDays(Coverage.MOST_QUIET_DAYS)
+        .datesUntil(span.first())
+        .flatMap(earlier -> covering(earlier).stream())
+        .map(Statement::span)
+        .anyMatch(
+            eve ->
+                eve.last().isBefore(span.first()) && eve.own().is(span.own()) && eve.leadsTo(span));
+  }
+
   /** Those that list a day's bookings one by one. */
   List<Statement> covering(LocalDate day) {
     return wholeByDay.computeIfAbsent(

@@ -22,6 +22,10 @@ import org.tallyway.protocol.wire.InvalidException;
 final class Strays {
   static final int MAX_IN_STATEMENT = 10_000;
   private static final int END_CHARS = 4;
+
+  /** Stands for an account that may be the bank's own, through which it passes what it undoes. */
+  private static final String SUSPENSE = "suspense";
+
   private static final Booking ANY_LINE =
       Booking.unreadable(0, "", new InvalidException("unreadable"));
 
@@ -55,7 +59,9 @@ final class Strays {
         || line.flow() == Booking.Flow.DOUBTED) {
       keep(line);
     }
-    if (plainCredit && !line.account().isEmpty() && BankWords.tellOfReturn(line.text())) {
+    if (line.movement() != Booking.Movement.RETURN
+        && !line.account().isEmpty()
+        && BankWords.tellOfReturn(line.text())) {
       keep(line.doubted().withAccount("")); // The account may be the bank's own.
     }
   }
@@ -140,9 +146,25 @@ final class Strays {
             since ->
                 Stream.concat(inHand.values().stream().flatMap(List::stream), earlier.apply(since))
                     .filter(line -> line.day().filter(since::isAfter).isEmpty())
+                    .flatMap(Strays::underEachAccount)
                     .collect(Collectors.groupingBy(Booking::account)));
-    return Stream.of(endOf(payment.account()), "")
-        .flatMap(end -> byAccount.getOrDefault(end, List.of()).stream());
+    return Stream.concat(
+        Stream.of(endOf(payment.account()), "")
+            .flatMap(end -> byAccount.getOrDefault(end, List.of()).stream()),
+        byAccount.getOrDefault(SUSPENSE, List.of()).stream()
+            .filter(
+                line ->
+                    line.amountMinor() - line.feeMinor() <= payment.amountMinor()
+                        || namesFileOf(payment, line))
+            .map(line -> line.withAccount("")));
+  }
+
+  private static Stream<Booking> underEachAccount(Booking line) {
+    boolean undoes =
+        line.movement() == Booking.Movement.RETURN || (line.cameBack() && line.namesFile());
+    return undoes && !line.account().isEmpty()
+        ? Stream.of(line, line.withAccount(SUSPENSE))
+        : Stream.of(line);
   }
 
   private void keep(Booking line) {

@@ -1,5 +1,6 @@
 package org.tallyway.reconcile;
 
+import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,6 +38,9 @@ final class Tally {
     private boolean withdrawn;
     private boolean onlyInTables;
 
+    /** It is only advised, and its day's statement has fewer such bookings than the advices. */
+    private boolean surplus;
+
     /** What its lines say together. */
     Booking booking() {
       Booking weightiest =
@@ -64,7 +68,7 @@ final class Tally {
 
     /** An export shows how things stood, and the next may date a row anew or call it failed. */
     boolean isReplaced() {
-      return withdrawn && onlyInTables;
+      return surplus || (withdrawn && onlyInTables);
     }
   }
 
@@ -87,9 +91,10 @@ final class Tally {
         .values()
         .forEach(this::addStatement);
     joinThoseWithACommonLine();
+    List.copyOf(all).forEach(this::countAgainstStatement);
     for (Booked booked : all) {
       booked.lines.removeAll(booked.lines.stream().filter(its -> isMended(its, booked)).toList());
-      booked.withdrawn = isLeftOut(booked.lines);
+      booked.withdrawn = booked.surplus || isLeftOut(booked.lines);
       booked.onlyInTables =
           booked.lines.stream().allMatch(its -> statements.of(its).form() == Statement.Form.TABLE);
     }
@@ -167,6 +172,59 @@ final class Tally {
                 its.origin().statement() == statement.id()
                     && its.movesSameMoneyAs(line)
                     && its.day().equals(line.day()));
+  }
+
+  /**
+   * A bank may advise one booking twice, and its camt.053 says how many there were. An advice too
+   * many may yet be booked on the next day, so it stops all writing until that day is read.
+   */
+  private void countAgainstStatement(Booked advised) {
+    Booking advice = advised.booking();
+    LocalDate day = advice.day().orElse(null);
+    if (day == null
+        || advice.flow() == Booking.Flow.ELSEWHERE
+        || !advised.lines.stream().allMatch(line -> statements.of(line).isAdvice())) {
+      return;
+    }
+    for (Booked listed : List.copyOf(all)) {
+      if (!mayBeAdvisedAgainAs(listed, advised)) {
+        continue;
+      }
+      Statement listing = statements.of(listed.lines.getFirst());
+      boolean hasItsHour = listing.namesTheHourOf(advice);
+      // A camt that names no period may be its first day's second.
+      boolean hasDaysStart =
+          listing.hours().isPresent()
+              || listing.span().first().isBefore(day)
+              || statements.joinTheEveOf(listing);
+      if (hasDaysStart && statements.runOnPast(listing, day)) {
+        listed.lines.addAll(advised.lines);
+        all.remove(advised);
+        return;
+      }
+      advised.surplus |=
+          advice.isCredit() || (hasItsHour && !isAdvisedAtAnotherTime(listed, advice));
+    }
+  }
+
+  private boolean mayBeAdvisedAgainAs(Booked listed, Booked advised) {
+    Booking entry = listed.lines.getFirst();
+    Statement listing = statements.of(entry);
+    return listing.form() == Statement.Form.STATEMENT
+        && advised.lines.stream()
+            .allMatch(
+                line ->
+                    line.movesSameMoneyAs(entry)
+                        && line.day().equals(entry.day())
+                        && statements.relists(listing, line)
+                        && !listed.isOn(line.origin().statement()));
+  }
+
+  private boolean isAdvisedAtAnotherTime(Booked booked, Booking advice) {
+    return booked.lines.stream()
+        .anyMatch(
+            line ->
+                statements.of(line).isAdvice() && (line.isBefore(advice) || advice.isBefore(line)));
   }
 
   /** A later listing of its own kind may mend a line's account. A sum shows none. */

@@ -234,6 +234,81 @@ class StoriesTest extends InShorthand {
     play(story, findings, writes);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2; credit 2 noref reason=AC04 account=777 | returned, in_doubt @2 |
+          053; debit 2; credit 2 noref reversal account=777 | returned, in_doubt @2 |
+          053; debit 2; credit 2 amount=1.80 noref reason=NARR account=777 | returned, in_doubt @2 |
+          054 day=2; credit 2 noref reason=AC04 account=777 / 053; debit 2 | returned, in_doubt @2 |
+          053; debit 2 batch=A; credit 9 noref batch=A account=777 | returned, in_doubt @2 |
+          053; debit 2; credit 9 noref reason=AC04 account=777 | returned, in_doubt @2 | 2 paid
+          """)
+  void aReturnFromTheBanksOwnAccountStopsARuling(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    ledger.put(2L, Optional.empty());
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2; credit 2 reason=AC04; debit 2 reversal noref account=777 | returned, altered @2 |
+          053; debit 2; credit 2 amount=1 reason=AC04; debit 1 reversal noref account=777 | returned, altered @2 |
+          053; debit 2; credit 2 reason=AC04; debit 2 noref account=777 text=Reversal | unbacked, altered @2 |
+          053; debit 2; credit 2 reason=AC04; debit 9 reversal noref account=777 | returned, altered @2 | 2 whole
+          """)
+  void aReversalToTheBanksOwnAccountStopsAReturn(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053 until=23:00:00; debit 2 at=22:00 / 054; debit 2 at=23:20 | possible_repeat @2 |
+          054; debit 2 at=23:20 / 053 until=23:00:00; debit 2 | possible_repeat @2 |
+          052 until=12:00:00; debit 2 at=09:00 / 054; debit 2 at=15:00 | possible_repeat @2 |
+          053 until=23:00:00; debit 2 at=22:00 / 054; debit 2 at=23:20 / 054; credit 2 reason=MS03 at=23:40 | altered @2 |
+          053 until=23:00:00; debit 2 / 054; debit 2 at=23:20 / 053 day=2; debit 2 | repeated @2 |
+          053 until=23:00:00; debit 2 / 054; debit 2 at=23:20 / 053 day=2 | |
+          053 until=23:00:00; debit 2 id=A / 054; debit 2 id=A at=23:20 | |
+          053 until=23:00:00; debit 2 / 054; debit 2 at=22:00 | |
+          """)
+  void anAdviceIsNotTakenForALineOfOtherHours(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          054; debit 2 id=A / 054; debit 2 id=B / 053; debit 2 id=B | |
+          053; debit 2 / 054; debit 2 / 054; debit 2 | |
+          054; debit 2 / 054; debit 2 / 053; debit 2 / 053 day=2; credit 2 reason=MS03 | altered @2 | 2 whole
+          054; debit 2 / 054; debit 2 / 053; debit 2 / 054; credit 2 reason=MS03 | altered @2 |
+          054; debit 2 / 054; debit 2 / 053; debit 2 / 053 day=2; debit 2 | repeated @2 |
+          054; debit 2 / 054; debit 2 / 053 noperiod; debit 2 | repeated @2 |
+          054; debit 2 / 054; debit 2 / 053 until=12:00:00; debit 2 | repeated @2 |
+          054; debit 2 at=09:00 / 054; debit 2 at=23:20 / 053; debit 2 | repeated @2 |
+          053; debit 2 / 054 day=2; credit 2 amount=1 reason=MS03 id=A / 054 day=2; credit 2 amount=1 reason=MS03 id=B / 053 day=2; credit 2 amount=1 reason=MS03 id=B | altered @2 | 2 part 100
+          053; debit 2 / 054 day=2; credit 2 amount=1 reason=MS03 at=09:00 / 054 day=2; credit 2 amount=1 reason=MS03 at=18:00 / 053 day=2; credit 2 amount=1 reason=MS03 / 053 day=3 | altered @2 | 2 part 100
+          053; debit 2 / 054 day=2; credit 2 amount=1 reason=AC04 / 054 day=2; credit 2 amount=1 reason=AC04 | altered @2 | 2 part 100
+          053; debit 2 / 054 day=2; credit 2 amount=1 reason=MS03 / 054 day=2; credit 2 amount=1 reason=MS03 / 053 day=2; credit 2 amount=1 reason=MS03; credit 2 amount=1 reason=MS03 | altered @2, altered @2 | 2 whole
+          """)
+  void aStatementSaysHowManyBookingsWereAdvised(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
   @Test
   void onlyAnAccountWithItsRoutingNumberSettles() throws IOException {
     routing = "021000021/";

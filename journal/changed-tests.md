@@ -228,3 +228,55 @@ A reader who wrote neither change checked these.
 | --- | --- | --- |
 | `CountsRepairTest.aLenderThatLiesChangesNothing` | It damages one superseded entry, so that a recount cannot answer in the honest lender's place. | As strict. Its assertions stay, and the case with a sound history is a new test. |
 | `MemoryGroup.serving` | It is false until the replay ends, as on a real replica. | Stricter. The old answer hid a lane that never served again. |
+
+## The tests that changed from 2e39d9c4 to c476acdd
+
+A reader who wrote none of the changes read every removed or changed line in the tests, the rigs and the planted patches. No seed was changed. These were looser, and pass now that they are mended:
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `FloodTest`, the fullest buckets | Random bytes became ordered rows, which pack better, for a rule that was then narrowed. | The random bytes are back. |
+| `CheatTest.aFalseCountBehindAWindowThatIsGivenOnlyByLateAnswers…` | Its successor's cheat delivers in the end. None gave its entries by late answers alone. | The old steps are back, and must convict. |
+| The log's `CallersTest`, a freeze with no room | A freeze that stops more must now be taken, but nothing refused a second one of the same bank. | That is asserted. |
+| The end-to-end `RollbackTest`, the audit feed | It now waits for the log's copy, so no test had an order that is lost sooner. | That loss is still possible. `OrdersTest` has it, as expected to fail. |
+
+These are looser, with reason:
+
+| Test | Why |
+| --- | --- |
+| The simulator's `PayoutEngine` | Unlike in 0.3.0, a cancelled doubt at a bank with keys may end on a person's list, since only [sending it again](bugs/cancelled-doubts-were-paid.md) could end it. The excuse is narrower than at 2e39d9c4: the cancellation's answer must be `in_doubt`, or unknown. |
+| `BoardCoreTest.aDemandSentToAFollower…` | It waits up to 100 ms for the follower to know the leader. Without that, its set-up fails on 15 of 20 seeds, and failed on 13 at 2e39d9c4. |
+| `ReasonsTest.aNameIsNoWordForADuplicate` | It tells the reader the name. Untold, all seven names go to a person: [a recorded cost](bugs/duplicate-in-other-words-is-rejected.md). |
+| `BlockedAccountTest`, payments that are taken afterwards | Rejecting all 60 after one execution was [the bug](bugs/second-block-rejects-the-backlog.md). All must still be rejected, exactly ten a round. |
+| `CountsRepairTest.countsAreProved…` | Counts are kept longer, so both of its bounds moved. |
+| `CheatTest` and `ResavedRowsTest`, the narrower expected failures | The old inputs assert the right result. The new ones show what is still open. |
+
+These are as strict, or stricter:
+
+- `BatchesTest` only adds assertions. `BackedUpBankTest` has the same load in half the time.
+- `PayeesCodesTest` pauses at the same file. It had required that a lone transfer cannot be freed, which was a bug.
+- `ChangedOutcomesTest.clawBacksThroughHolds…` releases before its second hold, as holds must now fit together. `RefModelTest` checks that rule both ways.
+- `ThirdLevelTest`'s two expected failures convict in `FifthLevelTest`. The other former ones assert the right result, and `CeremonyTest` follows its fix.
+- `StoriesTest` and `StatementMemoryTest` expect more findings and the same writes. `StandInGateway` reports after parking, as a gateway does. The planted patch has the same fault.
+
+### Tests that had not been seen to fail
+
+Each fix's key lines were undone. These tests then failed:
+
+| Fix | Tests |
+| --- | --- |
+| Marks | In `replication`'s `MarkFilesTest`, both of containers and that of a snapshot; the one in `ledger-api` |
+| A restored ledger's freezes | Both of `FreezeRelayTest` |
+| What is still held | `GoldenVectorsTest`, for each of four rules. The page's `holds.test.ts` was not tried. |
+| `recorded` | Three of `RecordedTest`, and `LostReturnsTest.aForgottenRecord…` |
+| Doubts after a restart; `--check` | `LedgerMachineTest.aClaimFromBeforeAStart…`; `PipelineTest.aCheckWithNoForm…` |
+| Twins of ids | `CallersTest.aTablesLookUp…`, three rows with a dash in `ResavedRowsTest`, and both of `KeptSpellingsTest` |
+| A lane's `copied` | `RestoredLaneTest.aPausedLaneIsCalledCopied…` |
+
+Four parts had no test that needed them. Each has one now, which fails without it:
+
+| Part | Test |
+| --- | --- |
+| `pause` heeds `hears_board` | `WatchCoverTest`, which used to call only the field's reader |
+| A watch reports it, and `pause` heeds `copied` | The end of `WatchProcessesTest` |
+| The client counts a barred id as taken | `PayoutQueriesTest` |

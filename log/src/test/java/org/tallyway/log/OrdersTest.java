@@ -2,6 +2,7 @@ package org.tallyway.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +48,21 @@ class OrdersTest {
     assertThat(page.bool("complete")).isFalse();
     assertThat(feed(page.text("next")).bool("complete")).isTrue();
     assertThat(commands).doesNotContain("private words");
+  }
+
+  /** Expected to fail: a shard confirms an order before the log has copied it. */
+  @Test
+  void theFeedKeepsAnOrderFromJustBeforeAShardsRollback() {
+    recordInShard(10, "record_return", "");
+    assertThat(actionsIn(feed(""))).containsExactly("record_return");
+
+    rig.gateway.acts.removeLast();
+    recordInShard(20, "resume_shard", "");
+    rig.run(2);
+
+    List<String> actions = actionsIn(feed(""));
+    assertThatThrownBy(() -> assertThat(actions).contains("record_return"))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

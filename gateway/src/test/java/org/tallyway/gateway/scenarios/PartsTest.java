@@ -1,6 +1,7 @@
 package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.time.Duration;
@@ -186,6 +187,28 @@ class PartsTest {
       side.runFor(Duration.ofSeconds(2));
       assertThat(news.concerns()).hasSize(totals[earlier] > 50 ? 1 : 0);
     }
+  }
+
+  /** Expected to fail: nothing records which of a payment's items a person has dealt with. */
+  @Test
+  void recordingOneUnclearHalfLeavesTheOtherNamed() {
+    lockWith(side.stage.bankKey);
+    side.sealAndAudit();
+    CheckedParts news = news();
+    Runnable tellOfBoth =
+        () -> {
+          news.unclearReturn(item(0), 50, "It is odd.", () -> {});
+          news.unclearReturn(item(1), 50, "It is odd.", () -> {});
+          side.runFor(Duration.ofSeconds(2));
+        };
+    tellOfBoth.run();
+    assertThat(news.concerns()).hasSize(1);
+    assertThat(report(part(slot, 50, 100)).returnedMinor()).isEqualTo(50);
+    tellOfBoth.run();
+
+    assertThatThrownBy(() -> assertThat(news.concerns()).isNotEmpty())
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("not to be empty");
   }
 
   @Test

@@ -32,6 +32,10 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | The plans `ageless`, and `far-apart:ledger,strand:gateway,overdue:bank` with seed 296829 | Once each under 0.3.0, payouts at healthy banks were `too_old`. These plans cut the limit to 15 s, and the first run's median wait was 25 s. Both seeds have since passed at 200 a second on four cores. |
 | `DamageTest`, with entries cut short | "No sound record", under a trial change that made the lane owe a tenure. |
 
+## A failure that a trace explains
+
+`UpgradeTest` from 0.2.0 failed once, at a load average of 300 on 32 cores: a client's patience ran out in the upgrade's pause. The nodes' logs show that stopping and starting the log took 30 s, and its election 8 s more.
+
 ## Leads
 
 Each was seen once or only read, and has no test.
@@ -43,7 +47,12 @@ Each was seen once or only read, and has no test.
 - `pause` exits 0 while the newest seal is false, though no watch can then answer a count demand.
 - A missed demand for a future ordinal makes that entry free under every later bond. A free missed range is left out of an account's convictions. `watch clear` gives up windows in all lanes at once.
 - After all seven seats have moved, a new watch from the founding trust file mirrored nothing in 10 s.
+- A watch that is learning lost ordinals neither complains nor searches named seals. A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
+- `key rotate` kept refusing for a replica that lacked the key. It was probably a removed one, which the trust file still listed.
+- After a rollback, claw-backs that waited on a `ref` were listed as `in_doubt`, but not by `doubts`.
+- Steady cancellations may keep sending a bank file's other transfers back to `waiting`. A cancellation by id answers `in_doubt` even if its own recall then succeeds.
+- `reconcile` gave a false `repeated` for an own account without its leading zero, and for a table dated by value beside a camt. One run ended without its summary. A statement whose only reference is unbacked is not remembered.
 
 ## Promises that no record has checked
 
-No checker under load judges scopes, revocation, the audit feed, the sliding hour or export. Nobody has tried a backup or restore under load with several lanes, or a finished withdrawal.
+No checker under load judges the sliding hour or export. Nobody has tried a finished withdrawal, a delivery to the parties under load or from cold stores, or the sweep of old freezes and tokens on real processes.

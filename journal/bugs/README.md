@@ -13,9 +13,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [accounts-shared-their-days](accounts-shared-their-days.md) | One account's statements covered another's days |
 | [added-lane-reopens-a-period](added-lane-reopens-a-period.md) | An added lane could put rows into a closed period |
 | [added-voter-unknown-to-followers](added-voter-unknown-to-followers.md) | `member add` gave a vote to a node that the followers could not reach |
+| [advice-after-cut-off-was-merged](advice-after-cut-off-was-merged.md) | A second debit that was advised after a statement's hours passed for the first |
 | [american-account-had-two-spellings](american-account-had-two-spellings.md) | A stranger's American account passed for the payee's |
 | [amounts-unencrypted-on-the-logs-disks](amounts-unencrypted-on-the-logs-disks.md) | Amounts and sums lay unencrypted on a log node's disks |
 | [ampersands-halt-the-gateways](ampersands-halt-the-gateways.md) | Text full of `&` halted every gateway |
+| [answers-at-rest-skip-their-tenure](answers-at-rest-skip-their-tenure.md) | Some answers of a lane at rest did not wait for a tenure |
 | [backup-from-before-rollback-pays-twice](backup-from-before-rollback-pays-twice.md) | A replica from before a rollback joined its shard with other contents, and paid twice |
 | [backup-of-010-pays-twice-beside-empty-watches](backup-of-010-pays-twice-beside-empty-watches.md) | A ledger restored from backups of 0.1.0 paid again beside watches that had lost their marks |
 | [backup-of-020-revives-undone-return](backup-of-020-revives-undone-return.md) | A return that was undone after the upgrade came back with a backup of 0.2.0 |
@@ -23,6 +25,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [bank-options-were-ignored](bank-options-were-ignored.md) | A bank was sent kinds that its `kinds` left out |
 | [bank-settings-were-guessed](bank-settings-were-guessed.md) | Three things about a bank were guessed |
 | [bar-hands-out-followers-receipt](bar-hands-out-followers-receipt.md) | After a resumption, a look-up gave the whole receipt of a claw-back that had never been sent |
+| [barred-id-paid-as-its-twin](barred-id-paid-as-its-twin.md) | A table paid the twin of a barred id |
 | [batch-entry-is-called-unbacked](batch-entry-is-called-unbacked.md) | A gateway's own file, booked as one sum, was called unbacked |
 | [batch-in-the-query-pays-at-once](batch-in-the-query-pays-at-once.md) | An unknown parameter was ignored, so `?batch=` paid with no approval |
 | [blocked-currency-account-rejects-payday](blocked-currency-account-rejects-payday.md) | A blocked account in one currency had its payday rejected |
@@ -35,6 +38,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [board-health-under-slow-callers](board-health-under-slow-callers.md) | A board node once answered `/health` with 503 under a crowd |
 | [board-party-exhausts-watch-heap](board-party-exhausts-watch-heap.md) | One board party's endless answers halted every watch |
 | [booked-rows-are-passed-over](booked-rows-are-passed-over.md) | `reconcile` passed over rows that had moved money |
+| [booking-advised-twice-counted-twice](booking-advised-twice-counted-twice.md) | A booking that was advised twice counted twice |
 | [booking-had-no-name](booking-had-no-name.md) | Two bookings counted as one, and one as two |
 | [busy-leader-hands-over](busy-leader-hands-over.md) | A busy leader handed over to a colder replica, again and again |
 | [busy-node-accepts-no-connection](busy-node-accepts-no-connection.md) | A busy node took no new connection in time |
@@ -45,9 +49,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [camt-with-hidden-debit-passes](camt-with-hidden-debit-passes.md) | A camt passed, or recorded a return, though its pages, interim balance or summary showed a missing debit |
 | [camt-without-the-first-debit-records-return](camt-without-the-first-debit-records-return.md) | A payment was recorded as returned from a camt that need not hold its first debit |
 | [cancel-collapse](cancel-collapse.md) | A crowd of long cancellations stopped all other work |
+| [cancellation-in-doubt-is-never-finished](cancellation-in-doubt-is-never-finished.md) | A cancellation in doubt was never finished for what was uncleared or frozen |
 | [cancelled-doubts-were-paid](cancelled-doubts-were-paid.md) | A cancelled batch was paid, if its payouts were in doubt |
+| [cancelled-file-is-fetched](cancelled-file-is-fetched.md) | A cancelled payout left in a bank file that had not yet been fetched |
 | [cancelled-hold-cancels-its-pay](cancelled-hold-cancels-its-pay.md) | Cancelling a hold silently cancelled the `pay` that named it |
 | [cancelled-reads-in-doubt](cancelled-reads-in-doubt.md) | A repeat of a cancelled payout read `in_doubt` |
+| [cancelled-reads-rejected-after-rollback](cancelled-reads-rejected-after-rollback.md) | After a rollback, a cancelled payout read `rejected` in look-ups alone |
 | [cancelled-slot-leaves-its-twin-in-doubt](cancelled-slot-leaves-its-twin-in-doubt.md) | After a rollback, the second receipt for a cancelled slot stayed in doubt for ever |
 | [cancelling-a-paid-public-part-halts-gateways](cancelling-a-paid-public-part-halts-gateways.md) | Cancelling a paid receipt by its public part halted every gateway |
 | [cash-out-loses-its-priority](cash-out-loses-its-priority.md) | A cash-out whose first try failed waited behind the file |
@@ -69,11 +76,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [check-unicode-id](check-unicode-id.md) | One id, composed and decomposed, was paid twice |
 | [check-zipped-statement](check-zipped-statement.md) | A ZIP archive was called "not UTF-8 text" |
 | [class-cache-ran-other-code](class-cache-ran-other-code.md) | A class cache could run old, damaged or unfit code |
+| [claw-backs-look-up-misread](claw-backs-look-up-misread.md) | Stripe's answer to a claw-back's look-up was misread |
 | [claw-backs-pass-their-payment](claw-backs-pass-their-payment.md) | Claw-backs took five times their payment, or took from another account |
 | [clawback-exceeds-its-ref](clawback-exceeds-its-ref.md) | A claw-back could take more than the payment that it named |
 | [clawback-follows-unheard-return](clawback-follows-unheard-return.md) | A claw-back could follow a returned payment while the ledger was silent |
 | [clawback-leaves-after-return](clawback-leaves-after-return.md) | A claw-back left up to 25 s after its payment was recorded as returned |
 | [clawback-of-money-never-paid](clawback-of-money-never-paid.md) | A claw-back took 80.00 after its payment was cancelled |
+| [client-closed-in-a-callback-hangs](client-closed-in-a-callback-hangs.md) | Closing the Java client in a callback stranded its other calls |
 | [clock-step-strands-payouts](clock-step-strands-payouts.md) | After a forward step of the leader's clock, a payout was neither paid nor listed |
 | [cold-cluster-on-starved-cores](cold-cluster-on-starved-cores.md) | A cold cluster on starved cores pays little while it is flooded |
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
@@ -89,6 +98,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |
 | [csv-dates-ignored-missing-day-passes](csv-dates-ignored-missing-day-passes.md) | A CSV statement that lacked a whole day passed |
 | [cursor-beyond-the-end](cursor-beyond-the-end.md) | A cursor beyond the end read as nothing new |
+| [cursor-of-a-lost-history-skips-events](cursor-of-a-lost-history-skips-events.md) | A cursor from before a restore that lost events skipped new ones |
 | [cut-entries-cost-the-bond](cut-entries-cost-the-bond.md) | A file of entries that was cut short on every replica cost the bond |
 | [cut-off-gateway-lists-half-the-ledger](cut-off-gateway-lists-half-the-ledger.md) | A gateway that had missed a new shard listed half the ledger |
 | [cut-reference-is-called-unbacked](cut-reference-is-called-unbacked.md) | A reference that a bank had cut short read as another slot's |
@@ -122,6 +132,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [dropped-answers-slash-honest-operator](dropped-answers-slash-honest-operator.md) | One board node that dropped answers had an honest operator slashed |
 | [dropped-rows-stayed-on-disk](dropped-rows-stayed-on-disk.md) | Rows that the index had dropped stayed on its disk, in the clear |
 | [duplicate-batch-reversal-returns-whole-payday](duplicate-batch-reversal-returns-whole-payday.md) | A duplicate batch that the bank took back was recorded as a payday of returns |
+| [duplicate-in-other-words-is-rejected](duplicate-in-other-words-is-rejected.md) | A rejection as "Duplizierte Zahlung" counted as final |
 | [dutch-dates-ignored](dutch-dates-ignored.md) | Dates such as 20270107 were ignored under a Dutch or German heading |
 | [early-grant-evidence-lost-with-leader](early-grant-evidence-lost-with-leader.md) | An early grant's evidence could be lost with its leader's disk |
 | [emptied-replica-counted-without-its-objects](emptied-replica-counted-without-its-objects.md) | An emptied replica counted as caught up before it had its objects |
@@ -132,10 +143,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [enquiries-ignore-the-longest-list](enquiries-ignore-the-longest-list.md) | Enquiries were longer than the bank allows |
 | [evidence-omits-broken-receipt](evidence-omits-broken-receipt.md) | Saved evidence left out a broken receipt |
 | [evidence-saved-with-board-down-is-clean](evidence-saved-with-board-down-is-clean.md) | Evidence saved while the board was down verified as clean |
+| [examples-pass-over-a-limit](examples-pass-over-a-limit.md) | The example engines reported success for a payout that waited for a person |
 | [executed-hold-reads-spendable](executed-hold-reads-spendable.md) | An executed hold was refused as spendable |
 | [expired-certificates-pass-status](expired-certificates-pass-status.md) | `status` found nothing wrong with expired certificates |
+| [export-cursor-beyond-a-closed-period](export-cursor-beyond-a-closed-period.md) | An export with an end took a cursor from the future |
 | [export-disagrees-with-the-screen](export-disagrees-with-the-screen.md) | The page's export had other dates and sums than its screen |
 | [export-replaces-another-file](export-replaces-another-file.md) | `export` overwrote a file that was no export |
+| [exports-of-one-day-hid-a-repeat](exports-of-one-day-hid-a-repeat.md) | Two exports of one day hid a repeat, and unnamed accounts gave a false gap |
 | [failed-fetch-shown-as-gap](failed-fetch-shown-as-gap.md) | A lost connection was shown as missing decisions |
 | [false-count-passes-while-a-loss-is-learnt](false-count-passes-while-a-loss-is-learnt.md) | A false count passed while the watches went past a lost window |
 | [false-count-takes-every-bond](false-count-takes-every-bond.md) | One false count, voided receipt or missing entry forfeited each later bond |
@@ -149,13 +163,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [fenced-while-its-grant-waits](fenced-while-its-grant-waits.md) | A payment was fenced while its grant waited for a witness |
 | [fetch-gives-a-file-under-a-freeze](fetch-gives-a-file-under-a-freeze.md) | `fetch` gave a frozen bank's file to the transport |
 | [fetch-stops-short-in-silence](fetch-stops-short-in-silence.md) | While the board was down, `amend fetch` gave a part of the amendments as all of them |
+| [fetching-replica-casts-ballots](fetching-replica-casts-ballots.md) | A replica that was still fetching its objects cast ballots |
 | [file-lacks-what-its-bank-needs](file-lacks-what-its-bank-needs.md) | Files left without what their bank needs |
 | [file-outlasts-the-shortest-wait](file-outlasts-the-shortest-wait.md) | A long file stopped giving way to cash-outs |
 | [file-status-overrides-its-counts](file-status-overrides-its-counts.md) | A file's status overrode the report's own counts |
 | [file-waits-for-limited-bank](file-waits-for-limited-bank.md) | A rate-limited bank held up the other banks in a file |
 | [filters-and-cursors-ignored](filters-and-cursors-ignored.md) | A filter was ignored, and an invented cursor skipped events |
+| [finding-lasted-one-run](finding-lasted-one-run.md) | `reconcile` named a double debit once, and exited 0 the next day |
 | [first-fixes-of-refs-left-six-holes](first-fixes-of-refs-left-six-holes.md) | The first fixes of refs and refunds left six holes |
 | [first-pack-with-own-disk-never-founds](first-pack-with-own-disk-never-founds.md) | Founders with a `data_dir` of their own never formed their group |
+| [first-try-outlives-its-cancellation](first-try-outlives-its-cancellation.md) | A first try paid what had been cancelled |
 | [five-voters-shrink-unremarked](five-voters-shrink-unremarked.md) | `member remove` took five voters down to three without a word |
 | [flawed-replicas-never-mend-each-other](flawed-replicas-never-mend-each-other.md) | Replicas that were damaged in different places never mended each other |
 | [flipped-bit-in-early-file-stops-replica](flipped-bit-in-early-file-stops-replica.md) | A flipped bit in an early file stopped a ledger replica for good |
@@ -191,16 +208,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [held-payouts-told-wrongly](held-payouts-told-wrongly.md) | Three wrong answers about payouts that a limit or a batch held |
 | [hold-at-its-bank-reads-unsent](hold-at-its-bank-reads-unsent.md) | A hold that was at a slow bank was answered `not_sent` |
 | [holds-delay-backlog-of-pay](holds-delay-backlog-of-pay.md) | Waiting holds delayed a bank's ordinary payouts |
+| [holds-exceed-their-payment-together](holds-exceed-their-payment-together.md) | Several holds on one payment exceeded it together |
 | [id-as-date-or-decimal-paid-twice](id-as-date-or-decimal-paid-twice.md) | A paid table was paid again after its ids became dates, lost decimals or were misread |
+| [id-in-other-letter-case-paid-twice](id-in-other-letter-case-paid-twice.md) | A table paid `payRun-7` again as `PAYRUN-7` |
 | [id-not-found-under-missing-locale](id-not-found-under-missing-locale.md) | Under a locale that is not installed, an id with an accent was not found |
 | [id-through-a-double-paid-twice](id-through-a-double-paid-twice.md) | A paid table was paid again after a script had read its ids as numbers |
 | [id-with-plainer-letters-paid-twice](id-with-plainer-letters-paid-twice.md) | An id whose letters were saved in another code page was paid twice |
+| [id-with-two-changes-paid-twice](id-with-two-changes-paid-twice.md) | An id that had changed in two ways was paid again |
 | [idle-account-halts-the-watches](idle-account-halts-the-watches.md) | A false count for an idle account halted the watches |
+| [idle-gateways-read-stripe-all-at-once](idle-gateways-read-stripe-all-at-once.md) | Hundreds of idle gateways read Stripe all at once, and then not for two days |
 | [in-doubt-not-listed](in-doubt-not-listed.md) | Payouts needed a person by their look-up, and the list was empty |
 | [instant-rejection-pauses-the-bank](instant-rejection-pauses-the-bank.md) | One rejected cash-out paused its bank |
 | [item-reported-after-its-end](item-reported-after-its-end.md) | The client reported an item after it had ended |
 | [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
 | [journal-is-not-refilled-from-a-watch](journal-is-not-refilled-from-a-watch.md) | A journal of ids that was cut short everywhere stayed so, and stopped every cancellation of a free id |
+| [json-reason-spoils-an-export](json-reason-spoils-an-export.md) | A reason that looked like a receipt broke every reader's export |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
 | [key-rotation-frees-false-receipt](key-rotation-frees-false-receipt.md) | A key rotation disowned a receipt in a window that was never reserved |
 | [keyless-node-refuses-paid-payout](keyless-node-refuses-paid-payout.md) | A log node that lacked a bank's key called a paid payout `invalid` |
@@ -209,6 +231,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [large-open-window-had-no-spare](large-open-window-had-no-spare.md) | A lane stayed shut if a large open window was lost on every replica |
 | [large-total-fails-verify](large-total-fails-verify.md) | Evidence with a very large total failed `verify` |
 | [late-booking-called-missing](late-booking-called-missing.md) | Sound payments were called `missing` or `unbacked` |
+| [late-taker-is-barred-though-all-fit](late-taker-is-barred-though-all-fit.md) | A claw-back that was told `retry` was barred by another, though both fitted |
 | [later-decision-passes-one-awaiting-its-ref](later-decision-passes-one-awaiting-its-ref.md) | Of two decisions with one id, the later won if the earlier waited for its `ref` |
 | [later-line-wins-after-outage](later-line-wins-after-outage.md) | The later of two lines with one id was paid if the earlier had timed out |
 | [later-repeat-sent-back-reads-returned](later-repeat-sent-back-reads-returned.md) | A payment was recorded as returned when only a repeat of it came back |
@@ -220,23 +243,29 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [ledger-never-ready-under-unlisted-leader](ledger-never-ready-under-unlisted-leader.md) | A shard never became ready under a leader that the trust files left out |
 | [ledger-restart-unlisted-doubts](ledger-restart-unlisted-doubts.md) | A doubt left the list for a person when the ledger restarted |
 | [limits-lost-in-a-restore](limits-lost-in-a-restore.md) | A restore lost limits and approvals that were given during a pause |
+| [lines-passed-on-their-word](lines-passed-on-their-word.md) | `reconcile` passed large charges and stray rows on their own word |
 | [lines-with-receipts-not-sent](lines-with-receipts-not-sent.md) | `prove`, `pay` and `cancel` passed over lines that had receipts |
 | [link-with-escaped-space-refused](link-with-escaped-space-refused.md) | A link with `%20` in it was refused, and `/index.html` gave raw JSON |
 | [list-asks-for-wrong-refunds](list-asks-for-wrong-refunds.md) | The list for a person asked for refunds that were not owed, and left out wages paid twice |
 | [list-burst-with-one-replica-down](list-burst-with-one-replica-down.md) | A burst of requests for a list convicted an honest operator |
 | [listed-replicas-unpin-every-watch](listed-replicas-unpin-every-watch.md) | Listing new ledger replicas unpinned every watch |
+| [listed-wage-hides-its-newest-return](listed-wage-hides-its-newest-return.md) | A listed wage was clawed back beyond what the worker had kept |
 | [lists-show-returns-in-doubt](lists-show-returns-in-doubt.md) | The lists showed returns that a resumption had put in doubt |
 | [locked-bucket-took-no-upload](locked-bucket-took-no-upload.md) | A bucket with Object Lock would take no upload |
 | [log-memory-never-shown-to-level-off](log-memory-never-shown-to-level-off.md) | The log's resident memory had not been shown to level off |
+| [log-node-needs-the-first-signing-key](log-node-needs-the-first-signing-key.md) | A log node could not start without the first signing key |
 | [logged-id-was-called-invalid](logged-id-was-called-invalid.md) | The repeat of a logged decision was called invalid |
 | [lone-ledger-halts-at-start](lone-ledger-halts-at-start.md) | A shard of one replica could halt as it started |
+| [lone-payer-fault-cannot-be-freed](lone-payer-fault-cannot-be-freed.md) | A file's only transfer could not be freed after a fault of the payer |
 | [lone-replica-slashed-by-init-node](lone-replica-slashed-by-init-node.md) | Listing a second node stopped a lane of one from sealing |
 | [long-cold-look-up-is-always-refused](long-cold-look-up-is-always-refused.md) | A look-up of many old payouts was refused every time |
 | [long-lists-weigh-one-item](long-lists-weigh-one-item.md) | A lane's leader admitted a list of 10,000 ids as one item |
+| [long-table-filled-the-heap](long-table-filled-the-heap.md) | A long table filled the heap |
 | [look-up-behind-the-answer](look-up-behind-the-answer.md) | A look-up said `at_bank` just after a final outcome was told |
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
 | [lost-counts-wait-for-a-store](lost-counts-wait-for-a-store.md) | A lane that had lost its counts waited for an object store before it sealed |
 | [lost-entry-blanks-later-outcomes](lost-entry-blanks-later-outcomes.md) | After one lost entry, every later payment read `unknown` in statements |
+| [lost-entry-blocks-feed-and-backlog](lost-entry-blocks-feed-and-backlog.md) | One lost entry held up other workers' payouts, the feed and the lists |
 | [lost-entry-stops-packing](lost-entry-stops-packing.md) | An entry that nobody had stopped the packing for good |
 | [lost-entry-stops-the-index](lost-entry-stops-the-index.md) | An entry that was lost for good stopped the index for ever |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
@@ -244,6 +273,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lost-outcomes-leave-no-next-step](lost-outcomes-leave-no-next-step.md) | A connection lost while outcomes loaded left no next step |
 | [lost-priority](lost-priority.md) | On three lanes or more, a whole file was treated as cash-outs |
 | [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md) | One lost slot could take every later bond |
+| [lost-tile-stops-packing](lost-tile-stops-packing.md) | A lost tile of hashes stopped the packing for good |
 | [lost-transfer-never-resent-at-low-rate](lost-transfer-never-resent-at-low-rate.md) | A lost transfer was never sent again at a low rate limit |
 | [lost-turn-of-a-batch](lost-turn-of-a-batch.md) | Across an election, a batch's cancellation succeeded and cancelled nothing |
 | [lower-case-code-is-final](lower-case-code-is-final.md) | A bank's code in another letter case was a final rejection |
@@ -254,21 +284,26 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [memory-snapshot-goes-unnoticed](memory-snapshot-goes-unnoticed.md) | A node that was resumed from a snapshot of its memory went on as if nothing had happened |
 | [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |
 | [merge-is-undone-by-older-amendment](merge-is-undone-by-older-amendment.md) | `init merge` reported success, and an older amendment undid it on every node |
+| [misfit-keeps-a-claw-back-waiting](misfit-keeps-a-claw-back-waiting.md) | A claw-back that fitted waited behind one that could never go |
 | [missing-payment-was-forgotten](missing-payment-was-forgotten.md) | A missing payment was forgotten, and equal payments were called a repeat |
 | [misspelt-bank-option-is-ignored](misspelt-bank-option-is-ignored.md) | A misspelt option dropped a bank's rate limit |
 | [new-board-leader-leaves-out-an-insisted-seal](new-board-leader-leaves-out-an-insisted-seal.md) | A new board leader left out a seal that it had insisted on itself |
 | [new-commands-cannot-reach-board-of-010](new-commands-cannot-reach-board-of-010.md) | This release's commands called a healthy board of 0.1.0 out of reach |
 | [new-lane-reference-called-mistyped](new-lane-reference-called-mistyped.md) | A reference from a newly added lane was called mistyped |
 | [new-log-leader-erases-lost-return](new-log-leader-erases-lost-return.md) | After a rollback of the ledger, a new log leader turned a returned payment into `paid` |
+| [new-log-pays-through-older-gateways](new-log-pays-through-older-gateways.md) | A new log paid through older gateways |
 | [new-rail-overrules-old-rails-guard](new-rail-overrules-old-rails-guard.md) | A gateway on a bank's new rail ruled a transfer `rejected` that could still leave by the old one |
 | [new-replica-fetches-dropped-objects](new-replica-fetches-dropped-objects.md) | A new replica fetched objects that its lane had left to stores |
 | [new-seat-cannot-learn-of-itself](new-seat-cannot-learn-of-itself.md) | After a power cut, a seat's new node could not learn of its amendment |
 | [new-stripe-account-pays-again](new-stripe-account-pays-again.md) | Another Stripe account's key paid a transfer in doubt again |
 | [next-slot-goes-back-as-a-window-closes](next-slot-goes-back-as-a-window-closes.md) | A page for the index could end early as a window closed |
+| [no-refill-after-a-lost-entry](no-refill-after-a-lost-entry.md) | After one entry was lost for good, no later one was refilled from a watch |
 | [node-takes-files-that-retire-it](node-takes-files-that-retire-it.md) | A running node took up files that retired its own certificate, and the bond was lost |
 | [node-takes-wrong-tls-key](node-takes-wrong-tls-key.md) | A replica took up a damaged TLS key, or another node's |
 | [old-decision-not-cancelled-by-id](old-decision-not-cancelled-by-id.md) | A decision that 0.1.0 logged could not be cancelled by its id |
+| [old-freezes-leave-no-room](old-freezes-leave-no-room.md) | After years of freezes or tokens, no more could be made |
 | [old-ledger-unwitnessed](old-ledger-unwitnessed.md) | A copy of a shard that no watch had heard paid its receipts again |
+| [old-releases-clash-on-ports-in-ci](old-releases-clash-on-ports-in-ci.md) | Two old releases could take one port while CI built them |
 | [old-settings-halt-the-lane](old-settings-halt-the-lane.md) | Old tokens and freezes piled up until the lane halted |
 | [old-trust-file-stops-seals](old-trust-file-stops-seals.md) | An older trust file stopped the seals of a working lane |
 | [old-watch-hides-part-return](old-watch-hides-part-return.md) | A watch of 0.2.0 signed a payment as plainly paid, though a part had come back |
@@ -289,6 +324,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [one-restart-after-site-loss-stops-payments](one-restart-after-site-loss-stops-payments.md) | After a site was lost, one restart of a ledger process stopped all payments |
 | [one-wrong-clock-closes-the-future](one-wrong-clock-closes-the-future.md) | One wrong clock closed periods that had not ended |
 | [open-page-ticks-returned-payment](open-page-ticks-returned-payment.md) | An open page ticked a payment that had come back |
+| [order-overtakes-a-later-one](order-overtakes-a-later-one.md) | An order that waited for its record undid a later one |
 | [orders-keep-evidence-out](orders-keep-evidence-out.md) | An operator that kept adding to its bond kept all evidence off the board |
 | [ordinary-files-now-refused](ordinary-files-now-refused.md) | Ordinary files were refused |
 | [orphan-makes-lists-fail](orphan-makes-lists-fail.md) | One orphan whose bank was down made the lists of payouts answer 503 |
@@ -317,6 +353,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [parked-payouts-are-silent](parked-payouts-are-silent.md) | Payouts past their age limit stopped for good, in silence |
 | [parquet-export-changes-its-hash](parquet-export-changes-its-hash.md) | A closed period's Parquet export changed its hash when lanes were added |
 | [part-of-a-wrong-amount](part-of-a-wrong-amount.md) | `returned --part X --of Y` took any Y |
+| [part-return-stored-unencrypted](part-return-stored-unencrypted.md) | The part of a payment that came back lay unencrypted on disk |
 | [partly-accepted-file-reads-all-paid](partly-accepted-file-reads-all-paid.md) | A file that was accepted only in part read as all paid |
 | [party-floods-the-peer-port](party-floods-the-peer-port.md) | One board party's offers kept the log's seals off the board |
 | [party-squats-an-address](party-squats-an-address.md) | A party could block another's amendment by listing a node at its address |
@@ -329,10 +366,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [pause-trusts-a-dead-watch-process](pause-trusts-a-dead-watch-process.md) | `pause` trusted the last report of a watch process that was dead |
 | [pause-trusts-a-watch-that-gave-up-a-window](pause-trusts-a-watch-that-gave-up-a-window.md) | `pause` trusted a watch that had given up entries |
 | [pause-trusts-a-watch-without-its-stores](pause-trusts-a-watch-without-its-stores.md) | `pause` trusted a watch that could not read its object stores |
+| [pause-trusts-a-watch-without-journal-or-board](pause-trusts-a-watch-without-journal-or-board.md) | `pause` trusted a watch that lacked the journal, or was cut off from the board |
 | [pause-trusts-watch-without-past-counts](pause-trusts-watch-without-past-counts.md) | `pause` said that a watch could answer demands, though it lacked the log's past counts |
 | [pause-with-no-watch](pause-with-no-watch.md) | `pause` said that the log could stop while nothing else could answer demands |
 | [payee-check-blocks-settlement](payee-check-blocks-settlement.md) | The bank's check of names left every payout in doubt |
 | [payee-named-duplessis-hides-returns](payee-named-duplessis-hides-returns.md) | A payee called Duplessis hid three returns |
+| [payee-named-like-a-duplicate](payee-named-like-a-duplicate.md) | A rejection for "Double Eagle Ltd" was left to a person |
 | [payment-over-limit-pauses-bank](payment-over-limit-pauses-bank.md) | One payment over a limit kept its whole bank paused |
 | [payment-state-outwaits-its-limit](payment-state-outwaits-its-limit.md) | A payment's state took 45 s, and not 5 |
 | [payouts-waited-for-the-wrong-gateway](payouts-waited-for-the-wrong-gateway.md) | Payouts waited for a gateway that was dead or had no bank, while another would pay them |
@@ -353,17 +392,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [refused-copy-pauses-bank](refused-copy-pauses-bank.md) | A refused copy of a settled file paused its bank with an empty note |
 | [refused-follower-is-paid-later](refused-follower-is-paid-later.md) | A decision that was refused for its `ref` could still be paid |
 | [refused-for-retired-bank-then-paid](refused-for-retired-bank-then-paid.md) | An id that was refused for a retired bank was paid later |
+| [refused-resume-called-no-answer](refused-resume-called-no-answer.md) | `payout` said that the log gave no answer, when it had refused |
 | [refused-transfer-paid-by-file-status](refused-transfer-paid-by-file-status.md) | A transfer that was refused by name was paid by its file's status |
 | [refused-withdrawal-takes-effect-later](refused-withdrawal-takes-effect-later.md) | A refused `bond withdraw` could be handed in later, and suspend the operator |
 | [rejection-code-is-lost](rejection-code-is-lost.md) | A rejection after `pending` lost the bank's code |
+| [released-hold-is-not-listed-again](released-hold-is-not-listed-again.md) | A hold that was released and resumed was not listed when more came back |
 | [reload-drops-demands-answer](reload-drops-demands-answer.md) | A reload before a demand's deadline lost its answer |
 | [removed-replica-shown-catching-up](removed-replica-shown-catching-up.md) | `status` showed a removed replica as catching up |
 | [removed-replicas-form-a-group](removed-replicas-form-a-group.md) | Replicas that missed their removal formed a group with an old disk |
 | [reopened-cannot-be-ruled-executed](reopened-cannot-be-ruled-executed.md) | A reopened payout with two attempts could not be ruled `executed` |
 | [reopened-page-forgets-demand](reopened-page-forgets-demand.md) | A reopened page showed no sign of an open demand |
+| [repeat-of-a-failed-taker-bars-its-reissue](repeat-of-a-failed-taker-bars-its-reissue.md) | Sending a failed row again got its reissue refused and barred |
 | [repeat-on-a-later-statement](repeat-on-a-later-statement.md) | `reconcile` passed a payment that was debited again on the next statement |
 | [repeat-outwaits-wait-ms](repeat-outwaits-wait-ms.md) | A repeated payout outwaited `wait_ms` |
 | [repeated-funds-report-pauses-bank](repeated-funds-report-pauses-bank.md) | An old refusal for funds paused the bank again |
+| [repeated-resume-hides-a-refund](repeated-resume-hides-a-refund.md) | A repeated resume ended a listing that nobody had seen |
 | [replace-interrupted](replace-interrupted.md) | An interrupted `up --replace` could not be finished |
 | [replaced-replicas-answer-from-the-past](replaced-replicas-answer-from-the-past.md) | Replaced replicas answered from the past while the board was down |
 | [replayed-bar-is-forgotten](replayed-bar-is-forgotten.md) | A replica that replayed its log could give a barred id a slot |
@@ -405,17 +448,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [retired-token-works-after-chown](retired-token-works-after-chown.md) | A retired token went on working if its successor arrived under another owner |
 | [return-dropped-while-outcome-open](return-dropped-while-outcome-open.md) | A return was dropped while the ledger waited for the bank's answer |
 | [return-recorded-without-such-credit](return-recorded-without-such-credit.md) | Whole returns were recorded that the statement had not booked |
+| [return-under-its-key-is-dropped](return-under-its-key-is-dropped.md) | A return that was listed under its idempotency key was dropped |
 | [returned-payment-of-010-reads-paid](returned-payment-of-010-reads-paid.md) | A returned payment of 0.1.0 got only the event `paid` |
 | [returned-payment-reads-paid-in-outage](returned-payment-reads-paid-in-outage.md) | A returned payment read `paid` while the ledger was out of reach |
 | [returned-payment-repeat-reads-executed](returned-payment-repeat-reads-executed.md) | A repeat read `executed` after its return had been recorded |
 | [returned-reads-executed](returned-reads-executed.md) | A returned payout read `executed` |
 | [returns-in-doubt-are-on-no-list](returns-in-doubt-are-on-no-list.md) | A return that a resumption had put in doubt was on no list for a person |
+| [revocation-waits-for-a-watch](revocation-waits-for-a-watch.md) | `token revoke` had no effect while a restored lane waited for a watch |
 | [revoked-token-reads-events](revoked-token-reads-events.md) | A revoked token went on reading payouts |
+| [revoked-tokens-call-fails-though-paid](revoked-tokens-call-fails-though-paid.md) | The Java client failed a call with 401, though its payout may have been made |
 | [rollback-claws-back-a-returned-payment](rollback-claws-back-a-returned-payment.md) | After a rollback, a payment that had come back read `paid`, and was clawed back |
 | [rollback-forgets-late-execution](rollback-forgets-late-execution.md) | After a rollback, a payment that its bank had settled after all read `rejected` again |
 | [rollback-revives-banks-undone-return](rollback-revives-banks-undone-return.md) | A rollback forgets a bank's return and its undo, and the payout reads `returned` again |
 | [rollback-revives-undone-part](rollback-revives-undone-part.md) | A part that had been undone was told again after a rollback |
 | [rollback-revives-undone-return](rollback-revives-undone-return.md) | A return that had been taken back read `returned` again after a rollback |
+| [rollback-takes-orders-from-the-audit-feed](rollback-takes-orders-from-the-audit-feed.md) | A shard's rollback took orders out of the audit feed |
 | [rollback-turns-later-return-into-paid](rollback-turns-later-return-into-paid.md) | After a rollback, a return that came after the backup read `paid` |
 | [rollback-turns-return-into-paid](rollback-turns-return-into-paid.md) | A payment that had come back read `paid` after a rollback |
 | [rounded-id-paid-twice-after-resave](rounded-id-paid-twice-after-resave.md) | A paid table with numeric ids was paid again after a spreadsheet saved it |
@@ -430,6 +477,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [search-claims-more-than-it-has](search-claims-more-than-it-has.md) | A search left out a payout from before its `until` |
 | [search-misses-amounts-and-dates](search-misses-amounts-and-dates.md) | The page's search missed amounts and dates |
 | [search-misses-what-the-page-prints](search-misses-what-the-page-prints.md) | The search did not find what the page had printed |
+| [second-block-rejects-the-backlog](second-block-rejects-the-backlog.md) | A block of the payer's account that came back rejected every waiting wage |
 | [second-force-loses-confirmed-payments](second-force-loses-confirmed-payments.md) | A second `recover --force` lost confirmed payments |
 | [second-header-pays-hundredfold](second-header-pays-hundredfold.md) | Rows under a second header were paid by the first one |
 | [second-return-has-no-event](second-return-has-no-event.md) | An undo, and a return after it, had no event |
@@ -442,12 +490,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [short-balance-row-is-unreadable](short-balance-row-is-unreadable.md) | A closing balance in a short row was unreadable |
 | [short-balance-without-code](short-balance-without-code.md) | A claw-back from an empty Stripe balance could wait, and pause payments |
 | [short-batch-reconciles-clean](short-batch-reconciles-clean.md) | A batch that debited less than its transfers reconciled clean |
+| [short-pauses-kept-a-queue-young](short-pauses-kept-a-queue-young.md) | Pauses of up to 45 minutes did not count as age |
 | [short-row-swallowed-by-quotes](short-row-swallowed-by-quotes.md) | Two stray quotation marks still hid a short row |
 | [shut-out-entry-reads-in-doubt](shut-out-entry-reads-in-doubt.md) | A statement's entry went from `cancelled` to `in_doubt` and back |
 | [signed-leaf-hides-the-sealed-one](signed-leaf-hides-the-sealed-one.md) | A range demand ended without its malformed leaf, if the operator had reported a receipt for that slot |
 | [silent-first-node-stalls-commands](silent-first-node-stalls-commands.md) | One frozen node stalled a cancellation for 30 s |
 | [silent-lane-counts-as-upgraded](silent-lane-counts-as-upgraded.md) | `amend submit` counted a log node that it could not reach as upgraded |
 | [silent-stores-keep-a-replica-out](silent-stores-keep-a-replica-out.md) | Silent stores kept an emptied replica out of its quorum |
+| [slash-leaves-a-broken-receipt](slash-leaves-a-broken-receipt.md) | `slash` needed a server for a broken receipt, and stopped at one false statement |
 | [slash-misses-what-statements-prove](slash-misses-what-statements-prove.md) | `slash` said that true evidence proved no offence |
 | [sleeping-gateway-sends-after-ruling](sleeping-gateway-sends-after-ruling.md) | A gateway whose machine had slept could send after a ruling |
 | [slow-backlog-moves-the-lead](slow-backlog-moves-the-lead.md) | A group whose disks were all behind changed its leader for nothing |
@@ -462,6 +512,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [snapshot-of-running-lane-signs-twice](snapshot-of-running-lane-signs-twice.md) | A snapshot of a running lane signed slots twice |
 | [sound-ref-listed-as-awaiting](sound-ref-listed-as-awaiting.md) | A hold whose `ref` was paid was listed as `awaiting_ref` |
 | [spelt-out-sign-gets-tick](spelt-out-sign-gets-tick.md) | A pasted bank line with its sign in words got a tick |
+| [split-unit-was-an-amount](split-unit-was-an-amount.md) | `125⁺` and `E125UR` were read as amounts |
 | [squatter-blocks-all-growth](squatter-blocks-all-growth.md) | After a replacement at a squatted address, nobody could merge or add a node |
 | [stale-certificate-statement](stale-certificate-statement.md) | A statement was complete and verified with 5 of 11 entries |
 | [stale-funding-alarm](stale-funding-alarm.md) | `status` went on saying that a funding account was short |
@@ -469,6 +520,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stalled-disk-slashes-the-operator](stalled-disk-slashes-the-operator.md) | A leader with a stalled disk kept the lead, and the lane missed its seals |
 | [stalled-disk-stops-the-shard](stalled-disk-stops-the-shard.md) | A leader with a stalled disk stopped its shard |
 | [started-gateway-slashes-during-fork-alarm](started-gateway-slashes-during-fork-alarm.md) | A gateway that had just started could have an honest operator slashed during a fork alarm |
+| [starved-watches-miss-a-false-count](starved-watches-miss-a-false-count.md) | An operator starved the watches until a false count was too old to name |
 | [statement-complete-but-not](statement-complete-but-not.md) | A mistyped IBAN got a passbook, and a complete statement of nothing |
 | [statement-complete-while-board-is-down](statement-complete-while-board-is-down.md) | With the board down, convictions counted as none |
 | [statement-complete-without-sealed-entry](statement-complete-without-sealed-entry.md) | A statement was complete without a sealed decision |
@@ -483,11 +535,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [still-held-disagrees-with-the-log](still-held-disagrees-with-the-log.md) | The log, the statement, the page and the CSV disagreed on what was still held |
 | [stolen-certificate-works-until-it-expires](stolen-certificate-works-until-it-expires.md) | A stolen certificate, and a removed gateway, worked for up to two years |
 | [stopped-lane-counted-as-back](stopped-lane-counted-as-back.md) | After a full stop, a lane that had stopped again counted as back |
+| [stopped-reissue-is-listed-as-refused](stopped-reissue-is-listed-as-refused.md) | A reissue that was stopped for its wage's sake was listed as `refused` |
 | [stores-show-passed-unchecked-places](stores-show-passed-unchecked-places.md) | `stores show` passed places that it had not checked |
 | [stores-show-passes-a-lane-that-is-behind](stores-show-passes-a-lane-that-is-behind.md) | `stores show` passed a restored lane that had not caught up |
 | [stranded-file-reads-at-bank](stranded-file-reads-at-bank.md) | A file that never left read `at_bank` |
 | [stranger-fills-node-log](stranger-fills-node-log.md) | A stranger could fill a node's disk through its log |
 | [stray-receipt-takes-a-second-bond](stray-receipt-takes-a-second-bond.md) | A receipt for an unreserved window took a second bond once that window was sealed |
+| [stray-receipts-convict-nobody](stray-receipts-convict-nobody.md) | Two kinds of false receipt convicted nobody |
 | [streamed-answer-with-charset-unreadable](streamed-answer-with-charset-unreadable.md) | A bank's streamed answer was unreadable if it named a charset |
 | [stripe-claw-backs-pass-the-rate-limit](stripe-claw-backs-pass-the-rate-limit.md) | Claw-backs sent Stripe nearly twice its rate limit |
 | [stripe-limits-were-overrun](stripe-limits-were-overrun.md) | The Stripe adapter overran Stripe's limits, and misread its errors |
@@ -495,6 +549,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stripe-reversal-of-another-transfer](stripe-reversal-of-another-transfer.md) | The reversal of another Stripe transfer returned a payout |
 | [stripe-test-key-pays-twice](stripe-test-key-pays-twice.md) | A Stripe account's test key made a live transfer pay twice |
 | [successors-successor-pays-twice](successors-successor-pays-twice.md) | A reissue of a failed reissue was paid, though the original had been paid after all |
+| [suspense-account-hid-a-stray-return](suspense-account-hid-a-stray-return.md) | A return or reversal through the bank's own account stopped nothing |
 | [table-with-hidden-debit-passes](table-with-hidden-debit-passes.md) | A table passed though its column of balances showed a missing debit |
 | [text-id-paid-twice-after-resave](text-id-paid-twice-after-resave.md) | A file with ids like `="000101"` was paid again after a spreadsheet saved it |
 | [third-report-is-ignored](third-report-is-ignored.md) | A file bank's second change of its word did nothing |
@@ -511,8 +566,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [two-shards-grant-one-slot](two-shards-grant-one-slot.md) | Two shards granted one slot |
 | [two-stray-quotes-swallow-rows](two-stray-quotes-swallow-rows.md) | Two stray quotation marks dropped the rows between them |
 | [two-tokens-get-one-name](two-tokens-get-one-name.md) | Two tokens got one name |
+| [unclear-returns-are-dropped](unclear-returns-are-dropped.md) | Unclear returns were dropped, hidden or taken for whole ones |
 | [unclear-row-or-lone-page-passes](unclear-row-or-lone-page-passes.md) | `reconcile` passed one page of a camt, and debits that looked like a balance or a total |
+| [uncleared-payout-reads-in-doubt](uncleared-payout-reads-in-doubt.md) | Under a rollback's bar, a look-up and search disagreed on an uncleared payout |
 | [undated-row-counted-as-booked](undated-row-counted-as-booked.md) | A row with no date counted as booked |
+| [undo-after-an-older-refund-is-not-listed](undo-after-an-older-refund-is-not-listed.md) | An undo after a refund that was made under 0.3.0 was not listed |
 | [undo-of-020-stays-returned](undo-of-020-stays-returned.md) | A return that was undone under 0.2.0 stayed in the book |
 | [undocumented-look-up-reasons](undocumented-look-up-reasons.md) | `/v1/payouts` gave two reasons that no page named |
 | [undone-part-reads-returned](undone-part-reads-returned.md) | A part that had been undone was told again while the ledger was silent |
@@ -532,6 +590,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [url-without-port-fails-every-handshake](url-without-port-fails-every-handshake.md) | An address without a port failed every handshake |
 | [verify-fails-payouts-own-lines](verify-fails-payouts-own-lines.md) | `verify` called true receipts false in the file that `payout` wrote |
 | [verify-passes-statement-without-conviction](verify-passes-statement-without-conviction.md) | A conviction could be dropped from a saved statement |
+| [waiting-rows-hold-up-their-bank](waiting-rows-hold-up-their-bank.md) | Rows that waited held up their bank's sound ones |
 | [watch-pass-exhausts-log-heap](watch-pass-exhausts-log-heap.md) | A watch's pass lifted the limits on its connection |
 | [watch-write-waits-behind-the-public](watch-write-waits-behind-the-public.md) | A watch's write to the board waited among the public's, once it was relayed |
 | [watches-drop-their-search](watches-drop-their-search.md) | The watches gave up searching a false root |

@@ -50,6 +50,7 @@ Each was seen once or only read, and has no test.
 - A watch that is learning lost ordinals neither complains nor searches named seals. A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
 - `key rotate` kept refusing for a replica that lacked the key. It was probably a removed one, which the trust file still listed.
 - After a rollback, claw-backs that waited on a `ref` were listed as `in_doubt`, but not by `doubts`.
+- A dependent payout or a replacement in an unfetched bank file is not recalled when its source's outcome changes.
 - Steady cancellations may keep sending a bank file's other transfers back to `waiting`. A cancellation by id answers `in_doubt` even if its own recall then succeeds.
 - `reconcile` gave a false `repeated` for an own account without its leading zero, and for a table dated by value beside a camt. One run ended without its summary. A statement whose only reference is unbacked is not remembered.
 

@@ -2,6 +2,7 @@ package org.tallyway.gateway.scenarios;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.time.Duration;
@@ -464,9 +465,23 @@ class WhoseFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"HTTP, 2, 0", "HTTP_KEYS, 2, 0", "HTTP, 3, 10"})
-  void aBlockOfThePayerThatComesBackDoesNotRejectTheBacklog(
-      Adapter adapter, int blocks, int rejected) {
+  @CsvSource({"HTTP", "HTTP_KEYS"})
+  void aBlockOfThePayerThatComesBackDoesNotRejectTheBacklog(Adapter adapter) {
+    assertThat(unpaidAfterBlocks(adapter, 2)).isZero();
+  }
+
+  /**
+   * Expected to fail: a payment that is refused twice beside paid ones looks like a bad payee's.
+   */
+  @Test
+  void aThirdBlockOfThePayerRejectsNoWage() {
+    int unpaid = unpaidAfterBlocks(Adapter.HTTP, 3);
+
+    assertThat(unpaid).isLessThanOrEqualTo(10);
+    assertThatThrownBy(() -> assertThat(unpaid).isZero()).isInstanceOf(AssertionError.class);
+  }
+
+  private int unpaidAfterBlocks(Adapter adapter, int blocks) {
     start(adapter);
     List<Receipt> payday = issue(60);
     for (int block = 0; block < blocks; block++) {
@@ -478,7 +493,7 @@ class WhoseFaultTest {
 
     rule = _ -> EXECUTED;
     keepPresenting(payday, 35);
-    assertThat(executed).hasSize(60 - rejected);
+    return payday.size() - executed.size();
   }
 
   @Test

@@ -9,6 +9,7 @@ If the id had been taken meanwhile and its volume was only in a store, the repli
 
 **Fix.** As the leader makes a command, it leaves out any decision whose look-up is over three quarters of a volume old, and looks it up again. A bar that old is not submitted, and its caller asks again.
 
-**What remains.** Bars take no slot. After half a million of them in a paused lane, the loop still reads local volumes.
+**What remains.** Bars take no slot. After half a million of them in a paused lane, the loop still reads the index and local volumes, and any look-up passes as fresh. If one waits that long, its id is barred meanwhile, and that volume is only in a store, the replica reports damage.
+A fix needs commands to date their look-ups by a count of ids, which is a new stored form. It has not been tried.
 
-**Test.** `StaleLookUpTest`.
+**Tests.** `StaleLookUpTest`. `IdIndexTest.aLookUpThatPassesAsFreshAfterManyBarsIsAppliedFromMemory` is expected to fail.

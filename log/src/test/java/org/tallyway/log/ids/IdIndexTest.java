@@ -1,7 +1,10 @@
 package org.tallyway.log.ids;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +90,31 @@ class IdIndexTest {
         }
       }
     }
+  }
+
+  /** Expected to fail: a look-up's age is told by its slot, and bars take none. */
+  @Test
+  void aLookUpThatPassesAsFreshAfterManyBarsIsAppliedFromMemory() throws IOException {
+    var rig = new IdsRig(1).begun();
+    var index = new IdIndex(rig.ids, 4);
+    IdKey placed = rig.fresh(1).getFirst();
+    assertThat(index.claim(placed, 0, 0)).isTrue();
+    rig.ids.add(0, List.of(placed));
+    rig.ids.completedBelow(1);
+    List<IdKey> barred = rig.fresh(4096);
+    for (IdKey id : barred) {
+      assertThat(index.bar(id, 1, 1)).isTrue();
+      rig.ids.bar(1, List.of(id));
+    }
+    rig.settle();
+    rig.moveVolumesToTheStore();
+
+    ThrowingCallable asTheLeaderDoes =
+        () -> assertThat(rig.ids.isFresh(1) && index.bar(barred.getFirst(), 1, 1)).isFalse();
+
+    assertThatThrownBy(() -> assertThatNoException().isThrownBy(asTheLeaderDoes))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("A recent volume of ids cannot be read");
   }
 
   @Test

@@ -23,11 +23,14 @@ import org.tallyway.client.records.ExportPage;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.log.node.LogRoutes;
 import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Operator;
 import org.tallyway.log.state.Terms;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.http.Caller;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
@@ -277,6 +280,55 @@ class CallersTest {
     String mistyped = "7" + page.text("next").substring(1);
     assertThat(call(0, "GET", "/v1/audit-events?after=" + mistyped, OPERATOR, "").status())
         .isEqualTo(400);
+  }
+
+  @Test
+  void theFeedIsWholeOnEveryNodeOnceEachOldSigningKeyIsDestroyed() {
+    for (String id : List.of("a", "b")) {
+      ok(1, "POST", "/v1/cancellations", OPERATOR, "{'ids': ['x'], 'reason': '" + id + "'}");
+      rig.rotateKey();
+      rig.run(60);
+      restartWithOnly(rig.signingKeys.getLast());
+      rig.signingKeys.removeFirst();
+    }
+
+    for (int node = 0; node < rig.nodes.size(); node++) {
+      JsonValue page = ok(node, "GET", "/v1/audit-events", OPERATOR, "");
+      assertThat(page.list("events", event -> event.text("reason"))).containsExactly("a", "b");
+      assertThat(page.bool("complete")).isTrue();
+    }
+  }
+
+  @Test
+  void aPageWithAnEventThatCannotBeReadIsNotComplete() {
+    Operator operator = rig.node(0).operator;
+    // The key is gone before the node has offered it to its lane.
+    operator.updateSigningKeys(List.of(SigningKey.generate(rig.random)));
+    var recording =
+        rig.node(0).core.controls().acts().record(Caller.OPERATOR, "cancel", "why", List.of("a"));
+    operator.updateSigningKeys(rig.signingKeys);
+    rig.clock.await(recording);
+
+    JsonValue page = ok(4, "GET", "/v1/audit-events", OPERATOR, "");
+    assertThat(page.list("events", event -> event.bool("key_missing"))).containsExactly(true);
+    assertThat(page.bool("complete")).isFalse();
+    assertThat(
+            ok(4, "GET", "/v1/audit-events?after=" + page.text("next"), OPERATOR, "")
+                .bool("complete"))
+        .isTrue();
+  }
+
+  private void restartWithOnly(SigningKey key) {
+    for (RigNode node : rig.nodes) {
+      node.persist();
+      node.crash();
+      node.operator = new Operator(rig.board.genesis, List.of(key), Map.of(Rig.BANK, rig.bankKey));
+      node.restart();
+    }
+    rig.run(1);
+    rig.node(0).lead();
+    rig.node(3).lead();
+    rig.run(5);
   }
 
   @Test

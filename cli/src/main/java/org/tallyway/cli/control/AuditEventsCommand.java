@@ -27,13 +27,20 @@ public final class AuditEventsCommand extends ControlCommand {
   Exit run(LogControls log) {
     AuditPage page = log.auditEvents(Optional.ofNullable(after));
     boolean rolledBack = false;
+    boolean lacksDetails = false;
     while (!page.events().isEmpty()) {
       rolledBack |= page.followsRollback();
+      lacksDetails |= page.lacksDetails();
       page.events()
           .forEach(
               event ->
                   out().println(new String(Json.write(event.fields(), JsonValue::write), UTF_8)));
       page = log.auditEvents(Optional.of(page.next()));
+    }
+    if (lacksDetails) {
+      err()
+          .println(
+              "The log node could not read the details of the acts marked `key_missing`. Put their old signing key back in keys/signing, and list them again.");
     }
     if (rolledBack) {
       err()
@@ -47,6 +54,6 @@ public final class AuditEventsCommand extends ControlCommand {
                     : "A lane or ledger shard gave no answer, so acts may be missing. ")
                 + "Go on with --after "
                 + page.next());
-    return page.complete() && !rolledBack ? Exit.DONE : Exit.UNKNOWN;
+    return page.complete() && !rolledBack && !lacksDetails ? Exit.DONE : Exit.UNKNOWN;
   }
 }

@@ -7,10 +7,11 @@ import org.tallyway.runtime.json.JsonValue;
  * Part of the feed of what callers have ordered.
  *
  * @param complete false if a lane or shard gave no answer, whose events then come in a later page.
- *     Also false if it {@link #followsRollback}.
+ *     Also false if it {@link #followsRollback} or {@link #lacksDetails}.
  */
 public record AuditPage(List<Event> events, String next, boolean complete) {
   public static final String PATH = "/v1/audit-events";
+  public static final String KEY_MISSING = "key_missing";
 
   /** {@code fields} is the whole event, with what it acted on. */
   public record Event(String caller, String action, long atMs, String reason, JsonValue fields) {}
@@ -18,6 +19,11 @@ public record AuditPage(List<Event> events, String next, boolean complete) {
   /** Whether it has the resumption of a shard, whose last events before that may be lost. */
   public boolean followsRollback() {
     return events.stream().anyMatch(event -> event.action().equals("resume_shard"));
+  }
+
+  /** Whether the node had no key for an event's reason, and for what it acted on. */
+  public boolean lacksDetails() {
+    return events.stream().anyMatch(event -> event.fields().has(KEY_MISSING));
   }
 
   static AuditPage read(JsonValue json) {

@@ -68,14 +68,8 @@ public final class AmountKeys {
       keys.putIfAbsent(each.key.id(), each.key);
       locks.putIfAbsent(each.lock.id(), each.lock);
     }
-    List<Locked> stored = applied.under(SETTINGS).values(Locked::decode);
-    stored.forEach(this::open);
-    List<AmountCipher> opened =
-        stored.stream()
-            .map(each -> keys.get(each.keyId))
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
+    lockedIn(applied).forEach(this::open);
+    List<AmountCipher> opened = openedIn(applied);
     if (opened.isEmpty()) {
       return own.isEmpty() ? Settings.NONE : lacking(own.getFirst().key, own, applied);
     }
@@ -88,6 +82,19 @@ public final class AmountKeys {
       news = news.with(lacking);
     }
     return news;
+  }
+
+  /** Those of the settings' keys that this replica can use. */
+  List<AmountCipher> openedIn(Settings settings) {
+    return lockedIn(settings).stream()
+        .map(each -> keys.get(each.keyId))
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
+  private static List<Locked> lockedIn(Settings settings) {
+    return settings.under(SETTINGS).values(Locked::decode);
   }
 
   private void open(Locked locked) {

@@ -91,7 +91,7 @@ public final class Acts {
     leaders = parts.leaders();
     world = parts.payouts();
     this.lanes = lanes;
-    cipher = new ActCipher(world.operator());
+    cipher = new ActCipher(world.operator(), lane);
     shards = new ShardActs(parts, cipher);
     leaders.serve(
         RECORD,
@@ -276,6 +276,7 @@ public final class Acts {
                   out.writeBooleanField(
                       "complete",
                       pages.stream().allMatch(Optional::isPresent)
+                          && events.stream().noneMatch(ActCipher::isUnreadable)
                           && events.stream()
                               .map(Act::action)
                               .noneMatch(LedgerActs.RESUME_SHARD::equals));

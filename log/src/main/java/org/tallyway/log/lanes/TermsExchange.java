@@ -145,7 +145,10 @@ public final class TermsExchange {
     Terms news =
         terms
             .with(operator.firstSettings())
-            .with(lane.machine().map(LaneMachine::openAmountKeys).orElse(Settings.NONE));
+            .with(
+                lane.machine()
+                    .map(machine -> machine.keysToOffer(operator.signingKeys()))
+                    .orElse(Settings.NONE));
     for (String bank : banks.names()) {
       boolean hasNoForm =
           allHaveOffered

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.log.book.ActKeys;
 import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Handling;
@@ -24,6 +25,7 @@ import org.tallyway.log.journal.Event;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.store.Run;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -229,8 +231,19 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     return bookEntries.get();
   }
 
-  /** Gives what the terms lack of them. See {@link AmountKeys#follow}. Any thread. */
-  public Settings openAmountKeys() {
+  /** What the terms lack of the keys for amounts, and of those for acts. Any thread. */
+  public Settings keysToOffer(List<SigningKey> held) {
+    Settings news = openAmountKeys();
+    return news.with(new ActKeys(store.amountKeys(), terms.settings().with(news)).lacking(held));
+  }
+
+  /** Any thread. */
+  public ActKeys actKeys() {
+    return new ActKeys(store.amountKeys(), terms.settings());
+  }
+
+  /** Gives what the terms lack of them. See {@link AmountKeys#follow}. */
+  private Settings openAmountKeys() {
     return store.amountKeys().follow(secrets.get(), terms.settings());
   }
 

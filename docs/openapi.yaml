@@ -481,12 +481,12 @@ paths:
       operationId: getAuditEvents
       tags: [log]
       summary: What callers have ordered, from a cursor on
-      description: "Needs `read`. Each event also names what it acted on. `complete` is false if a lane or shard gave no answer, and its events then come in a later page. It is also false if the page has a `resume_shard`, since that shard's last events before it may be lost."
+      description: "Needs `read`. Each event also names what it acted on. `complete` is false if a lane or shard gave no answer, and its events then come in a later page. It is also false if the page has a `resume_shard`, since that shard's last events before it may be lost, or an event with `key_missing`, whose details the node cannot decrypt."
       security: [log: []]
       parameters:
         - $ref: "#/components/parameters/Cursor"
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [events, next, complete], properties: {events: {type: array, items: {type: object, required: [caller, action, at_ms, reason], properties: {caller: {type: string}, action: {type: string}, at_ms: {type: integer}, reason: {type: string}}}}, next: {type: string}, complete: {type: boolean}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [events, next, complete], properties: {events: {type: array, items: {type: object, required: [caller, action, at_ms, reason], properties: {caller: {type: string}, action: {type: string}, at_ms: {type: integer}, reason: {type: string}, key_missing: {type: boolean}}}}, next: {type: string}, complete: {type: boolean}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/freeze-orders:
     post:

@@ -22,16 +22,23 @@ final class Charges {
   private final Opener opener;
   private final Profile profile;
   private final Strays strays;
+  private final UnexplainedLines unexplained;
   private final Consumer<Finding> findings;
   private final List<Booking> large = new ArrayList<>();
   private final Map<String, BigInteger> paid = new HashMap<>();
 
   Charges(
-      Genesis genesis, Opener opener, Profile profile, Strays strays, Consumer<Finding> findings) {
+      Genesis genesis,
+      Opener opener,
+      Profile profile,
+      Strays strays,
+      UnexplainedLines unexplained,
+      Consumer<Finding> findings) {
     this.genesis = genesis;
     this.opener = opener;
     this.profile = profile;
     this.strays = strays;
+    this.unexplained = unexplained;
     this.findings = findings;
   }
 
@@ -65,6 +72,7 @@ final class Charges {
   private void report(Booking charge, Optional<SlotId> quoted, boolean passes) {
     if (!passes) {
       strays.add(charge);
+      unexplained.addUndecided(charge);
     }
     findings.accept(
         new Finding(

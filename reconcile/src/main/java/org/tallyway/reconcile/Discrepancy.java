@@ -39,7 +39,12 @@ final class Discrepancy {
       return Optional.of(Finding.Type.ALTERED);
     }
     if (excess == 0) {
-      return Optional.empty();
+      // A kept credit has no account, so it may be the payee's money and not the stranger's.
+      return Optional.of(Finding.Type.ALTERED)
+          .filter(
+              _ ->
+                  due.signum() > 0
+                      && count(its -> its.booking().flow() == Booking.Flow.ELSEWHERE) > 0);
     }
     Predicate<Tally.Booked> isOdd = its -> !its.booking().cameBack() && !isRight(its);
     if (count(this::isRight) > 1 && moved(isOdd.negate()).compareTo(paid) > 0) {

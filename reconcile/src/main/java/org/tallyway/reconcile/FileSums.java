@@ -81,6 +81,9 @@ final class FileSums {
       allExplained = false;
       // A bank may book a file in parts, or with the transfers that it then gives back.
       boolean tooMuch = !transfers.isEmpty() && sent.compareTo(leastOf(sum)) < 0;
+      if (!tooMuch) {
+        unexplained.addSum(sum, earlier == null);
+      }
       report(
           tooMuch ? Finding.Type.ALTERED : Finding.Type.BATCH,
           sum,

@@ -12,6 +12,7 @@ import org.tallyway.protocol.payment.SlotId;
  * What is known beside one payment's lines in the file in hand.
  *
  * @param daysBefore what was covered before that file was read
+ * @param bareSpans of the statements that only release 0.3.0 had read until then
  * @param period in which a payment must have been sealed to belong in that file
  * @param listed the time for which it surely lists every booking
  * @param isKept whether its lines have days, without which they cannot be remembered
@@ -22,6 +23,7 @@ record History(
     Statements statements,
     CoveredDays days,
     CoveredDays daysBefore,
+    List<Span> bareSpans,
     Strays strays,
     UnexplainedLines unexplained,
     StandingFindings standing,
@@ -115,6 +117,17 @@ record History(
     return old.origin().equals(Origin.UNKNOWN)
         && old.movesSameMoneyAs(line)
         && old.day().equals(line.day())
-        && !daysBefore.areContinuedBy(statements.of(line).span());
+        && !daysBefore.areContinuedBy(statements.of(line).span())
+        && mayHaveBeenReadBare(line);
+  }
+
+  /** Not if all that release 0.3.0 read of its day was of other accounts. */
+  private boolean mayHaveBeenReadBare(Booking line) {
+    List<OwnAccount> read =
+        bareSpans.stream()
+            .filter(span -> line.day().filter(span::contains).isPresent())
+            .map(Span::own)
+            .toList();
+    return read.isEmpty() || read.stream().anyMatch(statements.of(line).span().own()::mayBe);
   }
 }

@@ -1,8 +1,7 @@
 package org.tallyway.reconcile;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.Return;
@@ -95,7 +95,7 @@ public final class Reconciliation {
     unexplained = new UnexplainedLines(opener, memory);
     standing = new StandingFindings(genesis, opener, memory, findings);
     sums = new FileSums(mentions, opener, memory, strays, unexplained, findings);
-    charges = new Charges(genesis, opener, profile, strays, findings);
+    charges = new Charges(genesis, opener, profile, strays, unexplained, findings);
     passed = new PassedRows(genesis, books, this::slotsIn, strays, findings);
   }
 
@@ -150,7 +150,10 @@ public final class Reconciliation {
                 : coverage.spans())
             .stream().map(its -> its.found(listsAll, strays.haveADebit())).toList();
     List<Span> earlier = memory.spans();
-    var statements = new Statements(memory.statements(), coverage.statements(), listsAll);
+    List<Statement> known = memory.statements();
+    Set<String> withOrigins =
+        known.stream().map(its -> its.span().identity()).collect(Collectors.toSet());
+    var statements = new Statements(known, coverage.statements(), listsAll);
     var covered = new CoveredDays(earlier, spans, statements);
     var history =
         new History(
@@ -159,6 +162,7 @@ public final class Reconciliation {
             statements,
             covered,
             new CoveredDays(earlier, List.of(), statements),
+            earlier.stream().filter(span -> !withOrigins.contains(span.identity())).toList(),
             strays,
             unexplained,
             standing,
@@ -294,7 +298,12 @@ public final class Reconciliation {
   private boolean isFromKnownPayee(Booking credit) {
     return Stream.of(credit.account(), BankCodes.withoutRoutingNumber(credit.account()))
         .map(opener::tagOf)
-        .anyMatch(memory::isPayee);
+        .anyMatch(tag -> memory.wasPayeeBy(tag, lastDayToBePaid(credit)));
+  }
+
+  /** One that tells of a return may be that of a payment whose statement was never read. */
+  private static LocalDate lastDayToBePaid(Booking credit) {
+    return credit.day().filter(_ -> !BankWords.tellOfReturn(credit.text())).orElse(LocalDate.MAX);
   }
 
   private void judgeCredit(Booking credit, boolean isFromPayee) {
@@ -315,6 +324,8 @@ public final class Reconciliation {
     findings.accept(new Finding(type, null, booking.line(), null, detail));
     if (type.severity == Finding.Severity.MISMATCH) {
       unexplained.add(booking);
+    } else if (type.severity == Finding.Severity.UNDECIDED) {
+      unexplained.addUndecided(booking);
     } else {
       unexplained.addFunding(booking);
     }
@@ -365,7 +376,7 @@ public final class Reconciliation {
       namedAndNotShown.add(payment.slot());
     }
     payment.decision().ifPresent(its -> memory.keepAmount(its.amountMinor(), its.currency()));
-    payment.payee().forEach(this::notePayee);
+    payment.payee().forEach(tag -> notePayee(tag, firstDayOf(payment)));
     Optional<Period> day = payment.sealedAt().map(Period::dayOf);
     if (payment.hasTransfer()) {
       days = Period.spanning(days, day);
@@ -374,10 +385,25 @@ public final class Reconciliation {
     }
   }
 
-  private void notePayee(Hash tag) {
-    memory.keepPayee(tag);
-    requireNonNullElse(credits.remove(tag), List.<Booking>of())
-        .forEach(credit -> judgeCredit(credit, true));
+  /** The first on which any of it can be booked. The bank's day may lag behind the seal's. */
+  private LocalDate firstDayOf(PaymentLines payment) {
+    LocalDate eve =
+        payment.sealedAt().map(at -> profile.dayOf(at).minusDays(1)).orElse(LocalDate.MIN);
+    return payment.tally().all().stream()
+        .flatMap(its -> its.booking().day().stream())
+        .filter(eve::isAfter)
+        .min(LocalDate::compareTo)
+        .orElse(eve);
+  }
+
+  private void notePayee(Hash tag, LocalDate since) {
+    memory.keepPayee(tag, since);
+    List<Booking> lines = credits.get(tag);
+    if (lines != null) {
+      Predicate<Booking> mayBeReturn = credit -> !since.isAfter(lastDayToBePaid(credit));
+      lines.stream().filter(mayBeReturn).forEach(credit -> judgeCredit(credit, true));
+      lines.removeIf(mayBeReturn);
+    }
   }
 
   private List<SlotId> slotsIn(Booking booking) {

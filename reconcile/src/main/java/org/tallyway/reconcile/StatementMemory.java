@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ public final class StatementMemory {
   private final KeyValue store;
   private final boolean learns;
   private final Set<String> amountsInHand = new HashSet<>();
+  private final Map<Hash, LocalDate> unwrittenPayees = new HashMap<>();
   private Batch unwritten = new Batch();
 
   /**
@@ -161,9 +163,12 @@ public final class StatementMemory {
     return found.get();
   }
 
-  /** Notes an account that was paid, by its tag. */
-  void keepPayee(Hash tag) {
-    put(key(PAYEES, tag.raw()), new byte[0]);
+  /** Notes an account that was paid, by its tag, and the first day on which that can come back. */
+  void keepPayee(Hash tag, LocalDate since) {
+    if (learns && !wasPayeeBy(tag, since)) {
+      unwrittenPayees.put(tag, since);
+      put(key(PAYEES, tag.raw()), bytes(out -> out.i64(since.toEpochDay())));
+    }
   }
 
   /** Notes an amount that was paid. */
@@ -178,8 +183,15 @@ public final class StatementMemory {
         || store.get(key(AMOUNTS, (currency + minor).getBytes(UTF_8))) != null;
   }
 
-  boolean isPayee(Hash tag) {
-    return store.get(key(PAYEES, tag.raw())) != null;
+  /** Release 0.3.0 kept no day, so its payees may have been paid at any time. */
+  boolean wasPayeeBy(Hash tag, LocalDate day) {
+    return Optional.ofNullable(unwrittenPayees.get(tag))
+        .or(
+            () ->
+                Optional.ofNullable(store.get(key(PAYEES, tag.raw())))
+                    .map(kept -> kept.length == 0 ? LocalDate.MIN : Decoder.parse(kept, Span::day)))
+        .filter(since -> !since.isAfter(day))
+        .isPresent();
   }
 
   /** Notes a payment that is on no statement yet, and the day from which its booking days count. */
@@ -240,6 +252,7 @@ public final class StatementMemory {
       store.write(unwritten);
     }
     unwritten = new Batch();
+    unwrittenPayees.clear();
   }
 
   /** No key has this byte after its prefix: it is no lane, and no part of UTF-8. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.BankCodes;
@@ -34,13 +35,32 @@ final class UnexplainedLines {
 
   /** Takes a debit or a return of the file in hand. */
   void add(Booking line) {
-    keep((line.cameBack() ? line.as(Booking.Movement.RETURN, line.flow()) : line).withAccount(""));
+    Booking.Flow flow = line.flow() == Booking.Flow.DOUBTED ? Booking.Flow.IN : line.flow();
+    keep(line.as(movementOf(line), flow).withAccount(""));
   }
 
-  /** It keeps its account's tag, which a statement that is read later may show to be a payee's. */
+  /** Takes a sum, a charge or a credit that may be harmless. Only these are kept as doubted. */
+  void addUndecided(Booking line) {
+    keep(withTag(line.as(movementOf(line), Booking.Flow.DOUBTED)));
+  }
+
+  /** Only a statement's first debit of a sum is kept as a payment, which details may explain. */
+  void addSum(Booking sum, boolean isFirst) {
+    addUndecided(sum.as(isFirst ? Booking.Movement.PAY : Booking.Movement.UNSTATED, sum.flow()));
+  }
+
   void addFunding(Booking credit) {
-    String account = BankCodes.withoutRoutingNumber(credit.account());
-    keep(credit.withAccount(account.isEmpty() ? "" : opener.tagOf(account).hex()));
+    keep(withTag(credit));
+  }
+
+  /** A statement that is read later may show its account's tag to be a payee's. */
+  private Booking withTag(Booking line) {
+    String account = BankCodes.withoutRoutingNumber(line.account());
+    return line.withAccount(account.isEmpty() ? "" : opener.tagOf(account).hex());
+  }
+
+  private static Booking.Movement movementOf(Booking line) {
+    return line.cameBack() ? Booking.Movement.RETURN : line.movement();
   }
 
   /** What is to be remembered with a statement in hand. */
@@ -55,7 +75,7 @@ final class UnexplainedLines {
   List<Line> standing(Statements statements) {
     return statements
         .all()
-        .sorted(Comparator.comparing(Statement::form))
+        .sorted(Comparator.comparing(Statement::form).thenComparingLong(Statement::reading))
         .flatMap(its -> (statements.isInHand(its) ? of(its) : memory.unexplainedOn(its)).stream())
         .collect(Collectors.groupingBy(Booking::money, TreeMap::new, Collectors.toList()))
         .values()
@@ -64,7 +84,7 @@ final class UnexplainedLines {
         .toList();
   }
 
-  /** Statements that overlap show one booking several times, so each counts its own. */
+  /** Statements that overlap show one booking several times. */
   private List<Line> standingAmong(List<Booking> equal, Statements statements) {
     Set<String> places =
         equal.stream()
@@ -77,29 +97,65 @@ final class UnexplainedLines {
             .distinct()
             .sorted()
             .toList();
-    var counts = new HashMap<String, Integer>();
+    var bookings = new HashMap<LocalDate, List<List<Statement>>>();
+    var debitsOfFiles = new HashMap<String, List<List<Statement>>>();
     var lines = new TreeMap<String, Line>();
     for (Booking line : equal) {
       Statement own = statements.of(line);
       LocalDate day = nearest(line.day().orElseThrow(), listedDays);
-      if (isFunding(line)
-          || (!own.isAdvice()
-              && statements.covering(day).stream()
-                  .anyMatch(
-                      its ->
-                          statements.supersedes(its, line) && !places.contains(place(its, day))))) {
+      Finding.Type type = typeOf(line);
+      boolean isSum = type == Finding.Type.BATCH;
+      if (type == Finding.Type.CREDIT
+          || statements.covering(day).stream()
+              .filter(its -> !places.contains(place(its, day)))
+              .anyMatch(
+                  its ->
+                      isSum
+                          ? statements.relists(its, line)
+                          : !own.isAdvice() && statements.supersedes(its, line))) {
         continue;
       }
-      int count = counts.merge(place(own, day), 1, Integer::sum);
+      int number = join(own, bookings.computeIfAbsent(day, _ -> new ArrayList<>()));
+      // Details explain only one debit of their sum.
+      if (isSum
+          && line.movement() == Booking.Movement.PAY
+          && !memory.transfersIn(line).isEmpty()
+          && join(
+                  own,
+                  debitsOfFiles.computeIfAbsent(line.file() + " " + day, _ -> new ArrayList<>()))
+              == 1) {
+        continue;
+      }
       String shown =
           "a statement shows %s on %s%s, for which no payment accounts"
-              .formatted(line.money(), day, count == 1 ? "" : " (number " + count + ")");
+              .formatted(line.money(), day, number == 1 ? "" : " (number " + number + ")");
       lines.merge(
           shown,
-          new Line(typeOf(line), day, shown, statements.isInHand(own)),
-          (one, other) -> other.isInHand ? other : one);
+          new Line(type, day, shown, statements.isInHand(own)),
+          BinaryOperator.maxBy(
+              Comparator.comparing((Line its) -> its.type.severity).thenComparing(Line::isInHand)));
     }
     return List.copyOf(lines.values());
+  }
+
+  /**
+   * Gives a line to the first of a day's equal bookings that it can show, or to a new one.
+   *
+   * @param bookings each as the statements that show it
+   * @return the booking's number, from 1
+   */
+  private static int join(Statement own, List<List<Statement>> bookings) {
+    int index = 0;
+    while (index < bookings.size()
+        && bookings.get(index).stream()
+            .anyMatch(its -> its.id() == own.id() || its.isApartFrom(own))) {
+      index++;
+    }
+    if (index == bookings.size()) {
+      bookings.add(new ArrayList<>());
+    }
+    bookings.get(index).add(own);
+    return index + 1;
   }
 
   /** An advice may go by the clock, where a statement goes by the booking day. */
@@ -114,15 +170,24 @@ final class UnexplainedLines {
     return statement.id() + " " + day;
   }
 
-  private boolean isFunding(Booking line) {
-    return line.movement() == Booking.Movement.CREDIT
-        && (line.account().isEmpty()
-            || !memory.isPayee(Hash.of(HexFormat.of().parseHex(line.account()))));
+  private boolean isFromPayee(Booking credit) {
+    return !credit.account().isEmpty()
+        && memory.wasPayeeBy(
+            Hash.of(HexFormat.of().parseHex(credit.account())), credit.day().orElseThrow());
   }
 
-  private static Finding.Type typeOf(Booking line) {
+  private Finding.Type typeOf(Booking line) {
+    boolean isUndecided = line.flow() == Booking.Flow.DOUBTED;
+    if (line.movement() == Booking.Movement.CREDIT) {
+      return isFromPayee(line) ? Finding.Type.RETURNED : Finding.Type.CREDIT;
+    }
     if (line.cameBack()) {
-      return Finding.Type.RETURNED;
+      return isUndecided && !isFromPayee(line) ? Finding.Type.UNCHECKED : Finding.Type.RETURNED;
+    }
+    if (isUndecided) {
+      return line.movement() == Booking.Movement.FEE
+          ? Finding.Type.POSSIBLE_FEE
+          : Finding.Type.BATCH;
     }
     boolean isSecondSum = line.namesFile() && line.flow() == Booking.Flow.UNSURE;
     return isSecondSum ? Finding.Type.REPEATED : Finding.Type.UNBACKED;

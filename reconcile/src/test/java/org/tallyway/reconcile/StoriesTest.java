@@ -123,8 +123,8 @@ class StoriesTest extends InShorthand {
           053; debit 2 / 053 day=2; credit 2 reason=MS03 text=Duplikat | altered @2 |
           053; debit 2 / 053 day=2; credit 2 reversal / 054 day=2; credit 2 reason=AC04 | altered @2 |
           053; debit 2 / 053 day=2; credit 2 reason=AC06; debit 2 noref / 054 day=2; credit 2 reason=AC06 | altered @2, unbacked |
-          053; debit 5 sum batch=A / 053 day=2 to=6; credit 2 reason=BE04 day=3; debit 2 day=4 | altered @2, other_period @2 |
-          053; debit 5 sum batch=A / 053 day=2 noperiod; credit 2 reason=BE04; debit 2 | altered @2 |
+          053; debit 5 sum batch=A / 053 day=2 to=6; credit 2 reason=BE04 day=3; debit 2 day=4 | altered @2, other_period @2, batch |
+          053; debit 5 sum batch=A / 053 day=2 noperiod; credit 2 reason=BE04; debit 2 | altered @2, batch |
           053 to=6; credit 2 reason=BE04 day=3; debit 2 day=4 | altered @2 |
           053; debit 2 / table day=2; credit 2 / 054 day=2; credit 2 reason=R03 | altered @2 | 2 whole
           053 day=2 opening=7; credit 2 reason=MS03 / 053 opening=9; debit 2 | altered @2 | 2 whole

@@ -1,0 +1,139 @@
+package org.tallyway.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.testkit.MemoryKeyValue;
+
+/** What later runs still name. Each row has files with a slash between, and the last's findings. */
+class LastingFindingsTest extends InShorthand {
+  @BeforeEach
+  void payOne() {
+    execute(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053 day=-4 to=0; credit 2 noref amount=0.01 / 053; debit 2 | ''
+          053; debit 2 / 053 day=-4 to=0 opening=899; credit 2 noref amount=1 / 053 day=2 opening=898 | ''
+          053 day=-4 to=1; credit 2 noref amount=0.01; debit 2 day=1 | credit
+          053; debit 2 / 053 day=2; credit 2 noref amount=0.01 / 053 day=3 | returned
+          """)
+  void aCreditFromBeforeAnAccountWasPaidIsNoReturn(String story, String findings)
+      throws IOException {
+    play(story, findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2; debit 2 account=777; credit 2 reason=AC04 / 053 day=2 | altered @2
+          053; debit 2; debit 2 account=777 / 053 day=2; credit 2 / 053 day=3 | altered @2
+          053; debit 2; debit 2 account=777; credit 2 reason=FOCR / 053 day=2 | altered @2
+          053; debit 2; debit 2; credit 2 reason=FOCR / 053 day=2 | ''
+          """)
+  void moneyFromThePayeeUndoesNoTransferToAStranger(String story, String findings)
+      throws IOException {
+    play(story, findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2 / 053 day=2; debit 2 sum batch=B / 053 day=3 | batch
+          053; debit 2 sum batch=B / 054; debit 2 batch=B / 053 day=2 | ''
+          054; debit 2 sum batch=B / 053; debit 2 / 053 day=2 | ''
+          054; debit 2 batch=B / 053; debit 2 sum batch=B; debit 2 sum batch=B / 053 day=2 | batch
+          053; debit 2 sum batch=B / 053 own=2; debit 2 sum batch=B / 054; debit 2 batch=B | batch
+          053; debit 2; debit 2 noaccount code=CHRG / 053 day=2 | possible_fee
+          053; debit 2; credit 2 noref noaccount text=Retoure / 053 day=2 | unchecked
+          """)
+  void aLineThatIsUndecidedStaysUntilItIsExplained(String story, String findings)
+      throws IOException {
+    play(story, findings);
+    closing = List.of("1970-01-01", "1970-01-02");
+    play("054; debit 1 noref noaccount code=CHRG", "fee");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053 own=2; debit 9 noref / 053 day=2 | unbacked
+          053; debit 9 noref / 053 day=2 | unbacked
+          054; debit 9 noref / 053 day=2 | ''
+          """)
+  void closingALineHidesNoEqualOneOnAnotherStatement(String story, String findings)
+      throws IOException {
+    closing = List.of("1970-01-01");
+    read("053; debit 2; debit 9 noref");
+    closing = List.of();
+    play(story, findings);
+  }
+
+  @Test
+  void anotherAccountsDebitDoesNotReplaceOneThatAnEarlierReleaseKept() throws IOException {
+    keepBareDebit(
+        List.of(
+            Span.whole(LocalDate.EPOCH, LocalDate.EPOCH)
+                .of("DE00123456789012345671 EUR", Optional.empty(), Optional.empty(), 0)));
+    String other = "053 id=B own=2 opening=50; debit 2 id=B";
+    play(other, "possible_repeat @2");
+    play(other, "possible_repeat @2");
+    play("053; debit 2", "repeated @2");
+  }
+
+  /** Expected to fail: a line that release 0.3.0 kept does not say that it was only an advice. */
+  @Test
+  void anAdviceThatAnEarlierReleaseKeptMayBeBookedOnTheNextDay() throws IOException {
+    keepBareDebit(List.of());
+    List<String> findings = read("053 day=2; debit 2");
+    assertThatThrownBy(() -> assertThat(findings).doesNotContain("repeated @2"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** The first day's debit of payment 2, as release 0.3.0 stored it. */
+  private void keepBareDebit(List<Span> spans) {
+    Wire line =
+        out ->
+            out.number(0)
+                .choice(Booking.Movement.PAY)
+                .choice(Booking.Flow.OUT)
+                .number(200)
+                .number(0)
+                .text("EUR")
+                .text("")
+                .optional(Optional.<Wire>of(day -> day.i64(0)))
+                .text("")
+                .text("");
+    Wire lines = out -> out.list(List.of(line));
+    byte[] key = ByteBuffer.allocate(10).put((byte) 'b').put((byte) 0).putLong(2).array();
+    var store = new MemoryKeyValue();
+    store.write(new Batch().put(key, lines.toBytes()));
+    new StatementMemory(store, true).commit(spans);
+    memory = store;
+  }
+
+  private void play(String story, String findings) throws IOException {
+    assertThat(String.join(", ", read(story.split(" / ", -1)))).as(story).isEqualTo(findings);
+  }
+}

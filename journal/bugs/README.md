@@ -18,6 +18,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [amounts-unencrypted-on-the-logs-disks](amounts-unencrypted-on-the-logs-disks.md) | Amounts and sums lay unencrypted on a log node's disks |
 | [ampersands-halt-the-gateways](ampersands-halt-the-gateways.md) | Text full of `&` halted every gateway |
 | [answers-at-rest-skip-their-tenure](answers-at-rest-skip-their-tenure.md) | Some answers of a lane at rest did not wait for a tenure |
+| [audit-feed-needs-an-old-signing-key](audit-feed-needs-an-old-signing-key.md) | The audit feed lost its details with an old signing key |
 | [backup-from-before-rollback-pays-twice](backup-from-before-rollback-pays-twice.md) | A replica from before a rollback joined its shard with other contents, and paid twice |
 | [backup-of-010-pays-twice-beside-empty-watches](backup-of-010-pays-twice-beside-empty-watches.md) | A ledger restored from backups of 0.1.0 paid again beside watches that had lost their marks |
 | [backup-of-020-revives-undone-return](backup-of-020-revives-undone-return.md) | A return that was undone after the upgrade came back with a backup of 0.2.0 |
@@ -84,6 +85,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [clawback-of-money-never-paid](clawback-of-money-never-paid.md) | A claw-back took 80.00 after its payment was cancelled |
 | [client-closed-in-a-callback-hangs](client-closed-in-a-callback-hangs.md) | Closing the Java client in a callback stranded its other calls |
 | [clock-step-strands-payouts](clock-step-strands-payouts.md) | After a forward step of the leader's clock, a payout was neither paid nor listed |
+| [closing-hid-a-later-stray](closing-hid-a-later-stray.md) | Closing a day hid an equal debit on another statement |
 | [cold-cluster-on-starved-cores](cold-cluster-on-starved-cores.md) | A cold cluster on starved cores pays little while it is flooded |
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
 | [commented-row-paid-twice](commented-row-paid-twice.md) | A paid row that was commented out was paid again |
@@ -95,6 +97,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [counts-and-entries-wait-for-each-other](counts-and-entries-wait-for-each-other.md) | A lane that lost its counts and some entries waited for ever, and lost the bond |
 | [counts-root-wrong-for-one-seal](counts-root-wrong-for-one-seal.md) | A counts root that is wrong for only one seal convicted nobody |
 | [crash-forgets-unknown-history](crash-forgets-unknown-history.md) | A crash made a replica forget that its state was of an unknown history |
+| [credit-before-a-first-payment-was-a-return](credit-before-a-first-payment-was-a-return.md) | A credit from before a worker's first payment was called a return |
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |
 | [csv-dates-ignored-missing-day-passes](csv-dates-ignored-missing-day-passes.md) | A CSV statement that lacked a whole day passed |
 | [cursor-beyond-the-end](cursor-beyond-the-end.md) | A cursor beyond the end read as nothing new |
@@ -303,6 +306,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [old-decision-not-cancelled-by-id](old-decision-not-cancelled-by-id.md) | A decision that 0.1.0 logged could not be cancelled by its id |
 | [old-freezes-leave-no-room](old-freezes-leave-no-room.md) | After years of freezes or tokens, no more could be made |
 | [old-ledger-unwitnessed](old-ledger-unwitnessed.md) | A copy of a shard that no watch had heard paid its receipts again |
+| [old-memory-hid-a-second-accounts-repeat](old-memory-hid-a-second-accounts-repeat.md) | A memory of 0.3.0 hid a repeat on a second account |
 | [old-releases-clash-on-ports-in-ci](old-releases-clash-on-ports-in-ci.md) | Two old releases could take one port while CI built them |
 | [old-settings-halt-the-lane](old-settings-halt-the-lane.md) | Old tokens and freezes piled up until the lane halted |
 | [old-trust-file-stops-seals](old-trust-file-stops-seals.md) | An older trust file stopped the seals of a working lane |
@@ -542,6 +546,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stranger-fills-node-log](stranger-fills-node-log.md) | A stranger could fill a node's disk through its log |
 | [stray-receipt-takes-a-second-bond](stray-receipt-takes-a-second-bond.md) | A receipt for an unreserved window took a second bond once that window was sealed |
 | [stray-receipts-convict-nobody](stray-receipts-convict-nobody.md) | Two kinds of false receipt convicted nobody |
+| [stray-transfer-and-return-cancelled-out](stray-transfer-and-return-cancelled-out.md) | A transfer to a stranger and the payee's return cancelled out |
 | [streamed-answer-with-charset-unreadable](streamed-answer-with-charset-unreadable.md) | A bank's streamed answer was unreadable if it named a charset |
 | [stripe-claw-backs-pass-the-rate-limit](stripe-claw-backs-pass-the-rate-limit.md) | Claw-backs sent Stripe nearly twice its rate limit |
 | [stripe-limits-were-overrun](stripe-limits-were-overrun.md) | The Stripe adapter overran Stripe's limits, and misread its errors |
@@ -570,6 +575,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [unclear-row-or-lone-page-passes](unclear-row-or-lone-page-passes.md) | `reconcile` passed one page of a camt, and debits that looked like a balance or a total |
 | [uncleared-payout-reads-in-doubt](uncleared-payout-reads-in-doubt.md) | Under a rollback's bar, a look-up and search disagreed on an uncleared payout |
 | [undated-row-counted-as-booked](undated-row-counted-as-booked.md) | A row with no date counted as booked |
+| [undecided-lines-were-forgotten](undecided-lines-were-forgotten.md) | Undecided sums, charges and credits were forgotten |
 | [undo-after-an-older-refund-is-not-listed](undo-after-an-older-refund-is-not-listed.md) | An undo after a refund that was made under 0.3.0 was not listed |
 | [undo-of-020-stays-returned](undo-of-020-stays-returned.md) | A return that was undone under 0.2.0 stayed in the book |
 | [undocumented-look-up-reasons](undocumented-look-up-reasons.md) | `/v1/payouts` gave two reasons that no page named |

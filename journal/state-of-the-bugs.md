@@ -12,7 +12,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | `reconcile` | Bookings, accounts, gaps, `--record`, `--settle`, lasting findings, charges, rows that are passed over | [No fix is possible](bugs/exports-of-one-day-hid-a-repeat.md) for two exports of one day in which nothing tells a repeat from a copy. |
 | Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows, passbooks across payee banks | |
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check`, payees' names | |
-| Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | Not reached: a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). |
+| Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | Not reached: [a look-up after very many bars](bugs/stale-look-up-reads-on-the-loop.md); a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). |
 | Mixed releases | A new log beside older gateways | |
 
 ## What the fixes cost
@@ -21,8 +21,18 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 
 | Build | p99, ms | Longest, ms | Processor time, s |
 | --- | --- | --- | --- |
-| 0.3.0 | 27.6, 25.5, 23.0 | 103, 67, 47 | 978, 983, 918 |
-| `fd88892f` | 23.1, 22.1, 23.1 | 56, 73, 45 | 912, 895, 919 |
+| 0.3.0 | 30.1, 21.9, 22.6 | 107, 49, 60 | 1,048, 897, 895 |
+| `0e8bc58f` | 23.5, 22.3, 23.1 | 51, 69, 47 | 973, 900, 928 |
+
+## Seeds that fail
+
+Seeds 920001 to 920100 ran in each of the simulator's 11 modes at `c476acdd`, and four failed. No fix was tried, and it is not known whether a recent fix brought them in. `OpenSeedsTest` holds two.
+
+| Seed | Breach | What the trace shows |
+| --- | --- | --- |
+| 920035 `--site` | The feed gives `paid` after `cancelled`. At `e813967f` a rejected claw-back's presentation also never ends. | No caller was told of a cancellation. After the rollback the steward rules the payout not executed, and it is paid. By reading, the steward goes by the callers' answers, and may have to heed the feed too. |
+| 920023 and 920029 `--rivals` | A release or a reissue is in doubt when the run ends, 41 s after the last fault. | A request to its bank times out 20 to 25 s into that calm. Whether it would end later is not known. Only 920029 still fails at `e813967f`. |
+| 920097 `--site` | The run halts. | The simulator itself copies a watch's folder that it has just removed. |
 
 ## Failures with no known cause
 
@@ -52,6 +62,7 @@ Each was seen once or only read, and has no test.
 - After a rollback, claw-backs that waited on a `ref` were listed as `in_doubt`, but not by `doubts`.
 - A dependent payout or a replacement in an unfetched bank file is not recalled when its source's outcome changes.
 - Steady cancellations may keep sending a bank file's other transfers back to `waiting`. A cancellation by id answers `in_doubt` even if its own recall then succeeds.
+- `reconcile` may take one half return for two if it is advised twice with different times, until the day's statement is read. It may merge a late advice that has no time. A debit that 0.3.0 knew only from an advice can be replaced by another account's.
 - `reconcile` gave a false `repeated` for an own account without its leading zero, and for a table dated by value beside a camt. One run ended without its summary. A statement whose only reference is unbacked is not remembered.
 
 ## Promises that no record has checked

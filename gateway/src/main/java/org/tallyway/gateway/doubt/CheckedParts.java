@@ -189,7 +189,7 @@ public final class CheckedParts implements BankNews {
     long total = 0;
     for (var each :
         listed.entrySet().stream()
-            .sorted(Map.Entry.comparingByKey(Comparator.comparing(Item::earlier)))
+            .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(Item::earlier)))
             .toList()) {
       long minor = each.getValue();
       total = minor > total ? minor : Math.min(total + minor, Decoder.MAX_NUMBER);

@@ -33,7 +33,10 @@ enum Likeness {
     var first = new Line(one.origin(), one.day().get(), its);
     var second = new Line(other.origin(), other.day().get(), others);
     if (its.form() == Statement.Form.UNKNOWN || others.form() == Statement.Form.UNKNOWN) {
-      boolean mayHaveMoved = (its.isAdvice() || others.isAdvice()) && first.isNear(second);
+      // Release 0.3.0 did not note whether a line was an advice, which a later day may book.
+      Statement earlier = first.day.isBefore(second.day) ? its : others;
+      boolean mayHaveMoved =
+          (its.isAdvice() || others.isAdvice() || (its.form() != others.form() && earlier.form() == Statement.Form.UNKNOWN)) && first.isNear(second);
       return mayHaveMoved || first.day.equals(second.day) || first.sharesDays(second)
           ? UNSURE
           : DIFFERENT;
@@ -106,7 +109,9 @@ enum Likeness {
       return SAME_NAME;
     }
     if (!one.day.equals(other.day)) {
-      return one.sharesDays(other) && !one.isNamedOtherwiseThan(other) ? UNSURE : DIFFERENT;
+      boolean mayBeDatedOtherwise =
+          one.sharesDays(other) || (one.statement.isDatedByValue() != other.statement.isDatedByValue() && one.isNear(other));
+      return mayBeDatedOtherwise && !one.isNamedOtherwiseThan(other) ? UNSURE : DIFFERENT;
     }
     boolean tables = one.statement.form() == Statement.Form.TABLE;
     if (one.isTimedOtherwiseThan(other)) {
@@ -157,12 +162,10 @@ enum Likeness {
     if (one.hasNameOf(other)) {
       return sameMoment ? SAME_NAME : UNSURE; // The name may be that of the payer's file.
     }
-    if (!sameMoment) {
-      return DIFFERENT;
-    }
-    if (one.isNamedOtherwiseThan(other)) {
-      // A bank may advise one booking under two names. In doubt, debits count high and credits low.
-      return areCredits ? UNSURE : DIFFERENT;
+    if (!sameMoment || one.isNamedOtherwiseThan(other)) {
+      // A bank may advise one booking again, under a new name or with the time of that sending. In
+      // doubt, debits count high and credits low.
+      return areCredits && one.isNear(other) ? UNSURE : DIFFERENT;
     }
     boolean timed = one.origin.time().isPresent() && other.origin.time().isPresent();
     boolean overlap =

@@ -12,11 +12,14 @@ import org.tallyway.csv.Columns;
 record OwnAccount(String name, String currency) {
   private static final Pattern IBAN = Pattern.compile("[a-z]{2}[0-9]{2}[a-z0-9]{11,30}");
 
+  /** A spreadsheet drops those of a plain number. */
+  private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=[0-9]+$)");
+
   /** Reads a {@link Span#account}. */
   static OwnAccount of(String account) {
     int space = account.lastIndexOf(' ');
-    return new OwnAccount(
-        Columns.key(account.substring(0, Math.max(0, space))), account.substring(space + 1));
+    String name = Columns.key(account.substring(0, Math.max(0, space)));
+    return new OwnAccount(LEADING_ZEROS.matcher(name).replaceFirst(""), account.substring(space + 1));
   }
 
   /** An IBAN and a name of another kind, such as "Main", may mean one account. */

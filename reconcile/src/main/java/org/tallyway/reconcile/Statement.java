@@ -15,6 +15,7 @@ import org.tallyway.protocol.wire.Wire;
  * @param hours the period that it names
  * @param samples of its payments, by which two statements are seen to list the same bookings
  * @param lastDayIsEven whether the rows of its last day add up to nothing
+ * @param isDatedByValue whether its only dates are value dates, which need not be booking days
  * @param reading rises with each file that is read
  */
 public record Statement(
@@ -24,11 +25,15 @@ public record Statement(
     Optional<Period> hours,
     Samples samples,
     boolean lastDayIsEven,
+    boolean isDatedByValue,
     long reading)
     implements Wire {
   /** Stands for the statements of lines that release 0.3.0 remembered. */
   static final Statement UNKNOWN =
-      new Statement(0, Form.UNKNOWN, Span.NO_DAYS, Optional.empty(), Samples.none(), false, 0);
+      new Statement(0, Form.UNKNOWN, Span.NO_DAYS, Optional.empty(), Samples.none(), false, false, 0);
+
+  private static final int EVEN = 1;
+  private static final int BY_VALUE = 2;
 
   /** The weightiest comes first. The order is part of the stored format. */
   enum Form {
@@ -48,7 +53,7 @@ public record Statement(
 
   Statement found(boolean listsAll, long place) {
     return new Statement(
-        id, form, span.found(listsAll, false), hours, samples, lastDayIsEven, place);
+        id, form, span.found(listsAll, false), hours, samples, lastDayIsEven, isDatedByValue, place);
   }
 
   /** Whether no booking can be on both. */
@@ -145,19 +150,20 @@ public record Statement(
             hours.<Wire>map(
                 its -> to -> to.i64(its.from().toEpochMilli()).i64(its.to().toEpochMilli())))
         .put(samples)
-        .bool(lastDayIsEven)
+        .number((lastDayIsEven ? EVEN : 0) | (isDatedByValue ? BY_VALUE : 0))
         .number(reading);
   }
 
   static Statement decode(Decoder in) {
-    return new Statement(
-        in.i64(),
-        in.choice(Form.values()),
-        Span.decode(in),
+    long id = in.i64();
+    Form form = in.choice(Form.values());
+    Span span = Span.decode(in);
+    Optional<Period> hours =
         in.optional(
-            its -> new Period(Instant.ofEpochMilli(its.i64()), Instant.ofEpochMilli(its.i64()))),
-        Samples.decode(in),
-        in.bool(),
-        in.number());
+            its -> new Period(Instant.ofEpochMilli(its.i64()), Instant.ofEpochMilli(its.i64())));
+    Samples samples = Samples.decode(in);
+    int flags = in.number(EVEN | BY_VALUE);
+    return new Statement(
+        id, form, span, hours, samples, (flags & EVEN) != 0, (flags & BY_VALUE) != 0, in.number());
   }
 }

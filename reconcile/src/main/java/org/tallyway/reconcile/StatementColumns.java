@@ -51,6 +51,7 @@ final class StatementColumns implements Columns {
       "counterparty,payee,beneficiary,creditor,recipient,partner,empfänger";
   private static final Pattern PARTYS_NAME =
       Pattern.compile("(" + PARTIES.replace(',', '|') + "|worker)?name");
+  private static final Pattern OF_VALUE_DATE = Pattern.compile("value|valeur|valor|valuta|wert|rentedatum");
   private static final Pattern REFERENCE = Pattern.compile("(?i)TW[0-9A-F]{6}-");
 
   /**
@@ -74,6 +75,14 @@ final class StatementColumns implements Columns {
         .filter(_ -> !heading.isBlank())
         .map(Codes::of)
         .or(() -> listed(heading));
+  }
+
+  /** Goes by the first date column, as each row does. */
+  static boolean isDatedByValue(TableLayout layout) {
+    return layout.columns().stream()
+        .filter(column -> column.holds() == Role.DATE)
+        .limit(1)
+        .anyMatch(column -> OF_VALUE_DATE.matcher(Columns.key(column.heading())).find());
   }
 
   /** The column that the manual gives for a heading. */

@@ -65,7 +65,7 @@ abstract class InShorthand extends OnPaper {
     }
 
     String own() {
-      return "DE0012345678901234567" + get("own", "1");
+      return get("named", "DE0012345678901234567" + get("own", "1"));
     }
   }
 
@@ -120,7 +120,8 @@ abstract class InShorthand extends OnPaper {
     Words head = lines.getFirst();
     var table =
         new StringBuilder(head.has("own") ? "iban," : "")
-            .append("date,reference,counterparty iban,amount,direction,currency,status,balance");
+            .append(head.has("valued") ? "value " : "")
+.append("date,reference,counterparty iban,amount,direction,currency,status,balance");
     var balance = new BigDecimal(head.get("opening", "0"));
     for (Words row : lines.subList(1, lines.size())) {
       balance = balance.add(row.signed());

@@ -1,7 +1,6 @@
 package org.tallyway.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -102,13 +101,18 @@ class LastingFindingsTest extends InShorthand {
     play("053; debit 2", "repeated @2");
   }
 
-  /** Expected to fail: a line that release 0.3.0 kept does not say that it was only an advice. */
   @Test
   void anAdviceThatAnEarlierReleaseKeptMayBeBookedOnTheNextDay() throws IOException {
     keepBareDebit(List.of());
-    List<String> findings = read("053 day=2; debit 2");
-    assertThatThrownBy(() -> assertThat(findings).doesNotContain("repeated @2"))
-        .isInstanceOf(AssertionError.class);
+    play("053 day=2; debit 2", "possible_repeat @2");
+    play("053 opening=900 / 054; debit 2", "");
+  }
+
+  @Test
+  void aDebitThatAnEarlierReleaseKeptIsARepeatOnceItsDayIsReadAgain() throws IOException {
+    keepBareDebit(List.of());
+    play("053 day=2 opening=898; debit 2", "possible_repeat @2");
+    play("053 opening=900; debit 2", "repeated @2");
   }
 
   /** The first day's debit of payment 2, as release 0.3.0 stored it. */

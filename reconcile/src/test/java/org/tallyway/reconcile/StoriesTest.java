@@ -291,6 +291,53 @@ class StoriesTest extends InShorthand {
       delimiter = '|',
       textBlock =
           """
+          053; debit 2 / 054 day=2; credit 2 amount=1 reason=AC04 at=09:00 / 054 day=2; credit 2 amount=1 reason=AC04 at=18:00 | altered @2 | 2 part 100
+          053; debit 2 / 054 day=2; credit 2 amount=1 reason=AC04 at=23:50 / 054 day=3; credit 2 amount=1 reason=AC04 at=00:10 | altered @2 | 2 part 100
+          053; debit 2 / 054 day=2; credit 2 amount=1 reason=AC04 at=09:00 / 054 day=2; credit 2 amount=1 reason=AC04 at=18:00 / 053 day=2; credit 2 amount=1 reason=AC04 / 053 day=3 | altered @2 | 2 part 100
+          053; debit 2 / 054 day=2; credit 2 amount=1 reason=AC04 at=09:00 / 054 day=2; credit 2 amount=1 reason=AC04 at=18:00 / 053 day=2; credit 2 amount=1 reason=AC04; credit 2 amount=1 reason=AC04 | altered @2, altered @2 | 2 part 100, 2 whole
+          053; debit 2 / 054 day=2; credit 2 amount=1 reason=AC04 / 054 day=3; credit 2 amount=1 reason=AC04 / 053 day=2; credit 2 amount=1 reason=AC04 / 053 day=3; credit 2 amount=1 reason=AC04 | altered @2 | 2 part 100, 2 whole
+          """)
+  void halfAReturnThatIsAdvisedAgainLaterCountsOnce(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2 / table valued day=2; debit 2 | possible_repeat @2 |
+          053; debit 2 / table day=2; debit 2 | repeated @2 |
+          table valued; debit 2 / table valued day=2; debit 2 | repeated @2 |
+          table valued day=2; debit 2 / 053; debit 2 | possible_repeat @2 |
+          053; debit 2 / table valued day=2; debit 2 / 053 day=2; debit 2 | repeated @2 |
+          053; debit 2 / table valued day=20; debit 2 | repeated @2, gap |
+          """)
+  void aTableMayDateABookingByItsValue(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053 named=0532013000; debit 2 / table own named=532013000; debit 2 | |
+          table own named=0532013000; debit 2 / table own named=532013000; debit 2 | |
+          053 named=0532013000; debit 2 / table own named=532013001; debit 2 | repeated @2 |
+          """)
+  void anOwnAccountMayLoseItsLeadingZero(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           054; debit 2 id=A / 054; debit 2 id=B / 053; debit 2 id=B | |
           053; debit 2 / 054; debit 2 / 054; debit 2 | |
           054; debit 2 / 054; debit 2 / 053; debit 2 / 053 day=2; credit 2 reason=MS03 | altered @2 | 2 whole
@@ -344,7 +391,7 @@ class StoriesTest extends InShorthand {
                   lines.toBytes()));
     }
     memory = store;
-    play("053 day=2 opening=4; credit 2 reason=AC04; debit 3", "altered @2, repeated @3", null);
+    play("053 day=2 opening=4; credit 2 reason=AC04; debit 3", "altered @2, possible_repeat @3", null);
     play("053 opening=9; debit 2; debit 3", "altered @2, repeated @3", "2 whole");
   }
 

@@ -62,8 +62,8 @@ Each was seen once or only read, and has no test.
 - After a rollback, claw-backs that waited on a `ref` were listed as `in_doubt`, but not by `doubts`.
 - A dependent payout or a replacement in an unfetched bank file is not recalled when its source's outcome changes.
 - Steady cancellations may keep sending a bank file's other transfers back to `waiting`. A cancellation by id answers `in_doubt` even if its own recall then succeeds.
-- `reconcile` may take one half return for two if it is advised twice with different times, until the day's statement is read. It may merge a late advice that has no time. A debit that 0.3.0 knew only from an advice can be replaced by another account's.
-- `reconcile` gave a false `repeated` for an own account without its leading zero, and for a table dated by value beside a camt. One run ended without its summary. A statement whose only reference is unbacked is not remembered.
+- `reconcile` may merge a late advice that has no time. A debit that 0.3.0 knew only from an advice can be replaced by another account's.
+- One run of `reconcile` ended without its summary. A statement whose only reference is unbacked is not remembered.
 
 ## Promises that no record has checked
 

@@ -183,7 +183,14 @@ final class Camt {
     fingerprint.add(span.account());
     statements.add(
         new Statement(
-            fingerprint.id(), document, span, dates.takeHours(), fingerprint.samples(), false, false, 0));
+            fingerprint.id(),
+            document,
+            span,
+            dates.takeHours(),
+            fingerprint.samples(),
+            false,
+            false,
+            0));
     ended.add(fingerprint.id());
     fingerprint = new Fingerprint();
     number = 0;

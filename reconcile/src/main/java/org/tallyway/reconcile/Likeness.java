@@ -36,7 +36,10 @@ enum Likeness {
       // Release 0.3.0 did not note whether a line was an advice, which a later day may book.
       Statement earlier = first.day.isBefore(second.day) ? its : others;
       boolean mayHaveMoved =
-          (its.isAdvice() || others.isAdvice() || (its.form() != others.form() && earlier.form() == Statement.Form.UNKNOWN)) && first.isNear(second);
+          (its.isAdvice()
+                  || others.isAdvice()
+                  || (its.form() != others.form() && earlier.form() == Statement.Form.UNKNOWN))
+              && first.isNear(second);
       return mayHaveMoved || first.day.equals(second.day) || first.sharesDays(second)
           ? UNSURE
           : DIFFERENT;
@@ -110,7 +113,9 @@ enum Likeness {
     }
     if (!one.day.equals(other.day)) {
       boolean mayBeDatedOtherwise =
-          one.sharesDays(other) || (one.statement.isDatedByValue() != other.statement.isDatedByValue() && one.isNear(other));
+          one.sharesDays(other)
+              || (one.statement.isDatedByValue() != other.statement.isDatedByValue()
+                  && one.isNear(other));
       return mayBeDatedOtherwise && !one.isNamedOtherwiseThan(other) ? UNSURE : DIFFERENT;
     }
     boolean tables = one.statement.form() == Statement.Form.TABLE;

@@ -19,7 +19,8 @@ record OwnAccount(String name, String currency) {
   static OwnAccount of(String account) {
     int space = account.lastIndexOf(' ');
     String name = Columns.key(account.substring(0, Math.max(0, space)));
-    return new OwnAccount(LEADING_ZEROS.matcher(name).replaceFirst(""), account.substring(space + 1));
+    return new OwnAccount(
+        LEADING_ZEROS.matcher(name).replaceFirst(""), account.substring(space + 1));
   }
 
   /** An IBAN and a name of another kind, such as "Main", may mean one account. */

@@ -465,7 +465,11 @@ final class PaymentLines {
       report(
           Finding.Type.POSSIBLE_REPEAT,
           line,
-          where + ", which may be the same booking or a second" + (other.origin().equals(Origin.UNKNOWN) ? ". Reconcile that day's statements and advices again to tell" : ""));
+          where
+              + ", which may be the same booking or a second"
+              + (other.origin().equals(Origin.UNKNOWN)
+                  ? ". Reconcile that day's statements and advices again to tell"
+                  : ""));
     }
     return true;
   }

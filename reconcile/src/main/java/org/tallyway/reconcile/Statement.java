@@ -30,7 +30,8 @@ public record Statement(
     implements Wire {
   /** Stands for the statements of lines that release 0.3.0 remembered. */
   static final Statement UNKNOWN =
-      new Statement(0, Form.UNKNOWN, Span.NO_DAYS, Optional.empty(), Samples.none(), false, false, 0);
+      new Statement(
+          0, Form.UNKNOWN, Span.NO_DAYS, Optional.empty(), Samples.none(), false, false, 0);
 
   private static final int EVEN = 1;
   private static final int BY_VALUE = 2;
@@ -53,7 +54,14 @@ public record Statement(
 
   Statement found(boolean listsAll, long place) {
     return new Statement(
-        id, form, span.found(listsAll, false), hours, samples, lastDayIsEven, isDatedByValue, place);
+        id,
+        form,
+        span.found(listsAll, false),
+        hours,
+        samples,
+        lastDayIsEven,
+        isDatedByValue,
+        place);
   }
 
   /** Whether no booking can be on both. */

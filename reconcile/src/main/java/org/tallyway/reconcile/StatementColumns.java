@@ -51,7 +51,8 @@ final class StatementColumns implements Columns {
       "counterparty,payee,beneficiary,creditor,recipient,partner,empfänger";
   private static final Pattern PARTYS_NAME =
       Pattern.compile("(" + PARTIES.replace(',', '|') + "|worker)?name");
-  private static final Pattern OF_VALUE_DATE = Pattern.compile("value|valeur|valor|valuta|wert|rentedatum");
+  private static final Pattern OF_VALUE_DATE =
+      Pattern.compile("value|valeur|valor|valuta|wert|rentedatum");
   private static final Pattern REFERENCE = Pattern.compile("(?i)TW[0-9A-F]{6}-");
 
   /**

@@ -90,7 +90,7 @@ final class StatementTable {
                       Optional.empty(),
                       its.samples(),
                       table.balances.lastDayIsEven(account),
- StatementColumns.isDatedByValue(layout),
+                      StatementColumns.isDatedByValue(layout),
                       0));
             });
     return statements;

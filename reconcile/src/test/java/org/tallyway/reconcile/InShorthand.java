@@ -121,7 +121,7 @@ abstract class InShorthand extends OnPaper {
     var table =
         new StringBuilder(head.has("own") ? "iban," : "")
             .append(head.has("valued") ? "value " : "")
-.append("date,reference,counterparty iban,amount,direction,currency,status,balance");
+            .append("date,reference,counterparty iban,amount,direction,currency,status,balance");
     var balance = new BigDecimal(head.get("opening", "0"));
     for (Words row : lines.subList(1, lines.size())) {
       balance = balance.add(row.signed());

@@ -391,7 +391,10 @@ class StoriesTest extends InShorthand {
                   lines.toBytes()));
     }
     memory = store;
-    play("053 day=2 opening=4; credit 2 reason=AC04; debit 3", "altered @2, possible_repeat @3", null);
+    play(
+        "053 day=2 opening=4; credit 2 reason=AC04; debit 3",
+        "altered @2, possible_repeat @3",
+        null);
     play("053 opening=9; debit 2; debit 3", "altered @2, repeated @3", "2 whole");
   }
 

@@ -545,6 +545,19 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/logged-outcome:
+    get:
+      operationId: getLoggedOutcome
+      tags: [log]
+      summary: The last outcome that the log recorded for a slot, without asking the ledger
+      description: For a gateway that takes a ruling after a rollback. Ask a node of that lane, with the gateways' token. A slot with no decision reads `unknown`.
+      security: [gateway: []]
+      parameters:
+        - {name: lane, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: slot, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PaymentReport"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/payments:
     post:
       operationId: pay

@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.simulator.clients.Engine;
 import org.tallyway.simulator.cluster.Cluster;
 import org.tallyway.simulator.cluster.Host;
 
@@ -24,8 +30,86 @@ class RulingsTest {
     assertThat(result.counts()).containsKeys("resumed a shard", "ruled EXECUTED");
   }
 
+  @Test
+  void aCancellationThatOnlyTheFeedShowedOutlastsARulingOfNotExecuted() {
+    Simulation.Result result = Simulation.runPlanted(1, new UnheardCancellations(), RUN, _ -> {});
+
+    assertThat(result.breaches()).isEmpty();
+    assertThat(result.counts()).containsKey("cancellation outlasted a ruling");
+  }
+
+  @Test
+  void aDiskThatHasJustBeenEmptiedCanBeKeptForARollback() {
+    var emptied =
+        new Simulation.Defect() {
+          @Override
+          public void begin(Cluster cluster, Dice dice, Journal journal) {
+            Host watch =
+                cluster.hosts().stream()
+                    .filter(host -> host.node().role() == Role.WATCH)
+                    .findFirst()
+                    .orElseThrow();
+            watch.crash(false);
+            watch.replaceDisk(false);
+            watch.keepForRollback().run();
+            watch.start();
+          }
+        };
+
+    assertThat(Simulation.runPlanted(1, emptied, Duration.ofSeconds(1), _ -> {}).breaches())
+        .isEmpty();
+  }
+
+  /**
+   * Until the rollback, the engine's cancellations arrive and get no answer, and its payments do
+   * not arrive. From then until the rulings are over, only its payments arrive.
+   */
+  private static final class UnheardCancellations extends ForgottenPayments {
+    private boolean rolledBack;
+    private boolean ruled;
+
+    @Override
+    public void begin(Cluster cluster, Dice dice, Journal journal) {
+      super.begin(cluster, dice, journal);
+      cluster.newLoop().schedule(Duration.ofSeconds(5), () -> rolledBack = true);
+      cluster.newLoop().schedule(Duration.ofSeconds(22), () -> ruled = true);
+    }
+
+    @Override
+    public HttpClient http(String host, HttpClient client) {
+      return !Engine.HOSTS.contains(host)
+          ? client
+          : new HttpClient() {
+            @Override
+            public void send(Request request, Consumer<HttpResult> done) {
+              boolean cancels = request.path().startsWith("/v1/cancellations");
+              boolean lost =
+                  cancels ? !ruled : request.path().startsWith("/v1/payments") && !rolledBack;
+              if (!lost) {
+                client.send(request, done);
+                return;
+              }
+              if (cancels && !rolledBack) {
+                client.send(request, _ -> {});
+              }
+              loop()
+                  .schedule(
+                      Duration.ofSeconds(1), () -> done.accept(new HttpResult.Unknown("lost")));
+            }
+
+            @Override
+            public Loop loop() {
+              return client.loop();
+            }
+
+            @Override
+            public void close() {}
+          };
+    }
+  }
+
   /** Puts the whole ledger back to before most of the run's payments, and nothing else fails. */
-  private static final class ForgottenPayments implements Simulation.Defect {
+  private static class ForgottenPayments implements Simulation.Defect {
     @Override
     public void begin(Cluster cluster, Dice dice, Journal journal) {
       List<Host> ledger =

@@ -2,13 +2,18 @@ package org.tallyway.gateway.doubt;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.log.LockedKeys;
+import org.tallyway.client.log.LoggedOutcome;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.flow.Countdown;
@@ -18,9 +23,10 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
 
 /**
- * Asks a lane's nodes for the locked key to a decision. Any thread may call.
+ * Asks a lane's nodes for a decision's locked key, or its logged outcome. Any thread may call.
  *
  * @param token the gateways'
  */
@@ -29,25 +35,36 @@ public record LogKeys(HttpClient http, IntFunction<List<URI>> nodesOfLane, Suppl
 
   /** Empty if that is not known. One node may lag, so only all of them can say that it has none. */
   CompletableFuture<Optional<LockedKeys>> from(SlotId slot) {
-    var found = new CompletableFuture<Optional<LockedKeys>>();
+    return ask(slot, LockedKeys.path(slot), LockedKeys::read, given -> !given.keys().isEmpty());
+  }
+
+  /** Empty if no node is known to have its lane's whole history. */
+  CompletableFuture<Optional<PaymentOutcome>> outcomeOf(SlotId slot) {
+    return ask(slot, LoggedOutcome.path(slot), json -> ReportJson.read(json).outcome(), _ -> true);
+  }
+
+  /** The first answer that is enough by itself, or else one of them if every node has answered. */
+  private <T> CompletableFuture<Optional<T>> ask(
+      SlotId slot, String path, Function<JsonValue, T> reader, Predicate<T> enough) {
+    var found = new CompletableFuture<Optional<T>>();
     List<URI> nodes = nodesOfLane.apply(slot.lane());
-    var unsure = new AtomicBoolean(nodes.isEmpty());
+    List<T> heard = new ArrayList<>();
     Runnable answered =
         Countdown.of(
             nodes.size() + 1,
             () ->
-                found.complete(Optional.of(new LockedKeys(List.of())).filter(_ -> !unsure.get())));
+                found.complete(
+                    heard.stream().findFirst().filter(_ -> heard.size() == nodes.size())));
     http.loop()
         .execute(
             () -> {
               for (URI node : nodes) {
                 http.send(
-                    Request.get(node, LockedKeys.path(slot), TIMEOUT).withToken(token.get()),
+                    Request.get(node, path, TIMEOUT).withToken(token.get()),
                     result -> {
-                      Optional<LockedKeys> given = read(result);
-                      if (given.isEmpty()) {
-                        unsure.set(true);
-                      } else if (!given.get().keys().isEmpty()) {
+                      Optional<T> given = read(result, reader);
+                      given.ifPresent(heard::add);
+                      if (given.filter(enough).isPresent()) {
                         found.complete(given);
                       }
                       answered.run();
@@ -58,10 +75,10 @@ public record LogKeys(HttpClient http, IntFunction<List<URI>> nodesOfLane, Suppl
     return found;
   }
 
-  private static Optional<LockedKeys> read(HttpResult result) {
+  private static <T> Optional<T> read(HttpResult result, Function<JsonValue, T> reader) {
     try {
       return result instanceof HttpResult.Answered(Response response) && response.status() == 200
-          ? Optional.of(LockedKeys.read(Json.parse(response.body())))
+          ? Optional.of(reader.apply(Json.parse(response.body())))
           : Optional.empty();
     } catch (JsonException | InvalidException garbled) {
       return Optional.empty();

@@ -11,10 +11,13 @@ import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.OutcomeRule;
 import org.tallyway.spend.Settlement;
+import org.tallyway.spend.SlotState;
 
 /** Reads what the ledger cannot know of a slot from the log. Used on the world's loop. */
 public record SealedDecisions(World world, LogKeys keys) {
@@ -32,19 +35,64 @@ public record SealedDecisions(World world, LogKeys keys) {
       Read.failed("That payment's decision cannot be read from the log for now");
 
   /**
-   * A decision that moves no money has the status {@code executed} too, so a person may rule that
-   * after a rollback. This makes such a ruling say that it was only recorded.
+   * Holds a ruling on what a rollback took away against the log, which has forgotten nothing.
    *
-   * @param insists whether the ruling stands as it is if the decision cannot be read
+   * @param insists whether the ruling stands where it would be declined
    */
   public void asRuled(
       Settlement ruling, boolean insists, Consumer<Settlement> done, Consumer<String> declined) {
-    SlotId slot = ruling.slot();
-    if (!AttemptNumber.isForgotten(ruling.attempt())
-        || ruling.ending() != Settlement.Ending.EXECUTED) {
+    if (!AttemptNumber.isForgotten(ruling.attempt())) {
       done.accept(ruling);
-      return;
+    } else if (ruling.ending() == Settlement.Ending.EXECUTED) {
+      asExecuted(ruling, insists, done, declined);
+    } else {
+      world
+          .ledger()
+          .look(
+              ruling.slot(),
+              state -> {
+                if (state.orElse(null) instanceof SlotState.Settled) {
+                  done.accept(ruling);
+                } else {
+                  keys.outcomeOf(ruling.slot())
+                      .thenAcceptAsync(
+                          shown -> asUnpaid(ruling, shown, insists, done, declined), world.loop());
+                }
+              });
     }
+  }
+
+  /**
+   * What the feed has called cancelled or rejected may have been issued anew, so it is not freed.
+   */
+  private static void asUnpaid(
+      Settlement ruling,
+      Optional<PaymentOutcome> shown,
+      boolean insists,
+      Consumer<Settlement> done,
+      Consumer<String> declined) {
+    PaymentOutcome outcome = shown.orElse(PaymentOutcome.UNKNOWN);
+    if (outcome == PaymentOutcome.CANCELLED || outcome == PaymentOutcome.REJECTED) {
+      done.accept(new Settlement(ruling.slot(), ruling.attempt(), Settlement.Ending.REJECTED));
+    } else if (!insists && OutcomeRule.hasEnded(outcome)) {
+      declined.accept(
+          "The log has slot %d of lane %d as %s. Rule that it was executed. Only if the bank confirms that it was not, overrule the bank."
+              .formatted(ruling.slot().slot(), ruling.slot().lane(), outcome.code()));
+    } else if (!insists && shown.isEmpty() && ruling.ending() == Settlement.Ending.RELEASED) {
+      declined.accept(
+          "That payment may have been cancelled, and this gateway cannot ask the log. Repeat this once the log answers. If you know that nobody was told of a cancellation or rejection, overrule the bank.");
+    } else {
+      done.accept(ruling);
+    }
+  }
+
+  /**
+   * A decision that moves no money has the status {@code executed} too, so a person may rule that.
+   * This makes such a ruling say that it was only recorded.
+   */
+  private void asExecuted(
+      Settlement ruling, boolean insists, Consumer<Settlement> done, Consumer<String> declined) {
+    SlotId slot = ruling.slot();
     read(slot)
         .thenComposeAsync(this::isRecorded, world.loop())
         .thenAcceptAsync(

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -203,6 +204,43 @@ class RecordedTest {
     side.runFor(Duration.ofSeconds(1));
     assertThat(ruled)
         .containsExactly(kind == Kind.PAY ? ruling : Settlement.ofForgottenRecord(ruling.slot()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cancelled, RELEASED, false, REJECTED",
+    "rejected, RELEASED, true, REJECTED",
+    "not_sent, RELEASED, false, RELEASED",
+    "paid, RELEASED, false, declined",
+    "recorded, REJECTED, false, declined",
+    "paid, RELEASED, true, RELEASED",
+    "garbled, RELEASED, false, declined",
+    "garbled, RELEASED, true, RELEASED",
+    "garbled, REJECTED, false, REJECTED"
+  })
+  void aRulingOfUnpaidOnAForgottenSlotGoesByTheLoggedOutcome(
+      String logged, Settlement.Ending ending, boolean insists, String expected) {
+    Response answer = Response.json(out -> out.writeStringField("outcome", logged));
+    var log = new ScriptedHttp(side.loopOf(0), _ -> Optional.of(new HttpResult.Answered(answer)));
+    var sealed =
+        new SealedDecisions(
+            side.gateway(0).world(),
+            new LogKeys(log, _ -> List.of(URI.create("http://log")), () -> ""));
+    SlotId slot = SlotId.of(issue(Kind.PAY, null).publicPart());
+    var ruling = new Settlement(slot, AttemptNumber.FORGOTTEN.bits(), ending);
+    List<String> results = new ArrayList<>();
+
+    side.loopOf(0)
+        .execute(
+            () ->
+                sealed.asRuled(
+                    ruling,
+                    insists,
+                    ruled -> results.add(ruled.ending().name()),
+                    _ -> results.add("declined")));
+    side.runFor(Duration.ofSeconds(1));
+
+    assertThat(results).containsExactly(expected);
   }
 
   @Test

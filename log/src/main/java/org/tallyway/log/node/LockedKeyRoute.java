@@ -23,11 +23,16 @@ public record LockedKeyRoute(Lane lane, Executor readers) {
     routes.taking("lane", "slot").get(LockedKeys.PATH, Routes.Access.GATEWAY, this::give);
   }
 
-  private void give(Exchange call) {
-    long from = call.number("slot");
+  static long slotIn(Lane lane, Exchange call) {
+    long slot = call.number("slot");
     if (call.number("lane") != lane.number()) {
       throw Problem.badRequest("This node holds only lane " + lane.number() + ".");
     }
+    return slot;
+  }
+
+  private void give(Exchange call) {
+    long from = slotIn(lane, call);
     // Asking the book makes it write out what it still holds in memory.
     lane.readBook(_ -> true, (store, _) -> read(store, from), readers)
         .thenAccept(

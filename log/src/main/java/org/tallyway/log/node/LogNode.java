@@ -226,6 +226,7 @@ public final class LogNode {
           LogRoutes.addTo(routes, core, operator, IndexLink.addTo(routes, context, core));
           LogRoutes.addTrust(routes, context::trust);
           new LockedKeyRoute(lane, readers).addTo(routes);
+          new LoggedOutcomeRoute(lane, readers).addTo(routes);
           proofs.addTo(routes);
           HistoryRoutes.addJournal(routes, proofs, core.recovery()::pieces);
         },

@@ -45,6 +45,7 @@ public final class Transfers {
   private final Set<String> writtenOffReferences = new HashSet<>();
 
   private final Set<String> ruledRejected = new HashSet<>();
+  private final Set<String> ruledNotExecuted = new HashSet<>();
 
   /** What a watch held in each slot when it vouched for it. */
   private final Map<SlotId, RawEntry> audited = new HashMap<>();
@@ -88,6 +89,7 @@ public final class Transfers {
       ruledRejected.add(reference);
       return Ruling.REJECTED;
     }
+    ruledNotExecuted.add(reference);
     return Ruling.NOT_EXECUTED;
   }
 
@@ -111,6 +113,10 @@ public final class Transfers {
 
   public boolean wasRuledRejected(Receipt receipt) {
     return ruledRejected.contains(receipts.reference(receipt));
+  }
+
+  public boolean wasRuledNotExecuted(Receipt receipt) {
+    return ruledNotExecuted.contains(receipts.reference(receipt));
   }
 
   /** The slots that a statement from the bank would book. */

@@ -250,11 +250,20 @@ public final class Engine {
     settled.put(receipt.open().id(), receipt);
     if (result instanceof PaymentResult.Refused refused) {
       Decision decision = receipt.open();
+      // The log may know of a cancellation whose answer never came here.
+      boolean closedAgain =
+          refused.reason() == PaymentResult.Refusal.BANK_REJECTED
+              && cancelled.contains(decision.id())
+              && referee.transfers.wasRuledNotExecuted(receipt);
+      if (closedAgain) {
+        journal.count("cancellation outlasted a ruling");
+      }
       boolean rightly =
           switch (refused.reason()) {
             case BANK_REJECTED ->
                 decision.account().equals(Instruction.CLOSED_ACCOUNT)
-                    || referee.transfers.wasRuledRejected(receipt);
+                    || referee.transfers.wasRuledRejected(receipt)
+                    || closedAgain;
             case CANCELLED -> cancelled.contains(decision.id());
             default -> false;
           };

@@ -247,6 +247,7 @@ public final class Host {
   public Runnable keepForRollback() {
     Path copy = cluster.root.resolve(name() + ".kept");
     boolean copyLacksState = lostState;
+    FileWork.orHalt("copy an emptied disk", () -> Files.createDirectories(dataDir));
     Worlds.copyTree(dataDir, copy);
     if (running()) {
       cluster.contents.freeze(copy);

@@ -62,6 +62,7 @@ import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.node.LockedKeyRoute;
 import org.tallyway.log.node.LogRoutes;
+import org.tallyway.log.node.LoggedOutcomeRoute;
 import org.tallyway.log.node.ObjectStoreRoutes;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
@@ -234,6 +235,7 @@ final class Shells {
     ObjectStoreRoutes.start(core.lane(), life.loop, objects).addTo(routes, core.acts());
     ObjectRoute.addTo(routes, objects, threads.readers(), 1);
     new LockedKeyRoute(core.lane(), threads.readers()).addTo(routes);
+    new LoggedOutcomeRoute(core.lane(), threads.readers()).addTo(routes);
     ArchiveRoutes archives =
         serveArchives(
             life,

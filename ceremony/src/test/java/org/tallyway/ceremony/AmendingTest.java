@@ -107,6 +107,18 @@ class AmendingTest {
     assertThatThrownBy(log::bankKeys).hasMessageContaining("bank-3");
   }
 
+  /** Without it, a node that has no signing key could not read its lane's amounts. */
+  @Test
+  void aFoundingBanksKeyIsStillNeededOnceThatBankWasRetiredAndAddedAgain() throws IOException {
+    trust = trust.amendedBy(List.of(enacted(Proposal.of(new Change.RetireBank("bank-3")))));
+    trust = trust.amendedBy(List.of(enacted(Proposal.addBank(party("banks"), "bank-3"))));
+    Files.delete(party("operator").bankKey("bank-3"));
+
+    NodeConfig log = NodeConfig.load(party("operator"), "log-0-a").with(trust);
+
+    assertThatThrownBy(log::bankKeys).hasMessageContaining("bank-3");
+  }
+
   @Test
   void theOperatorAloneCannotAddABank() {
     SignedAmendment bare = Proposal.addBank(party("banks"), "bank-14").numbered(trust, 0);

@@ -99,13 +99,6 @@ public final class Charter {
     return summary.seatsAt(height, genesis);
   }
 
-  /** Whether an amendment brought this bank in, so that a node may have been set up without it. */
-  public boolean wasAdded(String bank) {
-    return enacted.stream()
-        .anyMatch(
-            each -> each.change() instanceof Change.AddBank(String name, _) && name.equals(bank));
-  }
-
   /** Whether the last amendment about this bank retired it. */
   public boolean isRetired(String bank) {
     boolean retired = false;

@@ -143,7 +143,7 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
         keys.put(bank, bankKey(bank));
       } catch (ConfigException lacking) {
         // An amendment must not keep a replica down that missed its key: that bank waits instead.
-        if (trust.bank(bank).isPresent() && !trust.charter().wasAdded(bank)) {
+        if (trust.foundingBankNames().contains(bank)) {
           throw lacking;
         }
       }

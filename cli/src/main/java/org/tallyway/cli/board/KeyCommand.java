@@ -1,5 +1,6 @@
 package org.tallyway.cli.board;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,16 +72,17 @@ public final class KeyCommand extends Group {
         var _ = board.accountKey();
         PartyDirectory operator = target.party(PartyDirectory::operatorKey);
         PublicKey key = unusedKey(operator, board.funds().status().keys());
-        List<Node> lacking = awaitOnEveryLogNode(key, board.http());
-        requireEveryVoterListed(board.funds().status().lanes().size(), board.http());
+        List<String> lacking =
+            awaitOnEveryLogNode(key, board.http()).stream().map(Node::name).toList();
+        List<GroupState> lanes =
+            IntStream.range(0, board.funds().status().lanes().size())
+                .mapToObj(lane -> withEveryVoterListed(lane, board.http()))
+                .toList();
         if (!lacking.isEmpty()) {
           throw new Failure(
               Exit.REFUSED,
-              "nothing was rotated, because the new key is not yet on "
-                  + lacking.stream().map(Node::name).collect(Collectors.joining(", ")),
-              "Copy the files in "
-                  + operator.signingKeys()
-                  + " to keys/signing there, make sure that those nodes run, and repeat this command.");
+              "nothing was rotated, because the new key is not yet on " + String.join(", ", lacking),
+              adviceFor(lacking, lanes, operator.signingKeys()));
         }
         Certified<Funds> after =
             board.order(
@@ -111,19 +113,35 @@ public final class KeyCommand extends Group {
           .publicKey();
     }
 
+    /** A node with no vote needs the key too, since it may be about to get one. */
+    static String adviceFor(List<String> lacking, List<GroupState> lanes, Path keys) {
+      String outside =
+          lanes.stream()
+              .flatMap(lane -> lane.outside().stream())
+              .filter(lacking::contains)
+              .collect(Collectors.joining(", "));
+      return (outside.isEmpty()
+              ? "Copy"
+              : "The log gives no vote to "
+                  + outside
+                  + ": stop a removed node, and drop it from the trust file. For any other, copy")
+          + " the files in "
+          + keys
+          + " to keys/signing there, make sure that those nodes run, and repeat this command.";
+    }
+
     /** A voter that cannot be asked may lack the key. */
-    private void requireEveryVoterListed(int lanes, HttpClient http) {
-      for (int lane = 0; lane < lanes; lane++) {
-        List<Node> listed = target.trust().group(Role.LOG, lane);
-        List<String> unlisted = GroupState.of(Readiness.ask(http, listed)).unlisted();
-        if (listed.isEmpty() || !unlisted.isEmpty()) {
-          throw new Failure(
-              Exit.REFUSED,
-              "nothing was rotated, because the trust file leaves out "
-                  + (listed.isEmpty() ? "lane " + lane : String.join(", ", unlisted)),
-              "Get the newest trust file, and repeat this command.");
-        }
+    private GroupState withEveryVoterListed(int lane, HttpClient http) {
+      List<Node> listed = target.trust().group(Role.LOG, lane);
+      GroupState group = GroupState.of(Readiness.ask(http, listed));
+      if (listed.isEmpty() || !group.unlisted().isEmpty()) {
+        throw new Failure(
+            Exit.REFUSED,
+            "nothing was rotated, because the trust file leaves out "
+                + (listed.isEmpty() ? "lane " + lane : String.join(", ", group.unlisted())),
+            "Get the newest trust file, and repeat this command.");
       }
+      return group;
     }
 
     /** Returns the nodes that still lack the key when the time is up. */

@@ -129,8 +129,7 @@ final class Advice {
                   some(group.unlisted()),
                   led ? "" : " No listed node leads it, so its callers wait."));
     }
-    List<String> outside =
-        group.listed().stream().map(GroupState.Member::name).filter(group::isOutside).toList();
+    List<String> outside = group.outside();
     if (!outside.isEmpty()) {
       advice.add(
           "%s gives no vote to %s: removed, or not yet added. Stop a removed node and drop it from the trust file, or run `tallyway member add`."

@@ -44,6 +44,11 @@ public record GroupState(List<GroupState.Member> listed) {
     return listed.stream().anyMatch(Member::ready) && !voters().contains(name);
   }
 
+  /** The listed nodes that have no vote. */
+  public List<String> outside() {
+    return names().stream().filter(this::isOutside).toList();
+  }
+
   /** Whether a majority works. A ready node has a leader, and so speaks for unlisted voters. */
   public boolean works() {
     List<String> ready = listed.stream().filter(Member::ready).map(Member::name).toList();

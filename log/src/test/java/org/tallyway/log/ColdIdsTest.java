@@ -15,6 +15,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.log.ids.IdKey;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.log.state.Command;
+import org.tallyway.replication.Outcome;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.DecisionResult.Refused;
@@ -72,6 +76,19 @@ class ColdIdsTest {
     assertThat(RigEngine.decisions(Rig.BANK, 200).stream().map(each -> engine.lookUp(each.id())))
         .isEqualTo(payouts);
     assertThat(rig.decide(Rig.decision("old"))).isInstanceOf(Issued.class);
+    assertThat(rig.decide(Rig.decision("barred"))).isInstanceOf(Refused.class);
+  }
+
+  @Test
+  void aBarWhoseLookUpIsOlderThanMemoryWaitsForTheStoreAndIsNoDamage() {
+    store.delay(Duration.ofMillis(60));
+    var late = new Command.Bar(0, List.of(IdKey.of(Decision.hashOfId("barred"))));
+
+    var outcome = rig.node(0).core.lane().submit(late.toBytes());
+    rig.run(1);
+
+    assertThat(rig.nodes).allMatch(node -> node.core.lane().machine().isPresent());
+    assertThat(outcome).isCompletedWithValueMatching(Outcome.Applied.class::isInstance);
     assertThat(rig.decide(Rig.decision("barred"))).isInstanceOf(Refused.class);
   }
 

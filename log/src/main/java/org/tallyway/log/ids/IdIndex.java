@@ -1,7 +1,12 @@
 package org.tallyway.log.ids;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.tallyway.protocol.window.Windows;
 
 /**
@@ -10,7 +15,7 @@ import org.tallyway.protocol.window.Windows;
  * <p>The front threads look an id up on disk, and its command says below which slot they found
  * nothing. That leaves only the newest ids to check here, and those are in memory. A follower gets
  * the same command, so it reads no disk either. A bar takes no slot, and counts as being at the
- * slot that was next.
+ * slot that was next. If those are too many for memory, {@link #prepare} reads the rest.
  */
 public final class IdIndex {
   /**
@@ -33,8 +38,12 @@ public final class IdIndex {
   private final IdRing newest;
   private long bars;
 
-  /** The slots at which the last few runs of ids began, each run as long as a generation. */
-  private final ArrayDeque<Long> runStarts = new ArrayDeque<>(List.of(0L, 0L, 0L));
+  /** Where the last few runs of ids began, each run as long as a generation. */
+  private final ArrayDeque<Moment> runStarts =
+      new ArrayDeque<>(List.of(Moment.FIRST, Moment.FIRST, Moment.FIRST));
+
+  /** Each holds until its id is claimed, since nothing else changes an id's state. */
+  private final Map<IdKey, CompletableFuture<Optional<IdState>>> prepared = new HashMap<>();
 
   private int inRun;
 
@@ -63,22 +72,66 @@ public final class IdIndex {
   }
 
   /**
+   * Reads what {@link #claim} will need for these ids, if memory lacks it.
+   *
+   * @param disk threads that may wait for the disk
+   */
+  public CompletableFuture<?> prepare(List<IdKey> ids, long absentBelow, Executor disk) {
+    if (isRememberedFrom(absentBelow) || !stored.needsDiskFrom(absentBelow)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long remembered = generations.getFirst().firstSlot();
+    List<IdKey> asked = ids.stream().filter(id -> !remembers(id)).toList();
+    var states =
+        CompletableFuture.completedFuture(asked)
+            .thenComposeAsync(_ -> stored.statesSince(asked, absentBelow, remembered), disk);
+    var each = new CompletableFuture<?>[asked.size()];
+    for (int i = 0; i < each.length; i++) {
+      int position = i;
+      each[i] =
+          prepared.computeIfAbsent(
+              asked.get(i), _ -> states.thenApply(found -> found.map(all -> all.get(position))));
+    }
+    return CompletableFuture.allOf(each);
+  }
+
+  /** Drops what was prepared and not used. Call it after each command. */
+  public void endCommand() {
+    if (!prepared.isEmpty()) {
+      prepared.clear();
+    }
+  }
+
+  /** A forgotten bar may be at the very slot where memory begins. */
+  private boolean isRememberedFrom(long slot) {
+    return slot > generations.getFirst().firstSlot();
+  }
+
+  private boolean remembers(IdKey id) {
+    for (Generation generation : generations) {
+      if (generation.ids().get(id) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
    * Gives the id this slot, unless it has one or is barred.
    *
    * @param absentBelow the id is known to have no slot or bar below this one
    */
   public boolean claim(IdKey id, long slot, long absentBelow) {
-    for (Generation generation : generations) {
-      if (generation.ids().get(id) != null) {
-        return false;
-      }
+    Optional<IdState> read =
+        Optional.ofNullable(prepared.remove(id)).flatMap(its -> its.getNow(Optional.empty()));
+    if (remembers(id)) {
+      return false;
     }
-    long remembered = generations.getFirst().firstSlot();
-    // A forgotten bar may be at that very slot.
     IdState state =
-        absentBelow <= remembered
-            ? stored.stateSince(id, absentBelow, remembered)
-            : IdState.Unplaced.FREE;
+        isRememberedFrom(absentBelow)
+            ? IdState.Unplaced.FREE
+            : read.orElseGet(
+                () -> stored.stateSince(id, absentBelow, generations.getFirst().firstSlot()));
     // After a crash the store may have a bar already. Later commands look for it only in memory.
     if (state == IdState.Unplaced.FREE || state == IdState.Unplaced.BARRED) {
       remember(id, slot);
@@ -95,7 +148,7 @@ public final class IdIndex {
     if (++inRun == Math.max(generationSize, LEAST_RUN)) {
       inRun = 0;
       runStarts.remove();
-      runStarts.add(slot);
+      runStarts.add(new Moment(slot, bars));
       stored.freshFrom = runStarts.getFirst();
     }
   }

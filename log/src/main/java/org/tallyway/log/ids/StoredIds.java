@@ -84,7 +84,7 @@ public final class StoredIds implements AutoCloseable {
   private volatile long completeBelow;
 
   /** The {@link IdIndex} moves it. */
-  volatile long freshFrom;
+  volatile Moment freshFrom = Moment.FIRST;
 
   /** It answers nothing until it has been {@link #open}ed. */
   public StoredIds(KeyValue index, IdWorld world, Guard guard, long completeBelow) {
@@ -182,12 +182,25 @@ public final class StoredIds implements AutoCloseable {
     return completeBelow;
   }
 
+  /** Take it before a look-up begins. */
+  public Moment now() {
+    return new Moment(completeBelow, barsWritten.get());
+  }
+
   /**
    * Whether a leader may still put a look-up in a command. At most three quarters of a volume have
-   * then followed it, so every replica applies it from memory.
+   * then followed it, so an id that was taken since is in every replica's memory.
    */
-  public boolean isFresh(long absentBelow) {
-    return absentBelow >= freshFrom;
+  public boolean isFresh(Moment lookedUp) {
+    return !lookedUp.isBefore(freshFrom);
+  }
+
+  /** Whether some ids from a slot on may have left memory. Any number of bars can be at one slot. */
+  boolean needsDiskFrom(long slot) {
+    return Optional.ofNullable(begun)
+        .map(closed -> closed.newest.held())
+        .filter(held -> opened && held.first() > 0 && held.lists().getFirst().firstSlot() >= slot)
+        .isPresent();
   }
 
   /** Says that every id below this slot has been added. */
@@ -203,7 +216,7 @@ public final class StoredIds implements AutoCloseable {
    * @param disk several threads that may wait for the disk
    */
   public CompletableFuture<Sifted> sift(List<IdKey> ids, Executor disk) {
-    var sifted = new Sifted(completeBelow, new BitSet());
+    var sifted = new Sifted(now(), new BitSet());
     ClosedIds closed = begun;
     if (closed == null || !opened) {
       sifted.suspects().set(0, ids.size());
@@ -258,12 +271,17 @@ public final class StoredIds implements AutoCloseable {
    * without holding the thread. The answer is absent unless it is certain for every id.
    */
   public CompletableFuture<Optional<List<IdState>>> statesOf(List<IdKey> ids, long below) {
-    return guard.read(() -> lookUp(ids, 0, below)).orElse(completedFuture(Optional.empty()));
+    return statesSince(ids, 0, below);
+  }
+
+  /** The same for ids that have no slot or bar below {@code absentBelow}. */
+  CompletableFuture<Optional<List<IdState>>> statesSince(
+      List<IdKey> ids, long absentBelow, long below) {
+    return guard.read(() -> lookUp(ids, absentBelow, below)).orElse(completedFuture(Optional.empty()));
   }
 
   /**
-   * The same for an id that has no slot or bar below {@code absentBelow}. Memory answers that,
-   * unless a whole volume has filled since.
+   * The same at once. Memory answers that, unless a whole volume has filled since.
    *
    * @throws DamagedException if this replica's own files cannot answer
    */

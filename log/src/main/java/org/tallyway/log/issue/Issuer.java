@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.tallyway.log.ids.Moment;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Figures;
@@ -47,15 +48,14 @@ public final class Issuer {
   private static final System.Logger LOG = System.getLogger(Issuer.class.getName());
 
   /**
-   * New decisions in the queue for a command, none of whose ids has a slot below {@code
-   * absentBelow}.
+   * New decisions in the queue for a command, whose ids were all free at {@code lookedUp}.
    *
    * @param held what it holds in {@link NewAccounts}
    * @param ifStale runs in place of {@code ended} if its look-up grows too old in the queue
    */
   private record Submission(
       Rows rows,
-      long absentBelow,
+      Moment lookedUp,
       List<Hash> held,
       Consumer<Outcome<List<Fate>>> ended,
       Runnable ifStale) {}
@@ -127,7 +127,7 @@ public final class Issuer {
   void issueWhole(
       LaneStore store,
       Rows rows,
-      long absentBelow,
+      Moment lookedUp,
       Priority priority,
       Executor front,
       Consumer<Outcome<List<Fate>>> ended) {
@@ -142,7 +142,7 @@ public final class Issuer {
             if (sorted.contested().isEmpty()
                 && sorted.shutOut().isEmpty()
                 && batcherFor(priority)
-                    .offer(new Submission(rows, absentBelow, sorted.rows(), ended, decline))) {
+                    .offer(new Submission(rows, lookedUp, sorted.rows(), ended, decline))) {
               return;
             }
             newAccounts.release(sorted.rows());
@@ -241,7 +241,7 @@ public final class Issuer {
   /** Sends known ids to be repeated, and the others to the loop. */
   private void sort(LaneStore store, List<Ticket> tickets, Priority priority, Executor front) {
 
-    Repeats.IfFree issuing = (free, below) -> prepare(store, free, below, priority, front);
+    Repeats.IfFree issuing = (free, lookedUp) -> prepare(store, free, lookedUp, priority, front);
     var _ =
         store
             .ids()
@@ -253,7 +253,7 @@ public final class Issuer {
                   for (int i = 0; i < tickets.size(); i++) {
                     (sifted.suspects().get(i) ? suspects : fresh).add(tickets.get(i));
                   }
-                  issuing.take(fresh, sifted.absentBelow());
+                  issuing.take(fresh, sifted.at());
                   if (!suspects.isEmpty()) {
                     repeats.answerKnown(store, suspects, issuing);
                   }
@@ -261,16 +261,16 @@ public final class Issuer {
   }
 
   private void prepare(
-      LaneStore store, List<Ticket> fresh, long below, Priority priority, Executor front) {
+      LaneStore store, List<Ticket> fresh, Moment lookedUp, Priority priority, Executor front) {
     if (!fresh.isEmpty()) {
       Rows rows = Rows.of(fresh);
       afterCounts(
-          store, rows, diskFor(store, front), () -> admit(fresh, rows, below, priority, front));
+          store, rows, diskFor(store, front), () -> admit(fresh, rows, lookedUp, priority, front));
     }
   }
 
   private void admit(
-      List<Ticket> tickets, Rows rows, long absentBelow, Priority priority, Executor front) {
+      List<Ticket> tickets, Rows rows, Moment lookedUp, Priority priority, Executor front) {
     LaneMachine machine = leadingMachine().orElse(null);
     if (machine == null) {
       finishLater(tickets, front, NoReceiptResults::noLeader);
@@ -284,7 +284,7 @@ public final class Issuer {
       var submission =
           new Submission(
               fit.size() == rows.size() ? rows : Rows.of(fit),
-              absentBelow,
+              lookedUp,
               sorted.rows(),
               outcome -> front.execute(() -> ended(fit, outcome)),
               () ->
@@ -417,12 +417,12 @@ public final class Issuer {
       boolean needsAmounts = lane.machine().filter(its -> its.clearing().hasLimits()).isPresent();
       for (Submission submission : submissions) {
         if (lane.machine()
-            .filter(its -> !its.store().ids().isFresh(submission.absentBelow()))
+            .filter(its -> !its.store().ids().isFresh(submission.lookedUp()))
             .isPresent()) {
           stale.add(submission);
           continue;
         }
-        absentBelow = Math.min(absentBelow, submission.absentBelow());
+        absentBelow = Math.min(absentBelow, submission.lookedUp().absentBelow());
         parts.add(submission.rows().asPart());
         needsAmounts |= submission.rows().anyInBatch();
       }

@@ -170,7 +170,7 @@ public final class PlainIssuer {
       issuer.issueWhole(
           store,
           rows,
-          sifted.absentBelow(),
+          sifted.at(),
           priority,
           front,
           outcome -> {

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.tallyway.log.ids.Moment;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.log.ids.IdKey;
@@ -37,9 +38,9 @@ final class Repeats {
     this.readers = readers;
   }
 
-  /** Takes the tickets whose ids have no slot or bar below a slot. There may be none. */
+  /** Takes the tickets whose ids had no slot or bar at some moment. There may be none. */
   interface IfFree {
-    void take(List<Ticket> free, long absentBelow);
+    void take(List<Ticket> free, Moment lookedUp);
   }
 
   static List<IdKey> idsOf(List<Ticket> tickets) {
@@ -55,15 +56,15 @@ final class Repeats {
   void answerKnown(LaneStore store, List<Ticket> tickets, IfFree ifFree) {
     readers.execute(
         () -> {
-          long below = store.ids().completeBelow();
+          Moment now = store.ids().now();
           var _ =
               store
                   .ids()
-                  .statesOf(idsOf(tickets), below)
+                  .statesOf(idsOf(tickets), now.absentBelow())
                   .thenAccept(
                       found ->
                           readers.execute(
-                              () -> ifFree.take(finishKnown(store, tickets, found), below)));
+                              () -> ifFree.take(finishKnown(store, tickets, found), now)));
         });
   }
 

@@ -3,10 +3,10 @@ package org.tallyway.log.lanes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.tallyway.log.ids.Moment;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.StoredIds;
@@ -31,13 +31,8 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
    */
   public CompletableFuture<?> attempt(List<IdKey> ids) {
     return lane.machine()
-        .map(machine -> forFree(machine.store().ids(), ids))
-        .orElse(completedFuture(Optional.empty()))
-        .thenCompose(
-            command ->
-                command.isEmpty()
-                    ? completedFuture(null)
-                    : completedFuture(command.get()).thenComposeAsync(this::submit, replicaLoop));
+        .<CompletableFuture<?>>map(machine -> barFree(machine.store().ids(), ids))
+        .orElse(completedFuture(null));
   }
 
   /**
@@ -71,9 +66,8 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
             replicaLoop);
   }
 
-  private static CompletableFuture<Optional<Command.Bar>> forFree(
-      StoredIds stored, List<IdKey> ids) {
-    long below = stored.completeBelow();
+  private CompletableFuture<?> barFree(StoredIds stored, List<IdKey> ids) {
+    Moment now = stored.now();
     Function<List<IdState>, List<IdKey>> free =
         states ->
             IntStream.range(0, ids.size())
@@ -81,20 +75,18 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
                 .mapToObj(ids::get)
                 .toList();
     return stored
-        .statesOf(ids, below)
-        .thenApply(
-            found ->
-                found
-                    .map(free)
-                    .filter(some -> !some.isEmpty())
-                    .map(some -> new Command.Bar(below, some)));
+        .statesOf(ids, now.absentBelow())
+        .thenApply(found -> found.map(free).orElse(List.of()))
+        .thenCompose(
+            some ->
+                some.isEmpty()
+                    ? completedFuture(null)
+                    : completedFuture(now).thenComposeAsync(then -> submit(some, then), replicaLoop));
   }
 
-  private CompletableFuture<?> submit(Command.Bar command) {
-    return lane.machine()
-            .filter(its -> its.store().ids().isFresh(command.absentBelow()))
-            .isPresent()
-        ? lane.submit(command.toBytes())
+  private CompletableFuture<?> submit(List<IdKey> free, Moment lookedUp) {
+    return lane.machine().filter(its -> its.store().ids().isFresh(lookedUp)).isPresent()
+        ? lane.submit(new Command.Bar(lookedUp.absentBelow(), free).toBytes())
         : CompletableFuture.completedFuture(null);
   }
 }

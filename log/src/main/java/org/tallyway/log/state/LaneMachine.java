@@ -262,14 +262,23 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   @Override
   public CompletableFuture<?> prepare(byte[] bytes) {
-    return store.fetchCounts(
-        switch (parse(bytes)) {
-          case Command.Issue issue -> Drafts.of(issue.drafts()).tags();
-          case Command.IssueTracked(var issue, _, _, _) -> Drafts.of(issue.drafts()).tags();
-          case Command.Restore(var runs) ->
-              runs.stream().flatMap(run -> run.drafts().stream()).map(Draft::tag).toList();
-          default -> List.of();
-        });
+    return switch (parse(bytes)) {
+      case Command.Issue issue -> prepare(issue);
+      case Command.IssueTracked(var issue, _, _, _) -> prepare(issue);
+      case Command.Bar(long absentBelow, var absent) ->
+          ids.prepare(absent, absentBelow, store.fetchers());
+      case Command.Restore(var runs) ->
+          store.fetchCounts(
+              runs.stream().flatMap(run -> run.drafts().stream()).map(Draft::tag).toList());
+      default -> store.fetchCounts(List.of());
+    };
+  }
+
+  private CompletableFuture<?> prepare(Command.Issue issue) {
+    Drafts drafts = Drafts.of(issue.drafts());
+    return CompletableFuture.allOf(
+        store.fetchCounts(drafts.tags()),
+        ids.prepare(drafts.ids(), issue.absentBelow(), store.fetchers()));
   }
 
   @Override
@@ -356,6 +365,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         barred.add(id);
       }
     }
+    ids.endCommand();
     store.bar(new Event.Barred(++barrings, barred));
     oweTenureIfAtRest();
   }
@@ -426,6 +436,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     while (fates.size() < drafts.size() && !schedule.paused() && !schedule.inHand().isEmpty()) {
       fillBatch(tracked, amounts, fates);
     }
+    ids.endCommand();
     clearing.endCommand();
     fates.addAll(Collections.nCopies(drafts.size() - fates.size(), Fate.Passed.OVER));
     return fates;

@@ -92,29 +92,53 @@ class IdIndexTest {
     }
   }
 
-  /** Expected to fail: a look-up's age is told by its slot, and bars take none. */
+  @Test
+  void aLookUpIsNotFreshAfterManyBars() {
+    var rig = new IdsRig(1).begun();
+    IdIndex index = withOneSlot(rig);
+    Moment lookedUp = rig.ids.now();
+    assertThat(rig.ids.isFresh(lookedUp)).isTrue();
+
+    var _ = barMany(rig, index);
+
+    assertThat(rig.ids.isFresh(lookedUp)).isFalse();
+    assertThat(rig.ids.isFresh(rig.ids.now())).isTrue();
+  }
+
   @Test
   void aLookUpThatPassesAsFreshAfterManyBarsIsAppliedFromMemory() throws IOException {
     var rig = new IdsRig(1).begun();
+    IdIndex index = withOneSlot(rig);
+    IdKey barred = barMany(rig, index).getFirst();
+    IdKey free = rig.fresh(1).getFirst();
+    rig.moveVolumesToTheStore();
+
+    rig.clock.await(index.prepare(List.of(barred, free, free), 1, rig.clock.newLoop()).thenApply(_ -> true));
+    // Any further look-up would now fail.
+    rig.ids.condemn();
+
+    assertThat(index.bar(barred, 1, 1)).isFalse();
+    assertThat(index.bar(free, 1, 1)).isTrue();
+    assertThat(index.bar(free, 1, 1)).isFalse();
+  }
+
+  private static IdIndex withOneSlot(IdsRig rig) {
     var index = new IdIndex(rig.ids, 4);
     IdKey placed = rig.fresh(1).getFirst();
     assertThat(index.claim(placed, 0, 0)).isTrue();
     rig.ids.add(0, List.of(placed));
     rig.ids.completedBelow(1);
+    return index;
+  }
+
+  private static List<IdKey> barMany(IdsRig rig, IdIndex index) {
     List<IdKey> barred = rig.fresh(4096);
     for (IdKey id : barred) {
       assertThat(index.bar(id, 1, 1)).isTrue();
       rig.ids.bar(1, List.of(id));
     }
     rig.settle();
-    rig.moveVolumesToTheStore();
-
-    ThrowingCallable asTheLeaderDoes =
-        () -> assertThat(rig.ids.isFresh(1) && index.bar(barred.getFirst(), 1, 1)).isFalse();
-
-    assertThatThrownBy(() -> assertThatNoException().isThrownBy(asTheLeaderDoes))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("A recent volume of ids cannot be read");
+    return barred;
   }
 
   @Test

@@ -81,7 +81,8 @@ public final class KeyCommand extends Group {
         if (!lacking.isEmpty()) {
           throw new Failure(
               Exit.REFUSED,
-              "nothing was rotated, because the new key is not yet on " + String.join(", ", lacking),
+              "nothing was rotated, because the new key is not yet on "
+                  + String.join(", ", lacking),
               adviceFor(lacking, lanes, operator.signingKeys()));
         }
         Certified<Funds> after =

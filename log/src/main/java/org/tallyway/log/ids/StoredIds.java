@@ -195,7 +195,9 @@ public final class StoredIds implements AutoCloseable {
     return !lookedUp.isBefore(freshFrom);
   }
 
-  /** Whether some ids from a slot on may have left memory. Any number of bars can be at one slot. */
+  /**
+   * Whether some ids from a slot on may have left memory. Any number of bars can be at one slot.
+   */
   boolean needsDiskFrom(long slot) {
     return Optional.ofNullable(begun)
         .map(closed -> closed.newest.held())
@@ -277,7 +279,9 @@ public final class StoredIds implements AutoCloseable {
   /** The same for ids that have no slot or bar below {@code absentBelow}. */
   CompletableFuture<Optional<List<IdState>>> statesSince(
       List<IdKey> ids, long absentBelow, long below) {
-    return guard.read(() -> lookUp(ids, absentBelow, below)).orElse(completedFuture(Optional.empty()));
+    return guard
+        .read(() -> lookUp(ids, absentBelow, below))
+        .orElse(completedFuture(Optional.empty()));
   }
 
   /**

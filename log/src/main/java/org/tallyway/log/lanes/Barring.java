@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.tallyway.log.ids.Moment;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
+import org.tallyway.log.ids.Moment;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Command;
@@ -81,7 +81,8 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
             some ->
                 some.isEmpty()
                     ? completedFuture(null)
-                    : completedFuture(now).thenComposeAsync(then -> submit(some, then), replicaLoop));
+                    : completedFuture(now)
+                        .thenComposeAsync(then -> submit(some, then), replicaLoop));
   }
 
   private CompletableFuture<?> submit(List<IdKey> free, Moment lookedUp) {

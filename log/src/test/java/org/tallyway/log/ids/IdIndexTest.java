@@ -1,8 +1,6 @@
 package org.tallyway.log.ids;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,7 +10,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,7 +110,8 @@ class IdIndexTest {
     IdKey free = rig.fresh(1).getFirst();
     rig.moveVolumesToTheStore();
 
-    rig.clock.await(index.prepare(List.of(barred, free, free), 1, rig.clock.newLoop()).thenApply(_ -> true));
+    rig.clock.await(
+        index.prepare(List.of(barred, free, free), 1, rig.clock.newLoop()).thenApply(_ -> true));
     // Any further look-up would now fail.
     rig.ids.condemn();
 

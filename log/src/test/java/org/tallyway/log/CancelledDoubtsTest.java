@@ -186,7 +186,9 @@ class CancelledDoubtsTest {
     rig.gateway.inUnfetchedFile.add(goOut(PaymentOutcome.AT_BANK));
 
     if (byId) {
-      cancel(true);
+      assertThat(rig.clock.await(engine.lookUps().cancel(engine.node().loop, List.of(wage.id()))))
+          .singleElement()
+          .isInstanceOf(PaymentResult.Cancelled.class);
     } else {
       assertThat(rig.clock.await(cancelBatch(BATCH)).alreadyLeft()).isZero();
     }

@@ -1,4 +1,7 @@
 package org.tallyway.log.payout;
+import java.util.stream.IntStream;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,28 +39,36 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
                 throw Questions.noLeader();
               }
               return spend(loop, found)
-                  .thenCompose(spent -> remember(loop, found, spent).thenApply(_ -> spent))
+                  .thenCompose(spent -> remember(loop, found, spent))
                   .thenApply(spent -> ids.stream().map(id -> result(id, found, spent)).toList());
             },
             loop);
   }
 
-  /** Has the lanes send none again whose cancellation is in doubt, and cancel each if they can. */
-  private CompletableFuture<?> remember(
+  /** Has the lanes send none again whose cancellation is in doubt, and cancel each if they can. Gives the results afterwards. */
+  private CompletableFuture<Map<String, PaymentResult>> remember(
       Loop loop, FoundIds found, Map<String, PaymentResult> spent) {
-    Map<Integer, List<Long>> byLane = new TreeMap<>();
+    Map<Integer, List<Payout>> byLane = new TreeMap<>();
     found
         .payouts()
         .forEach(
             (id, payout) -> {
               if (result(id, found, spent) instanceof PaymentResult.InDoubt) {
-                byLane.computeIfAbsent(payout.lane(), _ -> new ArrayList<>()).add(payout.slot());
+                byLane.computeIfAbsent(payout.lane(), _ -> new ArrayList<>()).add(payout);
               }
             });
     return Questions.all(
             byLane.entrySet().stream()
                 .map(each -> stop(loop, each.getKey(), each.getValue()))
                 .toList())
+        .thenApply(
+            recalled -> {
+              Map<String, PaymentResult> results = new HashMap<>(spent);
+              recalled.stream()
+                  .flatMap(List::stream)
+                  .forEach(each -> results.put(each.id(), new PaymentResult.Cancelled(each.reference())));
+              return results;
+            })
         .exceptionally(
             _ -> {
               throw new Problem(
@@ -67,16 +78,24 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
             });
   }
 
-  /** The book bars each new try. One that is under way, on any node, only the ledger can stop. */
-  private CompletableFuture<Void> stop(Loop loop, int lane, List<Long> slots) {
+  /**
+   * The book bars each new try. One that is under way, on any node, only the ledger can stop.
+   *
+   * @return those that the ledger has as cancelled afterwards
+   */
+  private CompletableFuture<List<Payout>> stop(Loop loop, int lane, List<Payout> payouts) {
+    List<Long> slots = payouts.stream().map(Payout::slot).toList();
     return questions
         .ask(lane, REMEMBER, out -> out.list(slots, Encoder::number))
         .thenComposeAsync(_ -> new Parking(gateways, loop, lane).recall(slots), loop)
-        .thenAccept(
+        .thenApply(
             parked -> {
-              if (parked.isEmpty()) {
-                throw Problem.unavailable("No gateway reaches the ledger.");
-              }
+              List<PaymentReport> reports =
+                  parked.orElseThrow(() -> Problem.unavailable("No gateway reaches the ledger."));
+              return IntStream.range(0, payouts.size())
+                  .filter(i -> reports.get(i).outcome() == PaymentOutcome.CANCELLED)
+                  .mapToObj(payouts::get)
+                  .toList();
             });
   }
 

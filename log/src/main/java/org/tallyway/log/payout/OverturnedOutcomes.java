@@ -45,6 +45,7 @@ final class OverturnedOutcomes implements Errand {
   private final Lane lane;
   private final Notes notes;
   private final Questions questions;
+  private final FollowerRecall recall;
   private long nextSlot;
 
   /** A new leader reviews once what is listed, which an older release may have left there. */
@@ -58,6 +59,7 @@ final class OverturnedOutcomes implements Errand {
     this.lane = lane;
     this.notes = notes;
     questions = refs.questions();
+    recall = new FollowerRecall(world, refs);
   }
 
   @Override
@@ -195,6 +197,20 @@ final class OverturnedOutcomes implements Errand {
     if (!unreserved.isEmpty()) {
       return Reserving.restore(questions, unreserved).thenApply(_ -> Set.of());
     }
+    return recall
+        .ofMisfits(relatives.followersAtBank(known))
+        .thenComposeAsync(
+            result ->
+                switch (result) {
+                  case NONE_TO_STOP -> list(known, relatives, anyOlder);
+                  case UNANSWERED -> list(known, relatives, anyOlder).thenApply(_ -> Set.of());
+                  case SOME_CANCELLED -> CompletableFuture.completedFuture(Set.of());
+                },
+            world.readers());
+  }
+
+  private CompletableFuture<Set<String>> list(
+      Set<String> known, Relatives relatives, boolean anyOlder) {
     return relatives
         .findings(known, anyOlder)
         .thenCompose(

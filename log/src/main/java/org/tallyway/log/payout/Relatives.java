@@ -1,4 +1,5 @@
 package org.tallyway.log.payout;
+import org.tallyway.protocol.decision.Kind;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -106,6 +107,16 @@ final class Relatives {
       }
     }
     return byLane;
+  }
+
+  /** The log's own payments among these that name another, and may still lie in a bank's file. */
+  List<Payout> followersAtBank(Set<String> ids) {
+    return ids.stream()
+        .map(this::payoutOf)
+        .filter(each -> each.asked() && each.outcome() == PaymentOutcome.AT_BANK)
+        .filter(each -> each.decision().filter(its -> its.kind() == Kind.PAY && its.follows()).isPresent())
+        .distinct()
+        .toList();
   }
 
   /** The parts that those of these which were executed lack, as after they had once failed. */

@@ -40,6 +40,9 @@ public record Departure(HeldAttempt held, String bank, String expected, String f
    */
   public static final String CANCELLED = "cancelled";
 
+  /** The answer to that under a rollback's bar: a cancellation may have been forgotten. */
+  public static final String BARRED = "barred";
+
   public static final int MAX_FILE_BYTES = 64;
 
   private static final String BEFORE_TICKET = "+";
@@ -68,7 +71,12 @@ public record Departure(HeldAttempt held, String bank, String expected, String f
         && !name.equals(NEVER)
         && !name.equals(SPENT)
         && !name.equals(FREED)
-        && !name.equals(CANCELLED);
+        && !isVoid(name);
+  }
+
+  /** Whether the answer to a withdrawal says that nobody may send the transfer, even by hand. */
+  public static boolean isVoid(String name) {
+    return name.equals(CANCELLED) || name.equals(BARRED);
   }
 
   @Override

@@ -116,6 +116,18 @@ class FileBanksTest {
     assertThat(doubts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWithdrawalLearnsThatARollbackMayHaveLostACancellation(boolean held) {
+    if (held) {
+      present(new Presentation.Claim(BANK, 2));
+      depart(2, BANK, UNNAMED, "a");
+    }
+    resume();
+
+    assertThat(depart(2, BANK, "a", Departure.CANCELLED)).isEqualTo(Departure.BARRED);
+  }
+
   @Test
   void anEndedAttemptLeavesInNoFileAndTheNextStartsAfresh() {
     present(new Presentation.Claim(BANK, 2));

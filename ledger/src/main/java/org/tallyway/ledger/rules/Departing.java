@@ -45,6 +45,9 @@ public final class Departing {
       return Departure.FREED;
     }
     boolean withdraws = departure.file().equals(Departure.CANCELLED);
+    if (withdraws && store.bar().covers(slot)) {
+      return Departure.BARRED;
+    }
     WholeClaim claim = heldIn(slot);
     if (claim == null) {
       ClaimState state = new StoredSlot(store, slot, 0).state();

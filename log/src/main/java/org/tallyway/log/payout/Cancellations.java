@@ -1,7 +1,4 @@
 package org.tallyway.log.payout;
-import java.util.stream.IntStream;
-import org.tallyway.protocol.decision.PaymentOutcome;
-import org.tallyway.protocol.decision.PaymentReport;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,11 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.lanes.Leaders;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -45,7 +45,10 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
             loop);
   }
 
-  /** Has the lanes send none again whose cancellation is in doubt, and cancel each if they can. Gives the results afterwards. */
+  /**
+   * Has the lanes send none again whose cancellation is in doubt, and cancel each if they can.
+   * Gives the results afterwards.
+   */
   private CompletableFuture<Map<String, PaymentResult>> remember(
       Loop loop, FoundIds found, Map<String, PaymentResult> spent) {
     Map<Integer, List<Payout>> byLane = new TreeMap<>();
@@ -66,7 +69,9 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
               Map<String, PaymentResult> results = new HashMap<>(spent);
               recalled.stream()
                   .flatMap(List::stream)
-                  .forEach(each -> results.put(each.id(), new PaymentResult.Cancelled(each.reference())));
+                  .forEach(
+                      each ->
+                          results.put(each.id(), new PaymentResult.Cancelled(each.reference())));
               return results;
             })
         .exceptionally(

@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 
@@ -29,7 +29,8 @@ record FollowerRecall(PayoutWorld world, RefLookUp refs) {
     if (followers.isEmpty()) {
       return CompletableFuture.completedFuture(Result.NONE_TO_STOP);
     }
-    return refs.judge(followers.stream().map(each -> each.decision().orElseThrow()).toList(), List.of())
+    return refs.judge(
+            followers.stream().map(each -> each.decision().orElseThrow()).toList(), List.of())
         .thenComposeAsync(verdicts -> recall(followers, verdicts.each()), world.loop());
   }
 
@@ -43,12 +44,16 @@ record FollowerRecall(PayoutWorld world, RefLookUp refs) {
     }
     return Questions.all(
             byLane.entrySet().stream()
-                .map(own -> new Parking(world.gateways(), world.loop(), own.getKey()).recall(own.getValue()))
+                .map(
+                    own ->
+                        new Parking(world.gateways(), world.loop(), own.getKey())
+                            .recall(own.getValue()))
                 .toList())
         .thenApply(answers -> resultOf(answers, verdicts));
   }
 
-  private static Result resultOf(List<Optional<List<PaymentReport>>> answers, List<RefVerdict> verdicts) {
+  private static Result resultOf(
+      List<Optional<List<PaymentReport>>> answers, List<RefVerdict> verdicts) {
     if (answers.stream()
         .flatMap(Optional::stream)
         .flatMap(List::stream)

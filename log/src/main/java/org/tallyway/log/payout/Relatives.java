@@ -1,5 +1,4 @@
 package org.tallyway.log.payout;
-import org.tallyway.protocol.decision.Kind;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import org.tallyway.log.ref.Named;
 import org.tallyway.log.ref.Past;
 import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 
@@ -114,7 +114,9 @@ final class Relatives {
     return ids.stream()
         .map(this::payoutOf)
         .filter(each -> each.asked() && each.outcome() == PaymentOutcome.AT_BANK)
-        .filter(each -> each.decision().filter(its -> its.kind() == Kind.PAY && its.follows()).isPresent())
+        .filter(
+            each ->
+                each.decision().filter(its -> its.kind() == Kind.PAY && its.follows()).isPresent())
         .distinct()
         .toList();
   }

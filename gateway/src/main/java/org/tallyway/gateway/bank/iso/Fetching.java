@@ -29,7 +29,7 @@ final class Fetching {
   private static final String IN_USE = ".fetched";
 
   private static final String BY_HAND =
-      " Ask the bank. If it has none of the file's transfers, `tallyway doubts` lists them all, and the ledger has not been rolled back since it was made, send it yourself, once. Then delete it.";
+      " Ask the bank. If it has none of the file's transfers, `tallyway doubts` lists them all, and `tallyway status` still names it, send it yourself, once. Then delete it.";
   private static final Fetched SILENCE =
       new Fetched.Unavailable(
           "The bank is frozen, or this gateway cannot reach the ledger's quorum.");
@@ -185,6 +185,9 @@ final class Fetching {
       Withdrawals.Result sifted =
           withdrawals.from(
               records.draftOf(messageId), messageId, TransferFile.read(file.xml()), file.ticket());
+      if (sifted == Withdrawals.Result.TAKEN_BACK) {
+        begun.remove(messageId);
+      }
       if (sifted != Withdrawals.Result.STAYS) {
         return answerTo(sifted);
       }

@@ -135,8 +135,10 @@ public final class FileBank implements Bank {
 
   /** Hands the next file to the bank's transport. Call it on the loop. */
   public void fetch(Consumer<Fetched> done) {
+    Instant now = calendarTime();
     offLoop(
-        exchange::fetch,
+        inTime ->
+            exchange.isAgreedOn() ? exchange.rejoinAndFetch(now, inTime) : exchange.fetch(inTime),
         new Fetched.Unavailable(name + "'s directory or the ledger does not answer."),
         done);
   }

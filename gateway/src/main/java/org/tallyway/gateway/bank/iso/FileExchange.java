@@ -252,6 +252,19 @@ public final class FileExchange {
     }
   }
 
+  /** The same, but what a cancellation has sent back to wait does not miss this transport. */
+  Fetched rejoinAndFetch(Instant now, BooleanSupplier inTime) {
+    Fetched next = fetch(inTime);
+    try {
+      while (next instanceof Fetched.Nothing && gathering.sendTakenBack(now, inTime)) {
+        next = fetch(inTime);
+      }
+      return next;
+    } catch (IOException | UncheckedIOException failure) {
+      return new Fetched.Unavailable(share.troubleWith(failure));
+    }
+  }
+
   /** Says whether the transport's word that it has this file is recorded. */
   boolean confirmFetched(String messageId) {
     try {
@@ -280,7 +293,7 @@ public final class FileExchange {
         inbox.collect();
         notes = disputes.notes();
         awaitsFunds = shortages.areNoted();
-        stuckFiles = stuck.review();
+        stuckFiles = withdrawals.sift(stuck.review());
         transportConcern = fetching.concern();
         forgotten.expire();
       }

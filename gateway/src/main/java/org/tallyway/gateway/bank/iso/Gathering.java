@@ -37,7 +37,7 @@ final class Gathering {
   private static final Duration STALE = Duration.ofMinutes(10);
 
   /** Leaves the worker to other tasks while the ledger is silent. */
-  private static final Duration RETRY = Duration.ofSeconds(3);
+  static final Duration RETRY = Duration.ofSeconds(3);
 
   private final Share share;
   private final Waiting waiting;
@@ -78,6 +78,25 @@ final class Gathering {
     if (joining == null && planned.isEmpty()) {
       plan();
     }
+    sendPlanned(now, inTime);
+  }
+
+  /** Sends at once the parts that were ready before, and says whether any has gone. */
+  boolean sendTakenBack(Instant now, BooleanSupplier inTime) throws IOException {
+    List<Part> parts =
+        waiting.parts().stream().filter(part -> records.wasTakenBack(part.messageId())).toList();
+    if (parts.isEmpty() || !inTime.getAsBoolean()) {
+      return false;
+    }
+    if (joining == null && planned.isEmpty()) {
+      noteThoseInTime(parts, share.clock().instant());
+      freeAmong(parts, false).ifPresent(free -> planByCurrency(free, true));
+    }
+    sendPlanned(now, inTime);
+    return parts.stream().anyMatch(part -> Files.notExists(part.file()));
+  }
+
+  private void sendPlanned(Instant now, BooleanSupplier inTime) throws IOException {
     while (joining != null || !planned.isEmpty()) {
       Joining current =
           joining == null ? new Joining(tools, planned.removeFirst(), this::isStale) : joining;
@@ -104,9 +123,7 @@ final class Gathering {
       return;
     }
     Instant now = share.clock().instant();
-    parts.stream()
-        .filter(part -> part.made().plus(period).plus(STALE).isAfter(now))
-        .forEach(part -> seenInTime.add(part.messageId()));
+    noteThoseInTime(parts, now);
     if (failedAt != null && !hasPassed(RETRY, failedAt, now)) {
       return;
     }
@@ -114,28 +131,48 @@ final class Gathering {
     if (!due && parts.stream().mapToInt(Part::count).sum() <= MAX_TRANSFERS) {
       return;
     }
+    List<Part> free = freeAmong(parts, due).orElse(null);
+    if (free == null) {
+      return;
+    }
+    failedAt = null;
+    if (due && !free.isEmpty()) {
+      Files.setLastModifiedTime(Files.write(lastSent(), new byte[0]), FileTime.from(now));
+    }
+    planByCurrency(free, due);
+  }
+
+  private void noteThoseInTime(List<Part> parts, Instant now) {
+    parts.stream()
+        .filter(part -> part.made().plus(period).plus(STALE).isAfter(now))
+        .forEach(part -> seenInTime.add(part.messageId()));
+  }
+
+  /** Empty while another gateway joins any. */
+  private Optional<List<Part>> freeAmong(List<Part> parts, boolean stuckToo) throws IOException {
+    Instant now = share.clock().instant();
     var free = new ArrayList<Part>();
     for (Part part : parts) {
       switch (standingOf(part, now)) {
         case BEING_JOINED -> {
-          return;
+          return Optional.empty();
         }
         case FREE -> {
-          if (due || !stuck.has(part.messageId())) {
+          if (stuckToo || !stuck.has(part.messageId())) {
             free.add(part);
           }
         }
         case OUT -> {}
       }
     }
-    failedAt = null;
-    if (due && !free.isEmpty()) {
-      Files.setLastModifiedTime(Files.write(lastSent(), new byte[0]), FileTime.from(now));
-    }
-    free.stream()
+    return Optional.of(free);
+  }
+
+  private void planByCurrency(List<Part> parts, boolean all) {
+    parts.stream()
         .collect(Collectors.groupingBy(Part::currency, TreeMap::new, Collectors.toList()))
         .values()
-        .forEach(ofCurrency -> planFiles(ofCurrency, due));
+        .forEach(ofCurrency -> planFiles(ofCurrency, all));
   }
 
   private void planFiles(List<Part> parts, boolean all) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ final class Joining {
 
   /** For a file that a gateway may send no more. */
   static final String ADVICE =
-      "If `tallyway doubts` lists all of its attempts, the ledger has not been rolled back since it was made, and the bank has none of them, move it to the outbox, or to the ready folder if the transport runs `tallyway fetch`. Otherwise delete it.";
+      "If `tallyway doubts` lists all of its attempts, `tallyway status` still names it, and the bank has none of them, move it to the outbox, or to the ready folder if the transport runs `tallyway fetch`. Otherwise delete it.";
 
   private final Tools tools;
   private final Records records;
@@ -80,12 +81,13 @@ final class Joining {
       if (parts.isEmpty()) {
         return leftSome ? Progress.FAILED : Progress.DONE;
       }
-      Map<Attempt, String> sifted = tools.outbox().register().withdraw(names);
-      if (!sifted.keySet().containsAll(names.keySet())
-          || sifted.containsValue(Departure.CANCELLED)) {
-        // The next try finds those no longer held, and leaves them out.
+      Set<Attempt> voided = tools.outbox().register().withdraw(names).orElse(null);
+      if (voided == null || voided.containsAll(names.keySet())) {
+        // The next try finds those no longer held, and drops their parts.
         return Progress.FAILED;
       }
+      names.keySet().removeAll(voided);
+      credits.removeIf(credit -> voided.contains(credit.attempt()));
       messageId = records.draft(now, tools.debtor(), credits);
     }
     String joined = messageId;
@@ -143,6 +145,7 @@ final class Joining {
                         .map(Credit::attempt)
                         .toList()));
     had.replaceAll((_, name) -> Departure.withoutTicket(name));
+    leaveOutBarred(had);
     for (var each : contents.entrySet()) {
       if (each.getValue().stream().map(Credit::attempt).allMatch(had::containsKey)) {
         weigh(each.getKey(), each.getValue(), had);
@@ -150,6 +153,22 @@ final class Joining {
         leftSome = true;
       }
     }
+  }
+
+  /** A rollback can bring back the name of a file that has since been taken back or given up. */
+  private void leaveOutBarred(Map<Attempt, String> had) {
+    List<Attempt> named =
+        had.entrySet().stream()
+            .filter(each -> Departure.isFile(each.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    tools
+        .outbox()
+        .register()
+        .voidAmong(named)
+        .ifPresentOrElse(
+            voided -> voided.forEach(attempt -> had.put(attempt, Departure.NEVER)),
+            () -> named.forEach(had::remove));
   }
 
   /** Nothing, if the part cannot be sent. */

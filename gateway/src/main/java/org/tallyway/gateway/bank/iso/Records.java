@@ -55,6 +55,7 @@ final class Records {
   private static final String CHECKSUM = "checksum";
   private static final String DISOWNED = "disowned";
   private static final String FOR_LEDGER = "for-ledger";
+  private static final String TAKEN_BACK = "taken-back";
   private static final String TOLD = "told";
   private static final String RULINGS = "rulings";
 
@@ -126,6 +127,15 @@ final class Records {
 
   boolean isForLedger(String messageId) throws IOException {
     return Folders.has(folderOf(messageId).resolve(FOR_LEDGER));
+  }
+
+  /** Notes that a file was ready once, and waits again. Losing this only costs time. */
+  void markAsTakenBack(String messageId) throws IOException {
+    Files.write(folderOf(messageId).resolve(TAKEN_BACK), new byte[0]);
+  }
+
+  boolean wasTakenBack(String messageId) {
+    return Files.exists(folderOf(messageId).resolve(TAKEN_BACK));
   }
 
   /** Whether release 0.2.0 drafted an attempt, so that the ledger may never have had its file. */

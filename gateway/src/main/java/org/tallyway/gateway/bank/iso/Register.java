@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -63,12 +64,24 @@ public interface Register {
   }
 
   /**
-   * Ends as {@link Departure#CANCELLED} those that a cancellation has met, and gives all names.
+   * Ends as {@link Departure#CANCELLED} those that a cancellation has met.
    *
    * @param unsent for each, a name under which it has not left
+   * @return those that {@linkplain Departure#isVoid nobody may send}, if all were answered
    */
-  default Map<Attempt, String> withdraw(Map<Attempt, String> unsent) {
-    return name(unsent, Departure.CANCELLED);
+  default Optional<Set<Attempt>> withdraw(Map<Attempt, String> unsent) {
+    Map<Attempt, String> names = name(unsent, Departure.CANCELLED);
+    return Optional.of(
+            names.entrySet().stream()
+                .filter(each -> Departure.isVoid(each.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet()))
+        .filter(_ -> names.keySet().containsAll(unsent.keySet()));
+  }
+
+  /** Answers as {@link #withdraw} does, and ends nothing. */
+  default Optional<Set<Attempt>> voidAmong(Collection<Attempt> attempts) {
+    return withdraw(allNamed(attempts, Departure.CANCELLED));
   }
 
   static Map<Attempt, String> unnamed(Collection<Attempt> attempts) {

@@ -150,14 +150,20 @@ final class Rulings {
   /** This directory may be an old copy, or not the one that the transfer went through. */
   private Optional<String> barInLedger(RulingOn ruling, Trace trace) throws IOException {
     Attempt attempt = ruling.attempt();
-    String file = register.nameFirst(List.of(attempt), Departure.NEVER).get(attempt);
-    if (file == null) {
+    String name = register.name(Register.unnamed(List.of(attempt)), Departure.NEVER).get(attempt);
+    if (name == null) {
       return Optional.of("This gateway cannot reach the ledger's quorum.");
     }
+    String file = Departure.withoutTicket(name);
+    // A gateway has dropped a restored copy of a file that had left.
+    boolean onlyCopyWasDropped =
+        trace.answer() == BankAnswer.NOT_SEEN
+            && (share.plainOutbox() || Departure.isHandedOver(name));
     boolean accountedFor =
         !Departure.isFile(file)
             || records.isWithdrawn(file)
-            || trace.files().stream().anyMatch(known -> known.messageId().equals(file));
+            || (!onlyCopyWasDropped
+                && trace.files().stream().anyMatch(known -> known.messageId().equals(file)));
     return accountedFor || (ruling.ending() == Ending.REJECTED && ruling.overruleBank())
         ? Optional.empty()
         : Optional.of(

@@ -33,6 +33,11 @@ final class StuckFiles {
     }
   }
 
+  void delete(Path file, String why) throws IOException {
+    Files.deleteIfExists(file);
+    warnings.accept(file + " " + why);
+  }
+
   boolean has(String messageId) throws IOException {
     return Folders.has(folder.resolve(messageId));
   }

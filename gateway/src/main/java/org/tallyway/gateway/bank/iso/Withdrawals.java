@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -16,9 +17,10 @@ import org.tallyway.ledgerapi.Departure;
 import org.tallyway.protocol.wire.InvalidException;
 
 /**
- * Takes cancelled transfers out of the files that have not left. The ledger decides each, so a
- * transfer is either withdrawn or handed over. A file is never rewritten: it goes back to {@code
- * waiting}, and its other transfers leave under a new message id. Calls block.
+ * Takes cancelled transfers out of the files that have not left, and those whose cancellation a
+ * rollback may have lost. The ledger decides each, so a transfer is either withdrawn or handed
+ * over. A file is never rewritten: it goes back to {@code waiting}, and its other transfers leave
+ * under a new message id. Calls block.
  */
 final class Withdrawals {
   /** What became of a file. */
@@ -39,6 +41,11 @@ final class Withdrawals {
 
   private final ArrayDeque<Path> unsearched = new ArrayDeque<>();
 
+  /** No transfer is cancelled while its file is stuck, so one question for each is enough. */
+  private final Set<Path> soundButStuck = new HashSet<>();
+
+  private Instant unansweredAt = Instant.EPOCH;
+
   Withdrawals(Share share, Records records, Register register, StuckFiles stuck) {
     this.share = share;
     this.records = records;
@@ -54,12 +61,11 @@ final class Withdrawals {
    */
   Result from(Path file, String messageId, List<Credit> credits, String name) throws IOException {
     List<Attempt> attempts = credits.stream().map(Credit::attempt).toList();
-    Map<Attempt, String> names = register.withdraw(Register.allNamed(attempts, name));
-    if (!names.keySet().containsAll(attempts)) {
+    Set<Attempt> voided = register.withdraw(Register.allNamed(attempts, name)).orElse(null);
+    if (voided == null) {
       return Result.NO_ANSWER;
     }
-    List<Attempt> others =
-        attempts.stream().filter(each -> !Departure.CANCELLED.equals(names.get(each))).toList();
+    List<Attempt> others = attempts.stream().filter(each -> !voided.contains(each)).toList();
     if (others.size() == attempts.size()) {
       return Result.STAYS;
     }
@@ -70,10 +76,53 @@ final class Withdrawals {
     if (!freed.values().stream().allMatch(Departure.UNNAMED::equals)) {
       return Result.STAYS;
     }
+    records.markAsTakenBack(messageId);
     Path part = waiting.placeFor(messageId, credits, share.clock().instant());
     Files.move(file, part, StandardCopyOption.ATOMIC_MOVE);
     Marks.sync(waiting.folder());
     return Result.TAKEN_BACK;
+  }
+
+  /**
+   * A person may send a stuck file by hand, past the ledger. So this deletes each that has a void
+   * transfer, which leaves its payments to be ruled on one by one.
+   *
+   * @return those that are known to have none
+   */
+  List<Path> sift(List<Path> stuckFiles) throws IOException {
+    soundButStuck.retainAll(stuckFiles);
+    for (Path file : stuckFiles) {
+      if (!soundButStuck.contains(file)
+          && Gathering.hasPassed(Gathering.RETRY, unansweredAt, share.clock().instant())) {
+        deleteIfVoid(file);
+      }
+    }
+    return stuckFiles.stream().filter(soundButStuck::contains).toList();
+  }
+
+  private void deleteIfVoid(Path file) throws IOException {
+    Set<Attempt> voided = register.voidAmong(readableAttemptsIn(file)).orElse(null);
+    if (voided == null) {
+      unansweredAt = share.clock().instant();
+    } else if (voided.isEmpty()) {
+      soundButStuck.add(file);
+    } else {
+      String messageId = Records.messageIdIn(String.valueOf(file.getFileName()));
+      if (records.knows(messageId)) {
+        var _ = records.join(messageId, Records.NO_FILE);
+      }
+      stuck.delete(
+          file,
+          "is deleted, since a transfer in it is cancelled, or the ledger has been rolled back. Send no copy of it. Rule on its payments with the bank's word.");
+    }
+  }
+
+  private static List<Attempt> readableAttemptsIn(Path file) {
+    try {
+      return TransferFile.read(Files.readAllBytes(file)).stream().map(Credit::attempt).toList();
+    } catch (IOException | InvalidException leftToAPerson) {
+      return List.of();
+    }
   }
 
   /** Starts a search of the files for these references. */

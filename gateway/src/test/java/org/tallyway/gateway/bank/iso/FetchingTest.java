@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.spend.Settlement.Ending;
 import org.tallyway.testkit.Iso20022;
 
@@ -203,21 +205,123 @@ class FetchingTest {
     assertThat(referencesIn(fetchAll(gateway))).containsExactly(attempt(2).reference());
   }
 
-  @Test
-  void aFileThatWasTakenBackIsInDoubtOnceTheLedgerHasForgottenThat() throws IOException {
-    site.handOver(gateway, 1, 2);
-    String messageId =
-        Iso20022.texts(Files.readString(site.list("ready").getFirst()), "MsgId").getFirst();
-    ledger.recalled.add(attempt(1));
-    gateway.withdraw(List.of(attempt(1).reference()), () -> true);
-    ledger.nameFirst(List.of(attempt(2)), messageId);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFileThatWasTakenBackIsInDoubtOnceTheLedgerHasForgottenThat(int times) throws IOException {
+    site.handOver(gateway, 1, 2, 3);
+    Runnable rollBack = ledger.backUp();
+    for (int slot = 1; slot <= times; slot++) {
+      site.roundAfter(5, gateway);
+      recall(gateway, slot);
+    }
+    rollBack.run();
 
     assertThat(fetchAll(gateway)).isEmpty();
-    assertThat(ask(gateway, 2)).containsExactly(BankAnswer.DISPUTED);
-    assertThat(gateway.concerns("east"))
-        .singleElement()
-        .asString()
-        .contains("no gateway will send");
+    assertOnlyARulingIsLeftFor(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ready", "no records", "draft"})
+  void aRestoreLeavesNobodyAFileWithACancelledTransferToSend(String state) throws IOException {
+    site.handOver(gateway, 1, 2);
+    Runnable rollBack = ledger.backUp();
+    site.copyTo(home.resolve("backup"));
+    recall(gateway, 1);
+    rollBack.run();
+    site.restoreFrom(home.resolve("backup"));
+    Path file = site.list("ready").getFirst();
+    Path records = site.folderOf(Files.readString(file));
+    if (state.equals("no records")) {
+      FileTrees.delete(site.directory.resolve("records"));
+      Files.createDirectory(site.directory.resolve("records"));
+    } else if (state.equals("draft")) {
+      Files.move(file, records.resolve(file.getFileName()));
+      site.roundAfter(6, gateway);
+      ask(gateway, 1, 2);
+    }
+
+    assertThat(fetchAll(gateway)).isEmpty();
+    assertThat(transferFiles()).isEmpty();
+    assertThat(ask(gateway, 1, 2)).containsOnly(BankAnswer.NOT_SEEN);
+    if (!state.equals("no records")) {
+      assertOnlyARulingIsLeftFor(2);
+    }
+  }
+
+  @Test
+  void aRestoredFileIsDeletedIfItsOtherTransfersHaveLeftWithoutACancelledOne() throws IOException {
+    site.handOver(gateway, 1, 2);
+    site.copyTo(home.resolve("backup"));
+    recall(gateway, 1);
+    assertThat(fetchAll(gateway)).hasSize(1);
+    site.restoreFrom(home.resolve("backup"));
+
+    assertThat(fetchAll(gateway)).isEmpty();
+    assertThat(transferFiles()).isEmpty();
+    assertThat(rule(gateway, attempt(2), Ending.RELEASED, true)).isPresent();
+  }
+
+  @Test
+  void noRulingFreesWhatARolledBackLedgerKnowsToBeFetched() throws IOException {
+    site.handOver(gateway, 1);
+    site.copyTo(home.resolve("backup"));
+    String file = fetchThrough(gateway).getFirst();
+    ledger.backUp().run();
+    site.restoreFrom(home.resolve("backup"));
+
+    assertThat(fetchAll(gateway)).isEmpty();
+    assertThat(rule(gateway, attempt(1), Ending.RELEASED, true).orElseThrow())
+        .contains("went in the file");
+    site.report(gateway, file, "ACSC");
+    assertThat(ask(gateway, 1)).containsExactly(BankAnswer.EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCancellationBeforeEachFetchHoldsUpNoOtherTransfer(boolean searched) {
+    FileExchange hourly = site.gateway(3600);
+    site.handOver(hourly, 1, 2);
+    site.roundAfter(1, hourly);
+    site.handOver(hourly, 3);
+    ledger.recalled.add(attempt(1));
+    if (searched) {
+      recall(hourly, 1);
+    }
+
+    assertThat(hourly.rejoinAndFetch(site.now, () -> true))
+        .isInstanceOfSatisfying(
+            Fetched.File.class,
+            file ->
+                assertThat(referencesIn(List.of(file.xml())))
+                    .containsExactly(attempt(2).reference()));
+  }
+
+  @Test
+  void aCancellationBeforeEachJoinHoldsUpNoOtherTransfer() {
+    FileExchange gathering = site.gateway(30);
+    site.handOver(gathering, 1, 2);
+    ledger.recalled.add(attempt(1));
+    site.roundAfter(1, gathering);
+
+    assertThat(referencesIn(fetchThrough(gathering))).containsExactly(attempt(2).reference());
+  }
+
+  private void recall(FileExchange running, int slot) {
+    ledger.recalled.add(attempt(slot));
+    running.withdraw(List.of(attempt(slot).reference()), () -> true);
+  }
+
+  private void assertOnlyARulingIsLeftFor(int slot) throws IOException {
+    assertThat(transferFiles()).isEmpty();
+    assertThat(ask(gateway, slot)).containsExactly(BankAnswer.NOT_SEEN);
+    assertThat(gateway.concerns("east")).isEmpty();
+    assertThat(rule(gateway, attempt(slot), Ending.RELEASED, false)).isEmpty();
+  }
+
+  private List<Path> transferFiles() throws IOException {
+    try (Stream<Path> all = Files.walk(site.directory)) {
+      return all.filter(file -> file.toString().endsWith(".xml")).toList();
+    }
   }
 
   private List<String> fetchAll(FileExchange running) {

@@ -20,6 +20,7 @@ final class PaperRegister implements Register {
   private final Set<Attempt> freed = new HashSet<>();
   final Set<Attempt> recalled = new HashSet<>();
   final Set<Attempt> cancelled = new HashSet<>();
+  private final Set<Attempt> barred = new HashSet<>();
   boolean silent;
   boolean frozen;
   boolean awaitsRetelling;
@@ -52,6 +53,10 @@ final class PaperRegister implements Register {
     expected.forEach(
         (attempt, had) -> {
           names.putIfAbsent(attempt, Departure.UNNAMED);
+          if (barred.contains(attempt)) {
+            after.put(attempt, answerUnderBar(attempt, file));
+            return;
+          }
           if (file.equals(Departure.CANCELLED)) {
             if (recalled.contains(attempt) && names.replace(attempt, had, Departure.NEVER)) {
               cancelled.add(attempt);
@@ -79,6 +84,28 @@ final class PaperRegister implements Register {
       once.run();
     }
     return after;
+  }
+
+  private String answerUnderBar(Attempt attempt, String file) {
+    if (file.equals(Departure.CANCELLED)) {
+      return Departure.BARRED;
+    }
+    String name = names.getOrDefault(attempt, Departure.UNNAMED);
+    return name.equals(Departure.UNNAMED) ? Departure.NEVER : name;
+  }
+
+  /**
+   * Gives what restores the present names, under a bar on every attempt that it has met by then.
+   */
+  Runnable backUp() {
+    Map<Attempt, String> copy = Map.copyOf(names);
+    return () -> {
+      barred.addAll(names.keySet());
+      names.clear();
+      names.putAll(copy);
+      recalled.clear();
+      cancelled.clear();
+    };
   }
 
   @Override

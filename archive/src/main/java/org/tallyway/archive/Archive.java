@@ -1,5 +1,6 @@
 package org.tallyway.archive;
 
+import org.tallyway.protocol.counts.CountsPage;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -484,6 +485,13 @@ public final class Archive implements AutoCloseable {
   public Optional<CountProof> countProof(Hash tag, long window) {
     return window >= 0 && window < sealedWindows()
         ? unlessUnderRepair(() -> counts.prove(tag, window, windows.sealed(window).countsRoot()))
+        : Optional.empty();
+  }
+
+  /** The same for a page of counts. */
+  public Optional<CountsPage> countsPage(int index, long window) {
+    return window >= 0 && window < sealedWindows()
+        ? unlessUnderRepair(() -> counts.page(index, window, windows.sealed(window).countsRoot()))
         : Optional.empty();
   }
 

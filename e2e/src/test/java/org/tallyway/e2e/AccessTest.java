@@ -48,7 +48,7 @@ class AccessTest {
   private static final String RAFT =
       "raft.message raft.sounding raft.witness raft.members raft.copy.offer raft.copy.offer-any raft.copy.read raft.copy.release ";
   private static final String LOG_TO_BOARD =
-      "board.mark board.status board.funds board.windows board.convictions board.open-demands board.write board.tenure board.tenure-proof board.pledge board.reach board.complain board.deliver board.parcel board.ready board.order board.demand board.answer board.report board.amendments board.amend";
+      "board.mark board.status board.funds board.windows board.convictions board.open-demands board.write board.tenure board.tenure-proof board.pledge board.reach board.complain board.deliver board.parcel board.counts board.ready board.order board.demand board.answer board.report board.amendments board.amend";
 
   /** By the role that serves, then the role that calls. */
   private static final Map<Role, Map<Role, String>> PEER_METHODS =

@@ -1,5 +1,7 @@
 package org.tallyway.simulator;
 
+import org.tallyway.protocol.counts.CountsPage;
+import org.tallyway.protocol.window.Windows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -93,7 +95,7 @@ class DeliveryTest {
             .toBytes(
                 new Certified<>(
                     rig.await(rig.client.funds()).certificate(),
-                    new Delivery.Reply(0, Optional.empty())));
+                    new Delivery.Reply(0, 0, Optional.empty())));
     var asked = new AtomicInteger();
     BoardTransport withLiar =
         (seat, call, request, done) -> {
@@ -116,12 +118,36 @@ class DeliveryTest {
   void aPartySignsForNoGapAndTakesOnlyWholeAndTrueParcels() {
     long large = records.get(2).firstSlot();
     assertThat(offer(new Parcel(large, page(large, Parcel.ENTRIES))))
-        .contains(new Delivery.Reply(0, Optional.empty()));
+        .contains(new Delivery.Reply(0, 0, Optional.empty()));
     assertThat(offer(new Parcel(0, page(0, 2)))).isEmpty();
     assertThat(offer(new Parcel(0, page(large, 3)))).isEmpty();
     assertThat(offer(new Parcel(large + 1, page(large + 1, Parcel.ENTRIES)))).isEmpty();
     assertThat(offer(new Parcel(0, page(0, 3))))
-        .contains(new Delivery.Reply(large + Parcel.ENTRIES, Optional.empty()));
+        .contains(new Delivery.Reply(large + Parcel.ENTRIES, 0, Optional.empty()));
+  }
+
+  @Test
+  void aPartySignsForTheCountsOnlyOnceItHasEveryPageUnderTheFirstSeal() {
+    deliverThrough(rig.client);
+    send(cast.complaint("operator", 2, true));
+    Complaint forCounts = open().getFirst();
+    assertThat(offer(forCounts, archive.countsPage(0, 5).orElseThrow())).isEmpty();
+    assertThat(offer(forCounts, archive.countsPage(0, 2).orElseThrow()))
+        .contains(new Delivery.Reply(Windows.firstSlot(SIZES.size()), 1, Optional.empty()));
+
+    rig.silence(4, 5, 6);
+    deliverThrough(rig.client);
+    rig.clock.runFor(Duration.ofSeconds(10));
+
+    assertThat(open()).isEmpty();
+    var last = new CountsPage.Name(0, 2, CountsPage.PAGES - 1);
+    assertThat(rig.clock.await(rig.client.askParty(1, BoardCalls.COUNTS, last)).orElseThrow())
+        .contains(archive.countsPage(last.index(), 2).orElseThrow());
+  }
+
+  private Optional<Delivery.Reply> offer(Complaint forCounts, CountsPage page) {
+    return rig.clock.await(
+        rig.client.askParty(2, BoardCalls.DELIVER, new Delivery(forCounts, List.of(), List.of(page))));
   }
 
   private void deliverThrough(BoardClient client) {
@@ -149,7 +175,7 @@ class DeliveryTest {
 
   private Optional<Delivery.Reply> offer(Parcel parcel) {
     return rig.clock.await(
-        rig.client.askParty(2, BoardCalls.DELIVER, new Delivery(complaint, List.of(parcel))));
+        rig.client.askParty(2, BoardCalls.DELIVER, new Delivery(complaint, List.of(parcel), List.of())));
   }
 
   private Optional<Parcel> parcelAt(int seat, long slot) {

@@ -1,5 +1,6 @@
 package org.tallyway.watch;
 
+import org.tallyway.watch.audit.ForwardStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +103,7 @@ public final class Watch {
    */
   public record Lane(
       Loop loop,
-      ArchiveStore store,
+      ArchiveStore store, ForwardStore forward,
       Supplier<List<ArchiveApi>> sources,
       Supplier<List<HistoryApi>> logs,
       Directory journal,
@@ -246,7 +247,7 @@ public final class Watch {
             () -> !alarm.isRaised(),
             this::tellListeners,
             world.metrics());
-    return new LaneWatch(auditWorld, lane.store());
+    return new LaneWatch(auditWorld, lane.store(), lane.forward());
   }
 
   /**
@@ -336,16 +337,16 @@ public final class Watch {
             world.board(),
             world.loop(),
             world.readers(),
-            use -> lane.read(use).flatMap(parcels -> parcels));
+            use -> lane.read(use).flatMap(delivery -> delivery));
     reach.follow(
         feed,
         (report, status) -> {
           complainant.review(
-              lane.read(archive -> archive.record(archive.sealedWindows())).flatMap(next -> next),
+              lane.firstLackedFrom(report.firstComplainable()),
               report,
               status);
           courier.review(report, status, COURIERS_AHEAD);
-          lane.reachChanged();
+          lane.reachChanged(report, status);
         });
   }
 

@@ -338,9 +338,7 @@ class CheatTest {
     assertFalse(rig.board.bondStands());
   }
 
-  /**
-   * Expected to fail: the watch learns the withheld ordinals one demand at a time, and is too late.
-   */
+  
   @Test
   void aFalseCountBehindManyEntriesThatHaveCostABondCostsTheNext() {
     Rig rig = rig(1);
@@ -357,7 +355,8 @@ class CheatTest {
       rig.board.deliver(rig.log.archive, 0);
     }
 
-    assertThrows(AssertionError.class, () -> assertFalse(rig.board.bondStands()));
+    assertFalse(rig.board.bondStands());
+assertEquals(Offence.COUNT_TOO_LOW, rig.board.offences().getLast());
   }
 
   /** Lets most of a demand deadline pass, with one more window if the board gives one. */

@@ -1,5 +1,7 @@
 package org.tallyway.watch;
 
+import org.tallyway.protocol.counts.CountsPage;
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -97,7 +99,10 @@ final class PaperBoard implements BoardApi, BoardFacts {
   /** Where the parties' copies come from, and of which windows. Only the last three have them. */
   private final Map<Complaint, Archive> delivered = new LinkedHashMap<>();
 
-  private final SimulatedLoop loop;
+  /** Where their pages of counts come from. */
+Function<CountsPage.Name, Optional<CountsPage>> counts = _ -> Optional.empty();
+
+private final SimulatedLoop loop;
   private final List<Lane> lanes;
   private final MemoryTree convictionTree = new MemoryTree();
   private final Map<Hash, OpenDemand> open = new LinkedHashMap<>();
@@ -196,7 +201,9 @@ final class PaperBoard implements BoardApi, BoardFacts {
               Optional.of(
                   parcelWith(seat == 0 ? asked.slot() ^ Parcel.ENTRIES : asked.slot())
                       .filter(_ -> seat == 0 || seat > 3));
-          case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
+          case CountsPage.Name name when seat == 0 -> Optional.of(page(new CountsPage.Name(0, name.window(), name.index() ^ 1)));
+case CountsPage.Name name -> Optional.of(seat > 3 ? page(name) : Optional.empty());
+case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
           default -> Optional.empty();
         };
     return completedFuture((Optional<R>) reply);
@@ -204,11 +211,19 @@ final class PaperBoard implements BoardApi, BoardFacts {
 
   private Progress lodge(ComplaintItem.Lack lack) {
     try {
-      complaints = Optional.of(reachOf(lack.lane()).lodging(lack.account(), lack.from()));
+      complaints = Optional.of(reachOf(lack.lane()).lodging(lack.account(), lack.from(), lack.withCounts()));
       return new Progress.Queued();
     } catch (InvalidException refusal) {
       return new Progress.Refused(refusal.getMessage());
     }
+  }
+
+  private Optional<CountsPage> page(CountsPage.Name name) {
+    return reachOf(0).live().stream()
+        .map(Complaints.Filed::complaint)
+        .filter(its -> its.withCounts() && its.from() == name.window() && delivered.containsKey(its))
+        .findFirst()
+        .flatMap(_ -> counts.apply(name));
   }
 
   private Optional<Parcel> parcelWith(long slot) {

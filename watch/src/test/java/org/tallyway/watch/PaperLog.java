@@ -1,5 +1,6 @@
 package org.tallyway.watch;
 
+import org.tallyway.protocol.counts.CountsPage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -154,7 +155,9 @@ final class PaperLog {
     return new Answer.Count(lane, window, books.countProof(tag, window).orElseThrow());
   }
 
-  private boolean holdsLost(Answer answer) {
+  Optional<CountsPage> countsPage(CountsPage.Name name) { return books.countsPage(name.index(), name.window()); }
+
+private boolean holdsLost(Answer answer) {
     return answer instanceof Answer.Entries given
         && given.entries().stream().anyMatch(entry -> lostSlots.contains(entry.leaf().slot()));
   }

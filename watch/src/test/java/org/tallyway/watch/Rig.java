@@ -1,5 +1,7 @@
 package org.tallyway.watch;
 
+import org.tallyway.watch.audit.ForwardStore;
+import org.tallyway.archive.counts.BareCounts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +36,7 @@ final class Rig {
   final PaperLedger ledger = new PaperLedger();
   final List<Server> servers;
   final Disk disk = new Disk();
+final ForwardDisk forward = new ForwardDisk();
   Watch watch;
 
   private final SigningKey vouchKey;
@@ -63,11 +66,27 @@ final class Rig {
     }
   }
 
+  static final class ForwardDisk implements ForwardStore {
+    private MemoryDirectory files = new MemoryDirectory();
+    private MemoryKeyValue index = new MemoryKeyValue();
+    private boolean exists;
+
+    @Override
+    public boolean exists() { return exists; }
+
+    @Override
+    public BareCounts open() { exists = true; return new BareCounts(files, index); }
+
+    @Override
+    public void discard() { files = new MemoryDirectory(); index = new MemoryKeyValue(); exists = false; }
+  }
+
   Rig(long seed) {
     random = new Random(seed);
     SimulatedLoop outside = clock.newLoop();
     board = new PaperBoard(outside, 1, random);
     log = new PaperLog(board, 0);
+board.counts = log::countsPage;
     outside.every(Duration.ofMillis(300), log::answerDemands);
     servers = Stream.generate(() -> new Server(() -> log.archive)).limit(3).toList();
     vouchKey = SigningKey.generate(random);
@@ -80,7 +99,8 @@ final class Rig {
     loop.crash();
     disk.files = disk.files.afterCrash(random);
     disk.index = disk.index.afterCrash(random);
-    alarmFile = alarmFile.afterCrash();
+    if (forward.exists) { forward.files = forward.files.afterCrash(random); forward.index = forward.index.afterCrash(random); }
+alarmFile = alarmFile.afterCrash();
     loop = clock.newLoop();
     watch = startWatch();
   }
@@ -108,8 +128,7 @@ final class Rig {
             _ -> true,
             _ ->
                 new Watch.Lane(
-                    loop,
-                    disk,
+                    loop, disk, forward,
                     () -> List.<ArchiveApi>copyOf(servers),
                     List::of,
                     new MemoryDirectory(),

@@ -1,5 +1,6 @@
 package org.tallyway.archive.board;
 
+import org.tallyway.protocol.counts.CountsPage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,7 +34,7 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
 
 /**
- * Delivers the entries of one lane's open complaints to the board's nodes, and closes each
+ * Delivers the entries and counts of one lane's open complaints to the board's nodes, and closes each
  * complaint with four of their signatures. Each node is served at its own pace, and only while it
  * advances. For one loop.
  */
@@ -43,7 +44,7 @@ public final class Courier {
 
   /** Reads the lane's archive. The result is empty if that cannot be read now. */
   public interface Reader {
-    Optional<List<Parcel>> read(Function<Archive, Optional<List<Parcel>>> use);
+    Optional<Delivery> read(Function<Archive, Optional<Delivery>> use);
   }
 
   private final Genesis genesis;
@@ -97,31 +98,33 @@ public final class Courier {
 
     void nextComplaint() {
       if (complaints.hasNext()) {
-        send(new Delivery(complaints.next(), List.of()), -1);
+        send(new Delivery(complaints.next(), List.of(), List.of()), -1);
       } else {
         busySeats.remove(seat);
       }
     }
 
-    private void send(Delivery delivery, long lastSlot) {
+    /** A node's place is its next slot plus its next page. It must get beyond {@code lastPlace}. */
+private void send(Delivery delivery, long lastPlace) {
       var _ =
           board
               .askParty(seat, BoardCalls.DELIVER, delivery)
-              .thenAccept(reply -> loop.execute(() -> take(delivery.complaint(), lastSlot, reply)));
+              .thenAccept(reply -> loop.execute(() -> take(delivery.complaint(), lastPlace, reply)));
     }
 
-    private void take(Complaint complaint, long lastSlot, Optional<Delivery.Reply> reply) {
+    private void take(Complaint complaint, long lastPlace, Optional<Delivery.Reply> reply) {
       SortedMap<Integer, PartySignature> holders = due.get(complaint);
-      long next = reply.map(its -> Parcel.startOf(its.nextSlot())).orElse(lastSlot);
+      long next = reply.map(its -> Parcel.startOf(its.nextSlot())).orElse(lastPlace);
+int page = reply.map(Delivery.Reply::nextPage).orElse(0);
       Optional<PartySignature> holder = reply.flatMap(Delivery.Reply::holder);
-      if (holders == null || next <= lastSlot) {
+      if (holders == null || next + page <= lastPlace) {
         nextComplaint();
       } else if (holder.isPresent()) {
         holders.put(seat, holder.get());
         closeIfHeld(complaint, holders);
         nextComplaint();
       } else {
-        load(complaint, next);
+        load(complaint, next, page);
       }
     }
 
@@ -142,23 +145,43 @@ public final class Courier {
       }
     }
 
-    private void load(Complaint complaint, long from) {
-      Consumer<List<Parcel>> sending =
-          parcels ->
+    private void load(Complaint complaint, long from, int page) {
+      Function<Archive, Optional<Delivery>> next =
+          complaint.covers(Windows.windowOf(from))
+              ? archive -> parcelsFrom(from, complaint, archive)
+              : archive -> pagesFrom(page, complaint, archive);
+      Consumer<Delivery> sending =
+          its ->
               send(
-                  new Delivery(complaint, parcels),
-                  parcels.isEmpty() ? from : parcels.getLast().firstSlot());
+                  its,
+                  (its.parcels().isEmpty() ? from : its.parcels().getLast().firstSlot())
+                      + (its.pages().isEmpty() ? page : its.pages().getLast().index()));
       worker.execute(
           () ->
               ColdRead.OWN.run(
-                  () -> reader.read(archive -> parcelsFrom(from, complaint, archive)),
+                  () -> reader.read(next),
                   worker,
                   read -> loop.execute(() -> read.ifPresentOrElse(sending, this::nextComplaint))));
     }
   }
 
+  private static Optional<Delivery> pagesFrom(int from, Complaint complaint, Archive archive) {
+    List<CountsPage> pages = new ArrayList<>();
+    int end = Math.min(complaint.pages(), from + Delivery.MAX_PARCELS);
+    for (int bytes = 0; from + pages.size() < end && bytes < ENOUGH_BYTES_FOR_A_CALL; ) {
+      Optional<CountsPage> page =
+          archive.prove(_ -> archive.countsPage(from + pages.size(), complaint.from()));
+      if (page.isEmpty()) {
+        break;
+      }
+      pages.add(page.get());
+      bytes += page.get().toBytes().length;
+    }
+    return pages.isEmpty() ? Optional.empty() : Optional.of(new Delivery(complaint, List.of(), pages));
+  }
+
   /** The next parcels, which are none in a run of empty windows. */
-  private static Optional<List<Parcel>> parcelsFrom(
+  private static Optional<Delivery> parcelsFrom(
       long from, Complaint complaint, Archive archive) {
     List<Parcel> parcels = new ArrayList<>();
     long slot = from;
@@ -184,6 +207,6 @@ public final class Courier {
       }
       slot = Parcel.after(first, window.get());
     }
-    return slot > from ? Optional.of(parcels) : Optional.empty();
+    return slot > from ? Optional.of(new Delivery(complaint, parcels, List.of())) : Optional.empty();
   }
 }

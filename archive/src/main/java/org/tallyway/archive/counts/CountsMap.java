@@ -1,5 +1,6 @@
 package org.tallyway.archive.counts;
 
+import org.tallyway.protocol.counts.CountsPage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -359,18 +360,29 @@ public final class CountsMap implements Stored {
             window,
             past -> {
               Page bucket = Page.of(tag);
-              var tiles =
-                  new TiledTree(
-                      (tier, _) -> {
-                        Page tile = bucket.above(tier + 1);
-                        return tile.asTile(past.content(tile));
-                      });
+              
               return new CountProof(
                   tag,
-                  Bytes.wrap(new Bucket(Bucket.NO_ROWS, past.content(bucket)).encoded()),
-                  Merkle.inclusionPath(bucket.index(), CountsTree.BUCKETS, tiles));
+                  past.rows(bucket), past.pathAbove(bucket, 0));
             })
         .filter(proof -> leadsTo(proof, countsRoot));
+  }
+
+  /** The same for a page. It scans the undo records once, as a proof does. */
+  public Optional<CountsPage> page(int index, long window, Hash countsRoot) {
+    int first = index * CountsPage.BUCKETS;
+    return asOf(
+            window,
+            past -> {
+              past.expect(Page.bucket(first).parent(), CountsPage.BUCKETS / Tile.WIDTH);
+              return new CountsPage(
+                  index,
+                  IntStream.range(first, first + CountsPage.BUCKETS)
+                      .mapToObj(bucket -> past.rows(Page.bucket(bucket)))
+                      .toList(),
+                  past.pathAbove(Page.bucket(first), CountsPage.HEIGHT));
+            })
+        .filter(page -> page.isUnder(countsRoot));
   }
 
   private static boolean leadsTo(CountProof proof, Hash countsRoot) {

@@ -1,5 +1,10 @@
 package org.tallyway.archive.counts;
 
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.archive.tree.TiledTree;
+import java.util.List;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.counts.CountsTree;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -38,7 +43,33 @@ final class Past {
     return content;
   }
 
-  private Map<Integer, UnaryOperator<long[]>> undoers(Page tile) {
-    return undoersByTile.computeIfAbsent(tile, _ -> undo.rowsAt(tile, window, sealedWindows));
+  /** What the counts tree hashes of a bucket. */
+  Bytes rows(Page bucket) {
+    return Bytes.wrap(new Bucket(Bucket.NO_ROWS, content(bucket)).encoded());
   }
+
+  /** The path to the root from the node that stands this high above a bucket. */
+  List<Hash> pathAbove(Page bucket, int height) {
+    var tiles =
+        new TiledTree(
+            (tier, _) -> {
+              Page tile = bucket.above(tier + 1);
+              return tile.asTile(content(tile));
+            });
+    return Merkle.inclusionPath(
+        bucket.index() >> height,
+        CountsTree.BUCKETS >> height,
+        (level, index) -> tiles.hash(level + height, index));
+  }
+
+  /** Reads the past of some lowest tiles of one parent in a single scan. */
+  void expect(Page first, int tiles) {
+    List<Map<Integer, UnaryOperator<long[]>>> read = undo.rowsAt(first, tiles, window, sealedWindows);
+    for (int at = 0; at < tiles; at++) {
+      undoersByTile.put(new Page(1, first.index() + at), read.get(at));
+    }
+  }
+
+  private Map<Integer, UnaryOperator<long[]>> undoers(Page tile) {
+    return undoersByTile.computeIfAbsent(tile, _ -> undo.rowsAt(tile, 1, window, sealedWindows).getFirst()); }
 }

@@ -1,5 +1,6 @@
 package org.tallyway.archive.counts;
 
+import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -143,8 +144,8 @@ public final class UndoLog {
     return hashes;
   }
 
-  /** For each bucket of a tile that has changed since a window, what turns its rows back. */
-  Map<Integer, UnaryOperator<long[]>> rowsAt(Page tile, long window, long sealedWindows) {
+  /** For some tiles of one parent, from this one on: what turns each bucket back that has changed since a window. */
+  List<Map<Integer, UnaryOperator<long[]>>> rowsAt(Page tile, int tiles, long window, long sealedWindows) {
     Map<Integer, List<Replaced>> oldestFirst = new HashMap<>();
     scan(
         tile.parent(),
@@ -153,19 +154,18 @@ public final class UndoLog {
         record -> {
           while (record.remaining() > 0) {
             int child = record.number(GRANDCHILDREN - 1);
-            if (child / Tile.WIDTH > tile.slot()) {
+            if (child / Tile.WIDTH >= tile.slot() + tiles) {
               break;
             }
             var row =
                 new Replaced(record.number(Windows.SIZE << 8), record.number(), record.number());
-            if (child / Tile.WIDTH == tile.slot()) {
-              oldestFirst.computeIfAbsent(child % Tile.WIDTH, _ -> new ArrayList<>()).add(row);
+            if (child / Tile.WIDTH >= tile.slot()) { oldestFirst.computeIfAbsent(child, _ -> new ArrayList<>()).add(row);
             }
           }
           return true;
         });
-    Map<Integer, UnaryOperator<long[]>> undoers = new HashMap<>();
-    oldestFirst.forEach((slot, replaced) -> undoers.put(slot, rows -> undo(rows, replaced)));
+    List<Map<Integer, UnaryOperator<long[]>>> undoers = Stream.<Map<Integer, UnaryOperator<long[]>>>generate(HashMap::new).limit(tiles).toList();
+    oldestFirst.forEach((child, replaced) -> undoers.get(child / Tile.WIDTH - tile.slot()).put(child % Tile.WIDTH, rows -> undo(rows, replaced)));
     return undoers;
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.board.serve;
 
+import org.tallyway.protocol.counts.CountsPage;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.Optional;
@@ -17,7 +18,7 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.http.Problem;
 
 /**
- * Takes the entries of complaints, signs for those that it holds in full, and gives them to
+ * Takes the entries and counts of complaints, signs for those that it holds in full, and gives them to
  * watches. Any thread may call, and may wait for the disk.
  *
  * @param key this node's own
@@ -44,10 +45,13 @@ public record Depot(Genesis genesis, SigningKey key, ParcelStore store) {
       require(complaint.covers(window), "the complaint is not about that window");
       parcel.check(state.sealed(complaint.lane(), window));
     }
-    long next = store.add(delivery, window -> state.sealed(complaint.lane(), window));
-    return new Delivery.Reply(
-        next,
-        Windows.windowOf(next) < complaint.to()
+    for (CountsPage page : delivery.pages()) {
+      require(complaint.withCounts(), "the complaint is not about the counts");
+      page.check(state.sealed(complaint.lane(), complaint.from()).countsRoot());
+    }
+    ParcelStore.Held held = store.add(delivery, window -> state.sealed(complaint.lane(), window));
+    return new Delivery.Reply(held.belowSlot(), held.pages(),
+        Windows.windowOf(held.belowSlot()) < complaint.to() || held.pages() < complaint.pages()
             ? Optional.empty()
             : Optional.of(new PartySignature(seat, key.sign(complaint.signedBytes(genesis)))));
   }

@@ -1,5 +1,7 @@
 package org.tallyway.board.serve;
 
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.protocol.counts.CountsPage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,7 +32,7 @@ import org.tallyway.runtime.store.FileWork;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * The entries that were delivered to this node. They are no part of the board's state, and their
+ * The entries and counts that were delivered to this node. They are no part of the board's state, and their
  * directory exists only while a complaint needs it. Any thread may call.
  */
 public final class ParcelStore {
@@ -39,11 +41,16 @@ public final class ParcelStore {
   /** Bounds one call's reading, when a restart has lost its place or another complaint overlaps. */
   private static final int MAX_PASSED_PER_CALL = 4 * Delivery.MAX_PARCELS;
 
+  /** A complaint's parcels before this slot, and this many of its first pages, are durable here. */
+  record Held(long belowSlot, int pages) {}
+
+  /** The keys of some windows. Each lane has a shelf for its parcels, and one for its pages. */
+  private record Span(int shelf, long from, long to) {}
+
   private final Storage storage;
   private final Path directory;
 
-  /** For each complaint, the slot before which all its parcels are durable here. */
-  private final Map<Complaint, Long> heldBelow = new HashMap<>();
+  private final Map<Complaint, Held> heldBelow = new HashMap<>();
 
   private @Nullable KeyValue store;
   private volatile boolean exists;
@@ -60,18 +67,18 @@ public final class ParcelStore {
   }
 
   /**
-   * Syncs parcels that have been checked, and gives the complaint's first slot that may be lacking.
+   * Syncs a delivery that has been checked.
    */
-  synchronized long add(Delivery delivery, LongFunction<WindowRecord> records) {
+  synchronized Held add(Delivery delivery, LongFunction<WindowRecord> records) {
     Complaint complaint = delivery.complaint();
     return using(
         open -> {
           var batch = new Batch();
           for (Parcel parcel : delivery.parcels()) {
-            byte[] key = key(complaint.lane(), parcel.firstSlot());
-            if (open.get(key) == null) {
-              batch.put(key, parcel.toBytes());
-            }
+            putIfLacking(key(complaint.lane(), parcel.firstSlot()), parcel, batch, open);
+          }
+          for (CountsPage page : delivery.pages()) {
+            putIfLacking(pageKey(complaint.lane(), complaint.from(), page.index()), page, batch, open);
           }
           if (!batch.changes().isEmpty()) {
             if (!storage.hasRoomIn(directory)) {
@@ -87,33 +94,51 @@ public final class ParcelStore {
         });
   }
 
-  synchronized Optional<Parcel> find(int lane, long firstSlot) {
-    return exists
-        ? using(open -> Optional.ofNullable(open.get(key(lane, firstSlot))))
-            .map(raw -> Decoder.parse(raw, Parcel::decode))
-        : Optional.empty();
+  private static void putIfLacking(byte[] key, Wire value, Batch batch, KeyValue open) {
+    if (open.get(key) == null) {
+      batch.put(key, value.toBytes());
+    }
+  }
+
+  Optional<Parcel> find(int lane, long firstSlot) {
+    return read(key(lane, firstSlot)).map(raw -> Decoder.parse(raw, Parcel::decode));
+  }
+
+  Optional<CountsPage> find(CountsPage.Name name) {
+    return read(pageKey(name.lane(), name.window(), name.index())).map(raw -> Decoder.parse(raw, CountsPage::decode));
+  }
+
+  private synchronized Optional<byte[]> read(byte[] key) {
+    return exists ? using(open -> Optional.ofNullable(open.get(key))) : Optional.empty();
   }
 
   /** {@code live} is asked while nothing can be added. */
   synchronized void keepOnly(Supplier<List<Complaint>> live) {
-    List<Complaint> needed = new ArrayList<>(live.get());
+    List<Complaint> needed = live.get();
     heldBelow.keySet().retainAll(needed);
     if (needed.isEmpty()) {
       discard();
       return;
     }
-    needed.sort(Comparator.comparingInt(Complaint::lane).thenComparingLong(Complaint::from));
+    List<Span> spans = new ArrayList<>();
+    for (Complaint each : needed) {
+      spans.add(new Span(each.lane(), each.from(), each.to()));
+      if (each.withCounts()) {
+        spans.add(new Span(Genesis.MAX_LANES + each.lane(), each.from(), each.from() + 1));
+      }
+    }
+    spans.sort(Comparator.comparingInt(Span::shelf).thenComparingLong(Span::from));
     var batch = new Batch();
     byte[] unneededFrom = key(0, 0);
-    for (Complaint each : needed) {
-      byte[] first = key(each.lane(), Windows.firstSlot(each.from()));
-      byte[] end = key(each.lane(), Windows.firstSlot(each.to()));
+    for (Span each : spans) {
+byte[] first = key(each.shelf(), Windows.firstSlot(each.from()));
+      byte[] end = key(each.shelf(), Windows.firstSlot(each.to()));
       if (Arrays.compareUnsigned(unneededFrom, first) < 0) {
         batch.deleteRange(unneededFrom, first);
       }
       unneededFrom = Arrays.compareUnsigned(unneededFrom, end) < 0 ? end : unneededFrom;
     }
-    batch.deleteRange(unneededFrom, key(Genesis.MAX_LANES, 0));
+    batch.deleteRange(unneededFrom, key(2 * Genesis.MAX_LANES, 0));
     var _ =
         using(
             open -> {
@@ -127,8 +152,9 @@ public final class ParcelStore {
     release();
   }
 
-  private long advance(Complaint complaint, LongFunction<WindowRecord> records, KeyValue open) {
-    long slot = heldBelow.getOrDefault(complaint, Windows.firstSlot(complaint.from()));
+  private Held advance(Complaint complaint, LongFunction<WindowRecord> records, KeyValue open) {
+    Held before = heldBelow.getOrDefault(complaint, new Held(Windows.firstSlot(complaint.from()), 0));
+long slot = before.belowSlot();
     for (int passed = 0;
         passed < MAX_PASSED_PER_CALL && complaint.covers(Windows.windowOf(slot));
         passed++) {
@@ -138,8 +164,14 @@ public final class ParcelStore {
       }
       slot = Parcel.after(slot, window);
     }
-    heldBelow.put(complaint, slot);
-    return slot;
+    int pages = before.pages();
+    while (pages < Math.min(complaint.pages(), before.pages() + MAX_PASSED_PER_CALL)
+        && open.get(pageKey(complaint.lane(), complaint.from(), pages)) != null) {
+      pages++;
+    }
+    var held = new Held(slot, pages);
+    heldBelow.put(complaint, held);
+    return held;
   }
 
   /** Three other parties hold what this one signed for, so damage here needs no repair. */
@@ -177,7 +209,10 @@ public final class ParcelStore {
     }
   }
 
-  private static byte[] key(int lane, long firstSlot) {
-    return new Encoder().i32(lane).i64(firstSlot).toArray();
+  private static byte[] pageKey(int lane, long window, int index) {
+    return key(Genesis.MAX_LANES + lane, Windows.firstSlot(window) + index);
+  }
+
+  private static byte[] key(int shelf, long firstSlot) { return new Encoder().i32(shelf).i64(firstSlot).toArray();
   }
 }

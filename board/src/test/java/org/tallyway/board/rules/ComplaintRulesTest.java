@@ -169,6 +169,39 @@ class ComplaintRulesTest {
   }
 
   @Test
+  void aComplaintThatWasOpenWhenItsBondWentBarsNoLaterOne() {
+    chain.upgrade().sealedWindow(1);
+    assertThat(complain("union", 0)).isEmpty();
+    chain.miss(cast.byUnion(new Demand.Range(0, 0, 1)));
+    assertThat(chain.order(new AccountOrder.PostBond(Cast.BOND))).isEmpty();
+    chain.sealCount(TAG, 1);
+
+    assertThat(complain("union", 1)).isEmpty();
+  }
+
+  @Test
+  void anAccountAsksForOneMapAtATimeAndOnlyForOneThatTheLogHasPledgedToKeep() {
+    chain.at(Level.FOURTH).pledge(0, cast.signing);
+    chain.at(Level.FIFTH).sealCount(TAG, 1);
+    chain.pledgeToDeliver(cast.signing);
+    ComplaintItem forCounts = cast.complaint("union", 0, true);
+    assertThat(chain.send(WriteKind.COMPLAINTS, forCounts)).contains("no window");
+    chain.sealCount(TAG, 1);
+
+    assertThat(chain.send(WriteKind.COMPLAINTS, forCounts)).isEmpty();
+    assertThat(open().getFirst().from()).isEqualTo(1);
+    assertThat(close(open().getFirst(), 4)).isEmpty();
+    chain.sealCount(TAG, 1);
+    pass(SHORT.searchMs());
+    chain.sealCount(TAG, 1);
+    assertThat(chain.send(WriteKind.COMPLAINTS, forCounts)).contains("already asked");
+
+    pass(SHORT.lastAnswerMs());
+    assertThat(chain.send(WriteKind.COMPLAINTS, forCounts)).isEmpty();
+    assertThat(open().getFirst().from()).isEqualTo(3);
+  }
+
+  @Test
   void aBucketHasOneForm() {
     var next = new Hash(1, 2, 3, -1);
     assertThat(isCanonical(new Encoder().put(TAG).i64(1).put(next).i64(2))).isTrue();

@@ -1,5 +1,7 @@
 package org.tallyway.e2e.formats;
 
+import org.tallyway.protocol.counts.CountsPage;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -267,9 +269,10 @@ class BinaryFuzzTest {
     var signature = SigningKey.generate(new SplittableRandom(1)).sign(new byte[0]);
     return Stream.of(
         new ComplaintItem.Pledge(new Signed<>(new ComplaintItem.DeliveryPledge(0), signature)),
-        new ComplaintItem.Lodge(new Signed<>(new ComplaintItem.Lack(0, "watch", 1, 2), signature)),
+        new ComplaintItem.Lodge(new Signed<>(new ComplaintItem.Lack(0, "watch", 1, 2, true), signature)),
         new ComplaintItem.Close(
-            new Complaint(0, "watch", 1, 2, 1, 3), List.of(new PartySignature(0, signature))));
+            new Complaint(0, "watch", 1, 2, 1, 3, true), List.of(new PartySignature(0, signature))),
+new CountsPage(1, Collections.nCopies(CountsPage.BUCKETS, Bytes.wrap(new byte[0])), List.of()));
   }
 
   private static byte[] bare(Wire value) {

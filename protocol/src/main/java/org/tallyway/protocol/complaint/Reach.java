@@ -47,20 +47,29 @@ public record Reach(
   }
 
   /** The complaints with one more, from the first of those windows that the account may name. */
-  public Complaints lodging(String account, long lackedFrom) {
+  public Complaints lodging(String account, long lackedFrom, boolean withCounts) {
     require(complaints.isPresent(), "the lane has not pledged to deliver its entries");
     Optional<Complaints.Filed> last = lastOf(account);
     require(
-        last.filter(Complaints.Filed::isOpen).isEmpty(),
+        last.filter(its -> its.isOpen() && isLive(its)).isEmpty(),
         "the account has a complaint open in this lane");
     require(
         last.filter(its -> board.timeMs() - its.complaint().filedAtMs() < timing.demandMs())
             .isEmpty(),
         "the account has just complained");
     long from = Math.max(lackedFrom, last.map(its -> its.complaint().to()).orElse(0L));
+    if (withCounts) {
+      require(
+          live().stream()
+              .map(Complaints.Filed::complaint)
+              .noneMatch(its -> its.withCounts() && its.account().equals(account)),
+          "the account has already asked for the counts");
+      // The earliest window moves on while a complaint is on its way, so the board picks it.
+      from = Math.max(from, Math.max(firstComplainable(), complaints.orElseThrow().pledgedFrom()));
+    }
     require(from < sealedWindows, "no window is sealed that the account could complain of");
     require(canComplainOf(from), "the window is too old, or its bond is gone");
-    var complaint = new Complaint(lane, account, from, sealedWindows, standingBond, board.timeMs());
+    var complaint = new Complaint(lane, account, from, sealedWindows, standingBond, board.timeMs(), withCounts);
     return with(
         Stream.concat(
             all().stream()
@@ -84,7 +93,7 @@ public record Reach(
     return new ReachReport(
         complaints.isPresent(),
         Bisection.first(sealedWindows, window -> leftMs(window) + timing.lastAnswerMs() >= 0),
-        Bisection.first(sealedWindows, this::canComplainOf),
+        firstComplainable(),
         live());
   }
 
@@ -103,7 +112,9 @@ public record Reach(
             .reduce(board.sealed(lane, window).sealedAtMs(), Math::max);
   }
 
-  private boolean canComplainOf(long window) {
+  private long firstComplainable() { return Bisection.first(sealedWindows, this::canComplainOf); }
+
+private boolean canComplainOf(long window) {
     return board.sealed(lane, window).reserved().bond() == standingBond
         && clockMs(window) <= timing.countsReachMs();
   }

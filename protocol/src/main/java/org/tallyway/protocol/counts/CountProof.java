@@ -43,22 +43,7 @@ public record CountProof(Hash tag, Bytes rows, List<Hash> path) implements Wire 
    * wrong while every count is right.
    */
   public boolean isCanonical() {
-    if (rows.length() % CountsTree.ROW_BYTES != 0) {
-      return false;
-    }
-    byte[] last = new byte[0];
-    for (Decoder in = new Decoder(rows.array()); in.remaining() > 0; ) {
-      byte[] rowTag = in.raw(Hash.BYTES);
-      long count = in.i64();
-      if (Arrays.compareUnsigned(last, rowTag) >= 0
-          || CountsTree.bucketOf(Hash.read(rowTag, 0)) != CountsTree.bucketOf(tag)
-          || count < 1
-          || count >= Decoder.MAX_NUMBER) {
-        return false;
-      }
-      last = rowTag;
-    }
-    return true;
+    return CountsTree.isCanonical(CountsTree.bucketOf(tag), rows);
   }
 
   /** The count that the bucket shows, not yet checked against any root. */

@@ -1,5 +1,8 @@
 package org.tallyway.protocol.counts;
 
+import java.util.Arrays;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Bytes;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.Hash;
@@ -38,7 +41,26 @@ public final class CountsTree {
     return Sha256.of((byte) 2, rows, offset, length);
   }
 
-  /** The hash of 2^level empty buckets. */
+  static boolean isCanonical(int bucket, Bytes rows) {
+    if (rows.length() % ROW_BYTES != 0) {
+      return false;
+    }
+    byte[] last = new byte[0];
+    for (Decoder in = new Decoder(rows.array()); in.remaining() > 0; ) {
+      byte[] rowTag = in.raw(Hash.BYTES);
+      long count = in.i64();
+      if (Arrays.compareUnsigned(last, rowTag) >= 0
+          || bucketOf(Hash.read(rowTag, 0)) != bucket
+          || count < 1
+          || count >= Decoder.MAX_NUMBER) {
+        return false;
+      }
+      last = rowTag;
+    }
+    return true;
+  }
+
+/** The hash of 2^level empty buckets. */
   public static Hash emptySubtree(int level) {
     return EMPTY_SUBTREES.get(level);
   }

@@ -1,5 +1,6 @@
 package org.tallyway.watch.audit;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.lang.System.Logger;
@@ -69,8 +70,7 @@ final class Audit {
       Steps steps,
       Archive archive,
       Loss loss,
-      Runnable reopen,
-      Consumer<LaneReport> publish) {
+      Runnable reopen, BooleanSupplier anotherSearches, Consumer<LaneReport> publish) {
     this.loss = loss;
     this.reopen = reopen;
     this.world = world;
@@ -80,16 +80,9 @@ final class Audit {
     archive.keepCountsFor(world.genesis().timing(), world.reach()::firstKept);
     findings = Findings.read(archive.marker());
     download =
-        new Download(
-            world.loop(),
-            world.sources(),
-            world.prosecutor(),
-            loss.slots,
-            world.lostLeaves(),
-            archive,
-            this::pumpSoon);
+        world.download(loss.slots, new Download.Reader(archive.openWindow(), archive.used(), archive::record, archive::expect, this::pumpSoon));
     cases = new SuspectCases(world.prosecutor(), steps, archive, findings);
-    probe = new CountProbe(world, steps, archive, loss, findings, this::saveSearch);
+    probe = new CountProbe(world, steps, new MirrorCounts(archive, findings, this::saveSearch, anotherSearches), loss);
     mirrored =
         world
             .metrics()
@@ -142,7 +135,10 @@ final class Audit {
     probe.searchIfWrong();
   }
 
-  long wholeWindows() {
+  /** How many windows are rebuilt, compared and durable. */
+long heldWindows() { return Math.min(durableWindows, findings.checkedWindows()); }
+
+long wholeWindows() {
     return findings.wholeWindows();
   }
 
@@ -338,7 +334,7 @@ final class Audit {
   }
 
   private void report() {
-    long held = Math.min(durableWindows, findings.checkedWindows());
+    long held = heldWindows();
     long passed = Math.min(held, findings.stoppedAt().orElse(held));
     long vouched = vouch.map(signed -> signed.message().window() + 1).orElse(0L);
     if (passed > vouched && world.mayVouch().getAsBoolean()) {

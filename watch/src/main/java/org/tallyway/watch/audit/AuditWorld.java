@@ -1,5 +1,7 @@
 package org.tallyway.watch.audit;
 
+import org.tallyway.watch.mirror.LostSlots;
+import org.tallyway.watch.mirror.Download;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.tallyway.archive.board.ReachFeed;
@@ -29,4 +31,6 @@ public record AuditWorld(
     LostLeaves lostLeaves,
     BooleanSupplier mayVouch,
     Runnable onReport,
-    Metrics metrics) {}
+    Metrics metrics) {
+Download download(LostSlots lost, Download.Reader reader) { return new Download(loop, sources, prosecutor, lost, lostLeaves, reader); }
+}

@@ -44,10 +44,9 @@ final class CountProbe {
 
   private final AuditWorld world;
   private final Steps steps;
-  private final Archive archive;
+  private final OwnCounts own;
   private final Loss loss;
-  private final Findings findings;
-  private final Runnable save;
+  
 
   /** The mirror's proof for the tag under each seal that the answer may name, however late. */
   private final NavigableMap<Long, CountProof> ownProofs = new TreeMap<>();
@@ -73,13 +72,11 @@ final class CountProbe {
   private long paidBond;
 
   CountProbe(
-      AuditWorld world, Steps steps, Archive archive, Loss loss, Findings findings, Runnable save) {
-    this.findings = findings;
-    this.save = save;
+      AuditWorld world, Steps steps, OwnCounts own, Loss loss) {
     this.loss = loss;
     this.world = world;
     this.steps = steps;
-    this.archive = archive;
+    this.own = own;
   }
 
   /** Takes each window's verdict, in order. */
@@ -109,14 +106,12 @@ final class CountProbe {
     excluded
         .filter(
             window ->
-                window < newest && !hasExpired(window) && isOwed(window) && !countsAgree(window))
+                window < newest && !hasExpired(window) && isOwed(window) && !own.agree(window))
         .forEach(wrongWindows::add);
-    checked(newest, countsAgree(newest));
+    checked(newest, own.agree(newest));
   }
 
-  private boolean countsAgree(long window) {
-    return archive.sealed(window).countsRoot().equals(record(window).countsRoot());
-  }
+  
 
   private boolean hasExpired(long window) {
     return window < world.reach().firstKept().orElse(0L);
@@ -137,7 +132,7 @@ final class CountProbe {
   }
 
   private WindowRecord record(long window) {
-    return archive.record(window).orElseThrow();
+    return own.record(window);
   }
 
   void searchIfWrong() {
@@ -152,11 +147,9 @@ final class CountProbe {
     int first =
         (int) Bisection.first(wrongWindows.size(), at -> isInReach(wrongWindows.get((int) at)));
     Optional<SearchStep> begun =
-        findings.search().filter(step -> wrongWindows.contains(step.window()));
+        own.search().filter(step -> wrongWindows.contains(step.window()));
     // While lost ordinals are being learnt, only the newest counts can show them.
-    if (first == wrongWindows.size() || loss.isUnderWay()) {
-      followNewest();
-    } else if (begun.filter(step -> isInReach(step.window())).isPresent()) {
+    if (first == wrongWindows.size() || loss.isUnderWay() || !own.mayNameSeals()) { followNewest(); } else if (begun.filter(step -> isInReach(step.window())).isPresent()) {
       searching = true;
       named = begun.map(SearchStep::window);
       askCount(begun.get().tag(), begun.get().level());
@@ -186,19 +179,13 @@ final class CountProbe {
       return anyTag;
     }
     long slot = wrong.firstSlot() + world.random().nextInt(wrong.used());
-    try {
-      return Leaf.wellFormed(archive.entries(slot, 1).getFirst().leaf(), slot)
-          .map(Leaf::tag)
-          .orElse(anyTag);
-    } catch (NotFetched notWorthAWait) {
-      return anyTag;
-    }
+    return own.tagAt(slot).orElse(anyTag);
   }
 
   private void keepOwnProof() {
     long window = named.orElse(newestWindow);
     if (tag != null && ownProofs.size() < MAX_OWN_PROOFS && !ownProofs.containsKey(window)) {
-      archive.countProof(tag, window).ifPresent(own -> ownProofs.put(window, own));
+      own.proof(tag, window).ifPresent(proof -> ownProofs.put(window, proof));
     }
   }
 
@@ -207,8 +194,7 @@ final class CountProbe {
     ownProofs.clear();
     keepOwnProof();
     if (named.isPresent() && belowLevel < CountsTree.DEPTH) {
-      findings.searchFrom(Optional.of(new SearchStep(named.get(), about, belowLevel)));
-      save.run();
+      own.searchFrom(Optional.of(new SearchStep(named.get(), about, belowLevel)));
     }
     demand(
         entry(about, BEYOND_ANY_COUNT, named),
@@ -217,8 +203,8 @@ final class CountProbe {
   }
 
   private Demand entry(Hash about, long ordinal, Optional<Long> seal) {
-    return seal.map(window -> Demand.NthEntry.atSeal(archive.lane(), about, ordinal, window))
-        .orElseGet(() -> new Demand.NthEntry(archive.lane(), about, ordinal, newestWindow + 1));
+    return seal.map(window -> Demand.NthEntry.atSeal(own.lane(), about, ordinal, window))
+        .orElseGet(() -> new Demand.NthEntry(own.lane(), about, ordinal, newestWindow + 1));
   }
 
   private void demand(Demand demand, Consumer<Answer.Count> onCount, Consumer<Progress> otherwise) {
@@ -251,11 +237,11 @@ final class CountProbe {
       afterNextWindow = () -> compare(answer, belowLevel);
       return;
     }
-    CountProof own = ownProofs.get(answer.window());
+    CountProof ours = ownProofs.get(answer.window());
     CountDifference difference =
-        own == null
+        ours == null
             ? new CountDifference.None()
-            : CountDifference.between(answer.proof(), own, belowLevel, world.random());
+            : CountDifference.between(answer.proof(), ours, belowLevel, world.random());
     if (difference instanceof CountDifference.Found || answer.proof().isCanonical()) {
       follow(difference, answer);
     } else {
@@ -272,7 +258,7 @@ final class CountProbe {
     switch (difference) {
       case CountDifference.Near(Hash next, int level) -> askCount(next, level);
       case CountDifference.Found(CountProof theirs, long ownCount) ->
-          accuse(new Witness.SealedCount(archive.lane(), answer.window(), theirs), ownCount);
+          accuse(new Witness.SealedCount(own.lane(), answer.window(), theirs), ownCount);
       case CountDifference.None() -> rest();
     }
   }
@@ -280,7 +266,7 @@ final class CountProbe {
   private void accuse(Witness.SealedCount theirs, long ownCount) {
     Hash about = theirs.proof().tag();
     if (loss.explains(theirs.window(), about, ownCount, theirs.proof().count())) {
-      mendedWindow = archive.openWindow();
+      mendedWindow = own.openWindow();
       wrongWindows.clear();
       tag = null;
       searching = false;
@@ -289,18 +275,14 @@ final class CountProbe {
     } else {
       steps.fetching(
           () ->
-              archive
-                  .entry(about, ownCount)
-                  .flatMap(entry -> Witnesses.leaf(archive, entry.leaf().slot()))
-                  .ifPresentOrElse(
-                      leaf -> report(new Evidence.CountTooLow(theirs, leaf)), this::rest),
+              own.witness(about, ownCount).ifPresentOrElse(higher -> report(new Evidence.CountTooLow(theirs, higher)), this::rest),
           this::rest);
     }
   }
 
   /**
    * The entry did not exist at that seal. A lower count, then or later, contradicts this one. If
-   * the entry has been logged since, only a demand that names the seal has no answer.
+   * the entry has been logged since, only a demand that names the seal has no answer. If it is older than the audit, the seal before this one left it out.
    */
   private void disproveEntry(Witness.SealedCount theirs) {
     Hash about = theirs.proof().tag();
@@ -311,7 +293,8 @@ final class CountProbe {
         entry(about, ordinal, Optional.empty()),
         contradict,
         outcome -> {
-          if (outcome instanceof Progress.Answered) {
+          Optional<Evidence> earlier = Witnesses.given(outcome).flatMap(leaf -> own.uncounted(leaf, theirs.window() - 1));
+if (earlier.isPresent()) { report(earlier.get()); } else if (outcome instanceof Progress.Answered) {
             demand(entry(about, ordinal, Optional.of(theirs.window())), contradict, this::end);
           } else {
             end(outcome);
@@ -331,7 +314,7 @@ final class CountProbe {
   }
 
   private void rest() {
-    findings.searchFrom(Optional.empty());
+    own.searchFrom(Optional.empty());
     restInPlace();
   }
 

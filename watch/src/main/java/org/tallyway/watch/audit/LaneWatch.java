@@ -1,5 +1,8 @@
 package org.tallyway.watch.audit;
 
+import org.tallyway.protocol.complaint.ReachReport;
+import org.tallyway.protocol.board.Status;
+import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.lang.System.Logger;
@@ -31,16 +34,18 @@ public final class LaneWatch {
 
   private final AuditWorld world;
   private final ArchiveStore store;
-  private final Counter discarded;
+  private final Starvation starvation;
+private final Counter discarded;
   private volatile Running running;
   private volatile LaneReport report = LaneReport.NONE;
   private volatile long sealedWindows;
   private volatile boolean caughtUp;
 
   /** Opens the mirror, which blocks. */
-  public LaneWatch(AuditWorld world, ArchiveStore store) {
+  public LaneWatch(AuditWorld world, ArchiveStore store, ForwardStore forward) {
     this.world = world;
     this.store = store;
+starvation = new Starvation(world, this, forward);
     discarded =
         world
             .metrics()
@@ -92,11 +97,26 @@ public final class LaneWatch {
     sealedWindows = certificate.status().lane(archive().lane()).sealedWindows();
     caughtUp |= !isFarBehind();
     running.steps().run(() -> running.audit().mirror(certificate, checkpoint, records));
+starvation.recordsMirrored();
   }
 
-  /** Says that other seals may now be named. */
-  public void reachChanged() {
-    world.loop().execute(() -> running.steps().run(running.audit()::reachChanged));
+  /** Takes the board's newest word on what may be named and complained of. */
+  public void reachChanged(ReachReport reach, Status status) {
+    Runnable review = () -> {
+      running.audit().reachChanged();
+      starvation.review(reach, status, running.audit().heldWindows());
+    };
+    world.loop().execute(() -> running.steps().run(review));
+  }
+
+  /** The first sealed window from this one on at which the mirror or the forward audit waits. */
+  public Optional<WindowRecord> firstLackedFrom(long window) {
+    return read(archive ->
+            Stream.concat(Stream.of(archive.sealedWindows()), starvation.lackedWindow().stream())
+                .filter(lacked -> lacked >= window)
+                .min(Long::compare)
+                .flatMap(archive::record))
+        .flatMap(record -> record);
   }
 
   /** Takes the receipt of an open demand, whose entry may be lost. */
@@ -137,7 +157,7 @@ public final class LaneWatch {
 
   /** Stops writing, and completes once the archive may be closed. */
   public CompletableFuture<Void> stop() {
-    return CompletableFuture.supplyAsync(() -> running.audit().stop(), world.loop())
+    return CompletableFuture.supplyAsync(() -> { starvation.stop(); return running.audit().stop(); }, world.loop())
         .thenCompose(saved -> saved);
   }
 
@@ -155,7 +175,7 @@ public final class LaneWatch {
     }
     var steps = new Steps(world.loop(), this::startAfresh);
     return new Running(
-        archive, steps, new Audit(world, steps, archive, loss, () -> reopen(loss), this::publish));
+        archive, steps, new Audit(world, steps, archive, loss, () -> reopen(loss), starvation::isSearching, this::publish));
   }
 
   private void reopen(Loss loss) {
@@ -183,6 +203,8 @@ public final class LaneWatch {
     LOG.log(Level.ERROR, "A mirror is damaged, and will be copied afresh: " + damage.getMessage());
     discarded.increment();
     caughtUp = false;
+// It reads the board's records from the mirror.
+starvation.discard();
     store.discard();
   }
 

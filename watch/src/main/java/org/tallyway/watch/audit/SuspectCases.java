@@ -48,7 +48,7 @@ final class SuspectCases {
           case MALFORMED -> prosecutor.report(new Evidence.MalformedLeaf(leaf));
           case REUSED_ORDINAL -> reportReuse(suspect.otherSlot(), leaf);
           case REUSED_OLD_ORDINAL -> reportReuse(archive.slotOf(suspect.otherSlot()), leaf);
-          case SKIPPED_ORDINAL -> demandSkipped(leaf);
+          case SKIPPED_ORDINAL -> demandSkipped(prosecutor, leaf);
         };
     steps.after(judged, _ -> close(suspect));
   }
@@ -68,7 +68,7 @@ final class SuspectCases {
    * The operator has no good answer. Silence convicts, so does a count below this leaf's ordinal,
    * and an entry sealed later to fill the gap is a reused ordinal, which the audit will meet.
    */
-  private CompletableFuture<Progress> demandSkipped(Witness.SealedLeaf after) {
+  static CompletableFuture<Progress> demandSkipped(Prosecutor prosecutor, Witness.SealedLeaf after) {
     if (!prosecutor.canDemand()) {
       return completedFuture(new Progress.Refused("this watch has no board account"));
     }

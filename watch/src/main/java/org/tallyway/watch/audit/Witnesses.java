@@ -1,5 +1,7 @@
 package org.tallyway.watch.audit;
 
+import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.archive.Archive;
@@ -17,6 +19,19 @@ final class Witnesses {
     return archive
         .prove(prover -> prover.leaves(window, List.of(Windows.indexOf(slot))))
         .map(proven -> new Witness.SealedLeaf(archive.lane(), window, proven.proof()));
+  }
+
+  /** The same for the first leaf that raised a tag's count to this ordinal. */
+  static Optional<Witness.SealedLeaf> entry(Archive archive, Hash tag, long ordinal) {
+    return archive.entry(tag, ordinal).flatMap(entry -> leaf(archive, entry.leaf().slot()));
+  }
+
+  /** The leaf, if a demand for one entry was answered with it. */
+  static Optional<Witness.SealedLeaf> given(Progress outcome) {
+    return outcome instanceof Progress.Answered(Answer.Entries answer, _)
+            && answer.bodies().size() == 1
+        ? Optional.of(new Witness.SealedLeaf(answer.lane(), answer.window(), answer.proof()))
+        : Optional.empty();
   }
 
   static Witness.SealedCount count(Answer.Count answer) {

@@ -20,11 +20,11 @@ public final class Complainant {
     this.timing = timing;
   }
 
-  /** {@code lacked} is the first sealed window that the mirror does not have in full. */
+  /** {@code lacked} is the first window that an audit waits for, and that can be complained of. */
   public void review(Optional<WindowRecord> lacked, ReachReport reach, Status status) {
     boolean isBehind =
         lacked
-            .filter(its -> its.window() >= reach.firstComplainable())
+            
             .filter(its -> status.timeMs() - its.sealedAtMs() > timing.demandMs())
             .isPresent();
     // A watch that has just started gets a moment to catch up.

@@ -1,5 +1,6 @@
 package org.tallyway.watch.board;
 
+import org.tallyway.protocol.complaint.Complaint;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.Map;
@@ -97,10 +98,23 @@ public final class Prosecutor {
 
   /** Tries once to complain of the windows from this one on. Call it only if {@link #canDemand}. */
   void complain(WindowRecord lacked) {
+    lodge(lacked, false);
+  }
+
+  /** The same, for the counts under the first of them too. */
+  public void complainWithCounts(WindowRecord lacked) {
+    lodge(lacked, true);
+  }
+
+  public boolean isOwn(Complaint complaint) {
+    return account.filter(own -> own.name().equals(complaint.account())).isPresent();
+  }
+
+  private void lodge(WindowRecord lacked, boolean withCounts) {
     BoardAccount own = account.orElseThrow();
     var lack =
         new ComplaintItem.Lack(
-            lacked.lane(), own.name(), lacked.window(), newest.get().timeMs() + FILING_LIFE_MS);
+            lacked.lane(), own.name(), lacked.window(), newest.get().timeMs() + FILING_LIFE_MS, withCounts);
     var _ =
         board.askAll(
             BoardCalls.COMPLAIN, new ComplaintItem.Lodge(Signed.sign(lack, genesis, own.key())));

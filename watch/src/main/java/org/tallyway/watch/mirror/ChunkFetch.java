@@ -101,7 +101,7 @@ final class ChunkFetch {
   void start() {
     if (isWanted()) {
       ask();
-      askParties(sources.parties.firstTry());
+      askParties(sources.parties().firstTry());
       loop.schedule(DEMAND_AFTER, this::demandNext);
     }
   }
@@ -185,13 +185,13 @@ final class ChunkFetch {
     if (!isWanted()) {
       return;
     }
-    if (!sources.parties.mayHold(window.window())) {
+    if (!sources.parties().mayHold(window.window())) {
       loop.schedule(HEDGE_AFTER, () -> askParties(thisTry));
       return;
     }
     var _ =
         sources
-            .parties
+            .parties()
             .parcelWith(nextSlot(), window, thisTry)
             .thenAccept(parcel -> loop.execute(() -> takeParcel(parcel, thisTry)));
   }

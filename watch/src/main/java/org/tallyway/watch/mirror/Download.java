@@ -1,5 +1,7 @@
 package org.tallyway.watch.mirror;
 
+import java.util.function.ObjLongConsumer;
+import java.util.function.LongFunction;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -25,35 +27,39 @@ public final class Download {
   /** The next entries of a window, which may be none. */
   public record Chunk(WindowRecord window, List<RawEntry> entries, boolean endsWindow) {}
 
+  /**
+   * The one for whom the entries are fetched, from an index of a window on.
+   *
+   * @param records the board's record of a window, if that is known and wanted
+   * @param expect told of entries that wait their turn, and of the slot of their first
+   * @param onReady runs when {@link #poll} may have more
+   */
+  public record Reader(long window, int index, LongFunction<Optional<WindowRecord>> records, ObjLongConsumer<List<RawEntry>> expect, Runnable onReady) {}
+
   private final Loop loop;
   private final Sources sources;
   private final Prosecutor prosecutor;
   private final LostSlots lost;
   private final LostLeaves leaves;
-  private final Archive archive;
-  private final Runnable onReady;
+  private final Reader reader;
   private final Deque<ChunkFetch> ahead = new ArrayDeque<>();
   private long nextWindow;
   private int nextIndex;
 
-  /** Starts where the archive ends. {@code onReady} runs when {@link #poll} may have more. */
+  
   public Download(
       Loop loop,
       Sources sources,
       Prosecutor prosecutor,
       LostSlots lost,
       LostLeaves leaves,
-      Archive archive,
-      Runnable onReady) {
+      Reader reader) {
     this.loop = loop;
     this.sources = sources;
     this.prosecutor = prosecutor;
     this.lost = lost;
     this.leaves = leaves;
-    this.archive = archive;
-    this.onReady = onReady;
-    nextWindow = archive.openWindow();
-    nextIndex = archive.used();
+    this.reader = reader; nextWindow = reader.window(); nextIndex = reader.index();
   }
 
   /** The next chunk, if it has arrived. Call it again whenever more records are mirrored. */
@@ -84,8 +90,8 @@ public final class Download {
   }
 
   private void fetchAhead() {
-    while (hasRoom() && nextWindow < archive.mirroredWindows()) {
-      WindowRecord window = archive.record(nextWindow).orElseThrow();
+    while (hasRoom()) { WindowRecord window = reader.records().apply(nextWindow).orElse(null);
+if (window == null) { return; }
       var fetch =
           new ChunkFetch(loop, sources, prosecutor, lost, leaves, window, nextIndex, this::arrived);
       ahead.add(fetch);
@@ -98,7 +104,7 @@ public final class Download {
   private boolean hasRoom() {
     return ahead.size() < CHUNKS_AHEAD
         || (ahead.size() < OLD_CHUNKS_AHEAD
-            && nextWindow + OLD_AFTER_WINDOWS < archive.mirroredWindows()
+            && reader.records().apply(nextWindow + OLD_AFTER_WINDOWS).isPresent()
             && ahead.stream().mapToInt(ChunkFetch::size).sum()
                 < CHUNKS_AHEAD * EntryPage.MAX_ENTRIES);
   }
@@ -106,8 +112,8 @@ public final class Download {
   /** Reading accounts is half of the writer's work, so it is done while a chunk waits its turn. */
   private void arrived(ChunkFetch chunk) {
     if (!chunk.equals(ahead.peekFirst()) && chunk.size() >= Prefetch.AT_ONCE) {
-      archive.expect(chunk.entries(), chunk.window().firstSlot() + chunk.end() - chunk.size());
+      reader.expect().accept(chunk.entries(), chunk.window().firstSlot() + chunk.end() - chunk.size());
     }
-    onReady.run();
+reader.onReady().run();
   }
 }

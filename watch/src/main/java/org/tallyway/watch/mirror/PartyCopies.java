@@ -1,5 +1,9 @@
 package org.tallyway.watch.mirror;
 
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.tallyway.protocol.counts.CountsPage;
+import org.tallyway.client.board.wire.BoardCall;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.archive.board.ReachFeed;
@@ -13,7 +17,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 
 /**
- * The entries that the board's parties hold because of a complaint. Two are asked at once, the one
+ * The entries and counts that the board's parties hold because of a complaint. Two are asked at once, the one
  * that was quickest last time and each other in turn, so that no party can set the pace. For one
  * loop.
  */
@@ -42,27 +46,40 @@ public final class PartyCopies {
 
   /** The checked parcel with this slot. It completes on the loop, and never fails. */
   CompletableFuture<Optional<Parcel>> parcelWith(long slot, WindowRecord window, int thisTry) {
-    var first = new CompletableFuture<Optional<Parcel>>();
-    int other = (quickest + 1 + thisTry % (Genesis.PARTIES - 1)) % Genesis.PARTIES;
-    var _ =
-        CompletableFuture.allOf(ask(quickest, slot, window, first), ask(other, slot, window, first))
-            .thenRun(() -> first.complete(Optional.empty()));
-    return first;
+    return race(
+        BoardCalls.PARCEL, new Reference(window.lane(), slot), its -> isSound(its, slot, window), thisTry);
   }
 
-  private CompletableFuture<Void> ask(
-      int seat, long slot, WindowRecord window, CompletableFuture<Optional<Parcel>> first) {
-    return board
-        .askParty(seat, BoardCalls.PARCEL, new Reference(window.lane(), slot))
-        .thenAcceptAsync(
-            reply -> {
-              Optional<Parcel> parcel = reply.flatMap(held -> held);
-              if (!first.isDone() && parcel.filter(its -> isSound(its, slot, window)).isPresent()) {
-                quickest = seat;
-                first.complete(parcel);
-              }
-            },
-            loop);
+  /** The same for a page of the counts under a seal. */
+  public CompletableFuture<Optional<CountsPage>> countsPage(WindowRecord seal, int index, int thisTry) {
+    return race(
+        BoardCalls.COUNTS,
+        new CountsPage.Name(seal.lane(), seal.window(), index),
+        its -> its.index() == index && its.isUnder(seal.countsRoot()),
+        thisTry);
+  }
+
+  private <Q, T> CompletableFuture<Optional<T>> race(
+      BoardCall<Q, Optional<T>> call, Q request, Predicate<T> isSound, int thisTry) {
+    var first = new CompletableFuture<Optional<T>>();
+    IntFunction<CompletableFuture<Void>> ask =
+        seat ->
+            board
+                .askParty(seat, call, request)
+                .thenAcceptAsync(
+                    reply -> {
+                      Optional<T> copy = reply.flatMap(held -> held);
+                      if (!first.isDone() && copy.filter(isSound).isPresent()) {
+                        quickest = seat;
+                        first.complete(copy);
+                      }
+                    },
+                    loop);
+    int other = (quickest + 1 + thisTry % (Genesis.PARTIES - 1)) % Genesis.PARTIES;
+    var _ =
+        CompletableFuture.allOf(ask.apply(quickest), ask.apply(other))
+            .thenRun(() -> first.complete(Optional.empty()));
+    return first;
   }
 
   private static boolean isSound(Parcel parcel, long slot, WindowRecord window) {

@@ -7,7 +7,7 @@ import org.tallyway.client.archive.ArchiveApi;
 /** The servers that may have a lane's entries, and which of them to ask first. For one loop. */
 public final class Sources {
   private final Supplier<List<ArchiveApi>> servers;
-  final PartyCopies parties;
+  private final PartyCopies parties;
   private int preferred;
 
   /** Each of {@code servers} stands for one node, and there is at least one. */
@@ -16,7 +16,9 @@ public final class Sources {
     this.servers = servers;
   }
 
-  int size() {
+  public PartyCopies parties() { return parties; }
+
+int size() {
     return servers.get().size();
   }
 

@@ -17,7 +17,8 @@ import org.tallyway.watch.audit.LaneWatch;
 
 /** One lane's mirror, in a directory of its own. */
 final class DiskStore implements ArchiveStore, AutoCloseable {
-  private final int lane;
+  final ForwardFolder forward;
+private final int lane;
   private final Path directory;
   private final Path discarded;
   private final Executor background;
@@ -27,6 +28,7 @@ final class DiskStore implements ArchiveStore, AutoCloseable {
   DiskStore(int lane, Path dataDir, Executor background, UnaryOperator<Archive> withObjects) {
     this.withObjects = withObjects;
     this.lane = lane;
+forward = new ForwardFolder(lane, dataDir);
     this.background = background;
     directory = directoryOf(lane, dataDir);
     discarded = dataDir.resolve("lane-" + lane + ".discarded");
@@ -55,13 +57,14 @@ final class DiskStore implements ArchiveStore, AutoCloseable {
 
   /** One rename, so that a crash cannot leave half a mirror in place. */
   @Override
-  public void discard() {
-    close();
+  public void discard() { closeMirror();
     FileWork.orHalt("set a damaged mirror aside", () -> Files.move(directory, discarded));
   }
 
   @Override
-  public void close() {
+  public void close() { closeMirror(); forward.close(); }
+
+private void closeMirror() {
     Archive open = archive;
     archive = null;
     if (open != null) {

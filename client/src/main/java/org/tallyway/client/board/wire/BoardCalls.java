@@ -1,5 +1,6 @@
 package org.tallyway.client.board.wire;
 
+import org.tallyway.protocol.counts.CountsPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -159,6 +160,11 @@ public final class BoardCalls {
               (out, asked) -> out.number(asked.lane()).number(asked.slot()),
               in -> new Reference(Genesis.decodeLane(in), in.number())),
           new Codec<>(Encoder::optional, in -> in.optional(Parcel::decode)));
+
+  /** The reply is that page of a complaint's counts, if the node holds it. */
+  public static final BoardCall<CountsPage.Name, Optional<CountsPage>> COUNTS =
+      new BoardCall<>("counts", MEGABYTES, Codec.of(CountsPage.Name::decode),
+          new Codec<>(Encoder::optional, in -> in.optional(CountsPage::decode)));
 
   private BoardCalls() {}
 

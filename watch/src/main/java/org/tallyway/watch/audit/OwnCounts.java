@@ -1,0 +1,54 @@
+package org.tallyway.watch.audit;
+
+import org.tallyway.protocol.evidence.Judge;
+import org.tallyway.protocol.evidence.Witness;
+import java.util.Optional;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.crypto.Hash;
+/** The counts that an audit has worked out, as its {@link CountProbe} sees them. */
+interface OwnCounts {
+  int lane();
+
+  /** The board's record of a window that has been checked. */
+  WindowRecord record(long window);
+
+  /** A count under the audit's own root for that window. */
+  Optional<CountProof> proof(Hash tag, long window);
+
+  /** Whose entry a checked slot holds, if that is at hand. */
+  Optional<Hash> tagAt(long slot);
+
+  /** What shows that a tag has this count. It may throw {@code NotFetched}. */
+  Optional<? extends Witness> witness(Hash tag, long count);
+
+  /** Whether the audit's own root for a checked window is the sealed one. */
+  boolean agree(long window);
+
+  /** The window that the audit is reading. */
+  long openWindow();
+
+  /** A tag's count under a seal, if the audit has that very root. */
+  default Optional<Witness.SealedCount> sealedCount(Hash tag, long window) {
+    return window >= 0 && agree(window)
+        ? proof(tag, window).map(own -> new Witness.SealedCount(lane(), window, own))
+        : Optional.empty();
+  }
+
+  /** The evidence, if a seal that the audit took for true leaves out a leaf that has turned up. */
+  default Optional<Evidence> uncounted(Witness.SealedLeaf leaf, long window) {
+    return sealedCount(leaf.leaf().tag(), window)
+        .filter(count -> Judge.exceeds(leaf, count))
+        .map(count -> new Evidence.CountTooLow(count, leaf));
+  }
+
+  /** Where the search had got to. */
+  Optional<SearchStep> search();
+
+  /** Notes the search's place. One that is given soon becomes durable. */
+  void searchFrom(Optional<SearchStep> step);
+
+  /** The account has one such demand open at a time, so two searches would slow each other. */
+  boolean mayNameSeals();
+}

@@ -1,0 +1,151 @@
+package org.tallyway.watch;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.protocol.archive.EntryPage;
+import java.util.List;
+import org.tallyway.protocol.archive.RawEntry;
+import java.util.Optional;
+import org.tallyway.protocol.window.Windows;
+import java.util.concurrent.CompletableFuture;
+import java.util.Collections;
+import org.tallyway.protocol.evidence.Offence;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+/** The operator has lost a bond for entries that it still keeps back, and answers when it must. */
+class StarvedWatchTest {
+  private static final RawEntry VOID = new RawEntry(Windows.VOID_LEAF, Optional.empty());
+
+  /** Its one entry is in the mirror. */
+  private static final int MIRRORED = Rig.ACCOUNTS;
+
+  /** Its one entry is kept back. */
+  private static final int WITHHELD = MIRRORED + 1;
+
+  private static final int NEW = 1000;
+
+  private final Rig rig = new Rig(1);
+
+  StarvedWatchTest() {
+    rig.log.decide(MIRRORED);
+    rig.runHonestly(3);
+    for (int account = WITHHELD; account < WITHHELD + 100; account++) {
+      rig.lose(rig.log.decide(account));
+    }
+    rig.runHonestly(30);
+    assertFalse(rig.board.bondStands());
+    rig.board.postBond();
+    rig.log.spareMs = 1_000;
+  }
+
+  @Test
+  void anHonestLogKeepsItsBondAndTheWatchDropsTheCountsOnceItHasCaughtUp() {
+    pass(5, 0);
+    assertTrue(rig.forward.exists());
+    rig.crashWatch();
+    pass(3, 0);
+
+    rig.servers.forEach(server -> server.lostSlots.clear());
+    pass(3, 0);
+
+    assertFalse(rig.forward.exists());
+    assertTrue(rig.board.bondStands());
+    assertEquals(List.of(), rig.board.groundless);
+  }
+
+  @Test
+  void aFalseCountConvictsThoughDeliveriesAreLateAndTheWatchRestartsAfterTheCountsAreGone() {
+    pass(4, 0);
+    rig.servers.forEach(server -> server.spoiler = _ -> CompletableFuture.completedFuture(Optional.empty()));
+    rig.decide(EntryPage.MAX_ENTRIES);
+    rig.runHonestly(1);
+    undercountForOneSeal();
+
+    for (int round = 0; round < 16; round++) {
+      pass(5, 47);
+      rig.crashWatch();
+    }
+
+    assertLostTo(Offence.COUNT_TOO_LOW);
+  }
+
+  @Test
+  void theNextBondIsAuditedTooThoughTheLastCountsWereJustDelivered() {
+    undercountForOneSeal();
+    pass(5, 0);
+    assertLostTo(Offence.COUNT_TOO_LOW);
+    rig.board.postBond();
+    rig.runHonestly(2);
+    rig.log.put(VOID);
+
+    pass(5, 0);
+
+    assertLostTo(Offence.MALFORMED_LEAF);
+  }
+
+  @Test
+  void firstCountsThatAreBelowTheMirrorsConvict() {
+    rig.log.uncount(MIRRORED);
+
+    pass(5, 0);
+
+    assertLostTo(Offence.COUNT_TOO_LOW);
+  }
+
+  @Test
+  void firstCountsThatLeaveOutAWithheldEntryConvictOnceItIsCountedAgain() {
+    rig.log.uncount(WITHHELD);
+    rig.runHonestly(1);
+    rig.log.decide(WITHHELD);
+    rig.log.lostSlots.remove(Collections.min(rig.log.lostSlots));
+
+    pass(6, 0);
+
+    assertLostTo(Offence.COUNT_TOO_LOW);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {MIRRORED, WITHHELD, NEW})
+  void aReusedOrdinalConvictsWhereverItsFirstUseLies(int account) {
+    rig.log.decide(NEW);
+    rig.runHonestly(2);
+    rig.log.put(RawEntry.of(rig.log.entry(account, -1)));
+    rig.log.lostSlots.remove(Collections.min(rig.log.lostSlots));
+
+    pass(6, 0);
+
+    assertLostTo(Offence.ORDINAL_MISUSE);
+  }
+
+  private void undercountForOneSeal() {
+    rig.log.put(RawEntry.of(rig.log.entry(NEW, 0)), VOID);
+    rig.runHonestly(1);
+    rig.log.decide(NEW);
+  }
+
+  /** Lets up to this many demand deadlines pass, each with a window, while the bond stands. */
+  private void pass(int deadlines, int deadlinesToDeliver) {
+    for (int round = 0; round < deadlines && rig.board.bondStands(); round++) {
+      rig.runHonestly(1);
+      rig.run(19);
+      rig.board.deliver(
+          rig.log.archive, deadlinesToDeliver * rig.board.genesis.timing().demandMs());
+    }
+  }
+
+  private void assertLostTo(Offence offence) {
+    assertFalse(rig.board.bondStands());
+    assertEquals(
+        offence,
+        rig.board.convictions.stream()
+            .filter(its -> its.charge().bond() == rig.board.bondNumber())
+            .findFirst()
+            .orElseThrow()
+            .evidence()
+            .offence());
+    assertEquals(List.of(), rig.board.groundless);
+  }
+}

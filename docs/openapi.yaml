@@ -1709,7 +1709,7 @@ components:
     Slot: {name: slot, in: path, required: true, example: 5, schema: {$ref: "#/components/schemas/Count"}}
     Window: {name: window, in: path, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
     Bank: {name: bank, in: path, required: true, example: bank-3, schema: {type: string}}
-    Call: {name: name, in: path, required: true, example: status, schema: {enum: [status, funds, windows, convictions, open-demands, amendments, demand, answer, report, order, amend, reach, complain, deliver, parcel]}}
+    Call: {name: name, in: path, required: true, example: status, schema: {enum: [status, funds, windows, convictions, open-demands, amendments, demand, answer, report, order, amend, reach, complain, deliver, parcel, counts]}}
     RelayedCall: {name: name, in: path, required: true, example: status, schema: {type: string}}
     QueryLane: {name: lane, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
     QuerySlot: {name: slot, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
@@ -2476,6 +2476,7 @@ components:
         mirrored_windows: {$ref: "#/components/schemas/Count", description: "Copied, rebuilt and synced, whether or not they passed."}
         lacks_entries: {type: boolean, description: "It has gone past entries that nobody gave it, or cannot read old history from its own disk or stores."}
         counts_from: {$ref: "#/components/schemas/Count", description: "It cannot answer a demand that names the seal of an earlier window."}
+        counts_differ: {type: boolean, description: "Its newest counts are not the sealed ones, so it cannot answer a demand for a count."}
         hears_board: {type: boolean}
         delivers: {type: boolean, description: "This process holds the lane, delivers its entries on a complaint, and keeps its counts for as long as the board says."}
         audited_windows: {$ref: "#/components/schemas/Count", description: "Spanned by the vouch."}

@@ -359,6 +359,47 @@ class CheatTest {
 assertEquals(Offence.COUNT_TOO_LOW, rig.board.offences().getLast());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOrdinalThatWasPaidForInAdvanceCannotBeSkippedOrCountedForFree(boolean skipped) {
+    Rig rig = rig(1);
+    rig.board.postBond();
+    rig.runHonestly(1);
+    if (skipped) {
+      rig.log.put(RawEntry.of(rig.log.entry(VICTIM, 1)));
+    } else {
+      overcount(rig, Rig.ACCOUNTS);
+    }
+    rig.runHonestly(60);
+
+    assertFalse(rig.board.bondStands());
+  }
+
+  @Test
+  void aFalseCountThatHasCostOneBondScreensNoneUnderTheNext() {
+    Rig rig = rig(1);
+    overcount(rig, Rig.ACCOUNTS + 1);
+    rig.runHonestly(40);
+    assertFalse(rig.board.bondStands());
+    rig.board.postBond();
+    rig.runHonestly(60);
+    undercountForOneSeal(rig);
+
+    for (int round = 0; round < 4; round++) {
+      rig.runHonestly(20);
+      rig.board.deliver(rig.log.archive, 0);
+    }
+
+    assertFalse(rig.board.bondStands());
+  }
+
+  private static void overcount(Rig rig, int account) {
+    Entry entry = rig.log.entry(account, 0);
+    Leaf leaf = entry.leaf();
+    var counted = new Leaf(leaf.slot(), leaf.tag(), 5, leaf.commitment());
+    rig.log.put(RawEntry.of(entry), RawEntry.of(new Entry(counted, entry.body())));
+  }
+
   /** Lets most of a demand deadline pass, with one more window if the board gives one. */
   private static void answerAtTheLastMoment(Rig rig) {
     rig.log.spareMs = 1_000;

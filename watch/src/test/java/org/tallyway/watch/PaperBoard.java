@@ -108,7 +108,11 @@ private final SimulatedLoop loop;
   private final Map<Hash, OpenDemand> open = new LinkedHashMap<>();
   final Map<Hash, Answer> answers = new HashMap<>();
   private final List<Runnable> atNextBlock = new ArrayList<>();
-  private long height = 1;
+  
+/** The first bond backs every demand, until a lower count under a later one follows its miss. */
+private final List<Hash> postdated = new ArrayList<>();
+
+private long height = 1;
   private long bondNumber = 1;
   private @Nullable Certificate certificate;
 
@@ -393,7 +397,7 @@ case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
     if (filed == null) {
       filed =
           OpenDemand.confirmed(
-              demand, 1, sealedWindows(demand.lane()), timeMs(), height, genesis.timing());
+              demand, postdated.contains(demand.id()) ? bondNumber : 1, sealedWindows(demand.lane()), timeMs(), height, genesis.timing());
       open.put(demand.id(), filed);
       demanded.add(demand);
     }
@@ -418,6 +422,14 @@ case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
         .isPresent()) {
       open.remove(demandId);
       answers.put(demandId, answer);
+} else if (answer instanceof Answer.Count count
+        && sealed(count.lane(), count.window()).reserved().bond() > 1
+        && openDemand(demandId)
+            .filter(its -> its.bond() == 1 && its.isOverdue(timeMs(), height))
+            .filter(its -> its.demand() instanceof Demand.NthEntry asked && count.proof().count() < asked.ordinal())
+            .isPresent()) {
+      open.remove(demandId);
+      postdated.add(demandId);
     }
     return new Progress.Queued();
   }
@@ -432,8 +444,8 @@ case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
         convictions.stream()
             .map(each -> each.evidence().caseId())
             .toList()
-            .indexOf(evidence.caseId());
-    if (index < 0) {
+            .lastIndexOf(evidence.caseId());
+if (index < 0 || (evidence instanceof Evidence.MissedDemand(Hash id) && postdated.contains(id) && bondStands())) {
       try {
         convictions.add(Conviction.of(evidence, this, loop.utcMillis(), genesis));
       } catch (InvalidException refusal) {

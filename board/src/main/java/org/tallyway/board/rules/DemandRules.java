@@ -71,7 +71,12 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
     Docket docket =
         state.dockets().find(id).orElseThrow(() -> new InvalidException("there is no such demand"));
     if (!docket.isOpen()) {
-      return Ruling.REPEATED;
+      return state.level() >= Level.FIFTH
+              && docket.conviction().isPresent()
+              && docket.demand().demand() instanceof Demand.NthEntry missed
+              && answer instanceof Answer.Count count
+          ? postdate(missed, count)
+          : Ruling.REPEATED;
     }
     OpenDemand open = docket.demand();
     require(
@@ -132,7 +137,8 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
    */
   private Ruling backdate(Hash id, OpenDemand open, Demand.NthEntry asked, long window) {
     Hash account = Misdeeds.ofAccount(asked);
-    long paid = new Precedents(state).bondChargedFor(account).orElse(0L);
+    Precedents precedents = new Precedents(state);
+long paid = Misdeeds.ofMissing(asked).flatMap(entry -> precedents.bondPaidFor(entry, account)).orElse(0L);
     require(
         state.sealed(asked.lane(), window).reserved().bond() <= paid,
         "that is not the answer to this demand");
@@ -148,6 +154,30 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
                   asked, paid, open.sealedWindows(), open.deadlineMs(), open.deadlineHeight());
           state.dockets().file(id, backed, state.timeMs());
         });
+  }
+
+  /**
+   * A lower count, after the last window of the bond that paid for an entry, shows that the entry
+   * was not yet due. So that bond paid for another misdeed, and the demand can be filed again.
+   */
+  private Ruling postdate(Demand.NthEntry missed, Answer.Count count) {
+    Optional<Hash> entry = Misdeeds.ofMissing(missed);
+    Optional<Long> paid = entry.flatMap(id -> new Precedents(state).bondPaidFor(id, id));
+    if (paid.isEmpty()
+        || count.lane() != missed.lane()
+        || !count.proof().tag().equals(missed.tag())
+        || count.window() >= state.lane(missed.lane()).sealedWindows()
+        || state
+            .window(missed.lane(), count.window() + 1)
+            .reservation()
+            .filter(next -> next.bond() > paid.get())
+            .isEmpty()) {
+      return Ruling.REPEATED;
+    }
+    count.check(state.sealed(count.lane(), count.window()));
+    require(count.proof().count() < missed.ordinal(), "that is not the answer to this demand");
+    return new Ruling.Accepted(
+        () -> state.settle(Misdeeds.ofPremature(entry.get()), state.convictionOf(entry.get()).orElseThrow()));
   }
 
   /** Anyone may answer, so a padded answer could otherwise use up the space that the log needs. */

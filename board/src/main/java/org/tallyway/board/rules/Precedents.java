@@ -52,7 +52,7 @@ public record Precedents(BoardState state) {
    * and a seal that a demand names costs only the bond that backed it.
    */
   long bondFor(Demand demand) {
-    long bond = Misdeeds.ofMissing(demand).flatMap(this::bondChargedFor).orElse(state.bondNumber());
+    long bond = Misdeeds.ofMissing(demand).flatMap(id -> bondPaidFor(id, id)).orElse(state.bondNumber());
     return demand
         .namedSeal()
         .flatMap(window -> state.window(demand.lane(), window).reservation())
@@ -67,8 +67,12 @@ public record Precedents(BoardState state) {
   Optional<Hash> entryInPaidWindow(Demand demand) {
     return demand instanceof Demand.Inclusion(PublicPart part)
             && Misdeeds.ofMissing(demand).flatMap(this::bondChargedFor).isPresent()
-        ? Misdeeds.ofEntryOf(part).filter(entry -> state.convictionOf(entry).isEmpty())
-        : Optional.empty();
+        ? Misdeeds.ofEntryOf(part).filter(entry -> !isPaidForGood(entry, demand)) : Optional.empty(); }
+
+  /** From the fifth level, a payment from before the window's own may yet prove premature. */
+  private boolean isPaidForGood(Hash entry, Demand inWindow) {
+    long since = state.level() < Level.FIFTH ? 0 : Misdeeds.ofMissing(inWindow).flatMap(state::convictionOf).orElseThrow();
+    return state.convictionOf(entry).filter(index -> index >= since).isPresent();
   }
 
   /** Whether an earlier bond was found to have paid for what was missed, while that was open. */
@@ -83,8 +87,22 @@ public record Precedents(BoardState state) {
 
   /** The bond that the case's conviction charged, if it has one by now. */
   Optional<Long> bondChargedFor(Hash caseId) {
+    return bondOf(state.convictionOf(caseId));
+  }
+
+  /** The same, unless that conviction came before the missing thing was due. */
+  Optional<Long> bondPaidFor(Hash missing, Hash caseId) {
+    return bondOf(payment(missing, caseId));
+  }
+
+  private Optional<Long> payment(Hash missing, Hash caseId) {
     return state
         .convictionOf(caseId)
+        .filter(index -> index > state.convictionOf(Misdeeds.ofPremature(missing)).orElse(-1L));
+  }
+
+  private Optional<Long> bondOf(Optional<Long> conviction) {
+    return conviction
         .filter(index -> index < state.convictions().size())
         .map(index -> state.convictions().get(index).charge().bond());
   }

@@ -55,6 +55,43 @@ class OneBondTest {
     assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 2 : 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Level.FOURTH, Level.FIFTH})
+  void anOrdinalThatWasMissedBeforeItWasCountedCostsTheBondThatCountsIt(int level) {
+    chain.at(level).pledge(0, cast.signing); chain.pledgeToDeliver(cast.signing); miss(TAG, 6);
+    postBond();
+    Witness.SealedCount lower = chain.sealCount(TAG, 5);
+    Filing filing = cast.byUnion(new Demand.NthEntry(0, TAG, 6, chain.sealCount(TAG, 6).window() + 1));
+    miss(filing);
+    assertThat(bondsLost()).isEqualTo(1);
+
+    assertThat(isOpenAgainAfter(lower, filing)).isEqualTo(level == Level.FIFTH);
+    miss(filing);
+
+    assertThat(bondsLost()).isEqualTo(level == Level.FIFTH ? 2 : 1);
+  }
+
+  @Test
+  void noCountMakesAnEntryThatWasDueUnderTheBondThatPaidCostAnother() {
+    Witness.SealedCount beforeItWasDue = chain.upgrade().sealCount(TAG, 4);
+    miss(TAG, 5);
+    postBond();
+    Witness.SealedCount unchanged = chain.sealCount(TAG, 5);
+    Filing filing = entryDemand(TAG, 5);
+    miss(filing);
+
+    assertThat(isOpenAgainAfter(beforeItWasDue, filing)).isFalse();
+    assertThat(isOpenAgainAfter(unchanged, filing)).isFalse();
+    assertThat(bondsLost()).isEqualTo(1);
+  }
+
+  private boolean isOpenAgainAfter(Witness.SealedCount count, Filing missed) {
+    var answer = new Answer.Count(0, count.window(), count.proof());
+    chain.send(WriteKind.ANSWERS, new DemandAnswer(missed.demand().id(), answer));
+    chain.send(WriteKind.DEMANDS, missed);
+    return chain.status().openDemands() == 1;
+  }
+
   @Test
   void aCountThatCostABondBeforeTheUpgradeCostsNoOther() {
     chain.at(Level.SECOND);

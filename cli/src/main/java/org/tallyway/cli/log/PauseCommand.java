@@ -61,7 +61,7 @@ public final class PauseCommand extends OrderCommand {
           Exit.UNKNOWN,
           "the log is paused and sealed, but no watch in the trust file was seen to reach the board and to hold all the entries and past counts of lanes "
               + unwatched.keySet(),
-          "Leave the log running, or a demand could cost the bond. Start a watch of this release, and pause again. One that was upgraded after the log lacks past counts for 24 demand deadlines. One that has given entries up must copy its lane afresh.");
+          "Leave the log running, or a demand could cost the bond. Start a watch of this release, and pause again. One that was upgraded after the log lacks past counts for 24 demand deadlines. One that has given entries up must copy its lane afresh. If the newest seal has false counts, the lane must first seal true ones.");
     }
     if (!state.copied()) {
       throw new Failure(

@@ -52,6 +52,12 @@ class WatchCoverTest {
   }
 
   @Test
+  void aWatchWhoseCountsAreNotTheNewestSealsCanAnswerNoCountDemand() {
+    assertThat(coversAnEmptyLane("\"counts_differ\": true,")).isFalse();
+    assertThat(coversAnEmptyLane("\"counts_differ\": false,")).isTrue();
+  }
+
+  @Test
   void anOlderWatchCoversOnlyALaneThatHasNotPledgedToDeliver() {
     JsonValue older = Json.parse(olderReport(List.of()).getBytes(UTF_8));
     Optional<ReachReport> pledged = Optional.of(new ReachReport(true, 0, 0, List.of()));

@@ -80,6 +80,11 @@ public record HttpWatch(HttpClient http, URI url, int processes) implements Watc
     return lane.has("counts_from") ? lane.number("counts_from") : Windows.MAX_WINDOW;
   }
 
+  /** Whether a lane's newest counts are not the sealed ones. An older watch does not say. */
+  public static boolean countsDifferIn(JsonValue lane) {
+    return lane.has("counts_differ") && lane.bool("counts_differ");
+  }
+
   /** The JSON of a watch's 200. Anything else is thrown as a {@link Problem}. */
   public static JsonValue bodyOf(HttpResult result) {
     if (!(result instanceof HttpResult.Answered(var response))) {

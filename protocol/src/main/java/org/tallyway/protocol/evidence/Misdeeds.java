@@ -50,6 +50,11 @@ public final class Misdeeds {
     };
   }
 
+  /** From the fifth level, notes a conviction that paid for an entry before it was ever counted. */
+  public static Hash ofPremature(Hash entry) {
+    return Domain.CASE.hash(new Encoder().u8(0xf8).put(entry).toArray());
+  }
+
   public static Hash ofAccount(Demand.NthEntry asked) {
     return Domain.CASE.hash(new Encoder().u8(0xfb).number(asked.lane()).put(asked.tag()).toArray());
   }

@@ -445,8 +445,7 @@ final class Shells {
                 url -> new HttpArchive(http, life.deployment.genesis(), _ -> List.of(url)))
             .toList();
     return new Watch.Lane(
-        life.newLoop(),
-        store,
+        life.newLoop(), store, new ForwardDisk(life, lane),
         () -> sources,
         () ->
             HttpHistory.of(

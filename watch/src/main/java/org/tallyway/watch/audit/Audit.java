@@ -50,7 +50,8 @@ final class Audit {
   private final Runnable reopen;
   private final Findings findings;
   private final Download download;
-  private final SuspectCases cases;
+  private final MirrorCounts counts;
+private final SuspectCases cases;
   private final CountProbe probe;
   private final Counter mirrored;
   private Optional<Signed<Vouch>> vouch = Optional.empty();
@@ -61,6 +62,9 @@ final class Audit {
   private boolean pumping;
   private boolean resumed;
   private boolean goingBack;
+
+/** Whether the newest window that was compared has another counts root than its seal. */
+private boolean countsDiffer;
 
   /**
    * @param reopen stops this audit, and starts another from the last save with the same loss
@@ -81,8 +85,9 @@ final class Audit {
     findings = Findings.read(archive.marker());
     download =
         world.download(loss.slots, new Download.Reader(archive.openWindow(), archive.used(), archive::record, archive::expect, this::pumpSoon));
-    cases = new SuspectCases(world.prosecutor(), steps, archive, findings);
-    probe = new CountProbe(world, steps, new MirrorCounts(archive, findings, this::saveSearch, anotherSearches), loss);
+    counts = new MirrorCounts(archive, findings, this::saveSearch, anotherSearches);
+cases = new SuspectCases(world.prosecutor(), steps, archive, counts, findings);
+    probe = new CountProbe(world, steps, counts, loss);
     mirrored =
         world
             .metrics()
@@ -121,7 +126,8 @@ final class Audit {
     archive.indexMisnumbered(excluded());
     long newest = findings.checkedWindows() - 1;
     if (newest >= 0) {
-      probe.resume(excluded(), newest);
+      countsDiffer = !counts.agree(newest);
+probe.resume(excluded(), newest);
     }
     compareUpTo(archive.sealedWindows() - 1);
   }
@@ -135,8 +141,17 @@ final class Audit {
     probe.searchIfWrong();
   }
 
+  /**
+   * The window at which the mirror is held up. If its roots have differed from the seals since
+   * before {@code reachable}, it cannot tell a new falsehood from that old one, and is held there.
+   */
+  long heldUpAt(long reachable) {
+    long held = heldWindows();
+    return held > reachable && reachable > 0 && countsDiffer && !counts.agree(reachable - 1) && !counts.agree(reachable) ? reachable - 1 : held;
+  }
+
   /** How many windows are rebuilt, compared and durable. */
-long heldWindows() { return Math.min(durableWindows, findings.checkedWindows()); }
+  private long heldWindows() { return Math.min(durableWindows, findings.checkedWindows()); }
 
 long wholeWindows() {
     return findings.wholeWindows();
@@ -271,6 +286,7 @@ long wholeWindows() {
     }
     boolean countsAgree = rebuilt.countsRoot().equals(sealed.countsRoot());
     findings.checked(countsAgree);
+countsDiffer = !countsAgree;
     if (loss.isLearningAt(window)) {
       probe.checked(window, countsAgree);
       if (countsAgree && !loss.slots.anyAfter(window)) {
@@ -346,7 +362,7 @@ long wholeWindows() {
     publish.accept(
         new LaneReport(
             held,
-            findings.lacksAny(),
+            findings.lacksAny(), countsDiffer,
             archive.countsFrom(),
             vouch,
             findings.stoppedAt(),

@@ -1,5 +1,8 @@
 package org.tallyway.watch.audit;
 
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.client.board.Certified;
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +64,7 @@ final class CountProbe {
   private @Nullable Runnable afterNextWindow;
   private long newestWindow;
   private long firstWrongWindow;
+private long lastRightWindow = -1;
 
   /** The first window in which the mirror counts the last ordinals that were found lost. */
   private long mendedWindow;
@@ -84,6 +88,7 @@ final class CountProbe {
     newestWindow = window;
     firstWrongWindow = newestIsWrong ? firstWrongWindow : window;
     newestIsWrong = !countsAgree;
+lastRightWindow = countsAgree ? window : lastRightWindow;
     if (newestIsWrong && window >= mendedWindow) {
       wrongWindows.add(window);
     }
@@ -190,6 +195,7 @@ final class CountProbe {
   }
 
   private void askCount(Hash about, int belowLevel) {
+if (named.isPresent() && !own.mayNameSeals()) { restInPlace(); return; }
     tag = about;
     ownProofs.clear();
     keepOwnProof();
@@ -202,14 +208,27 @@ final class CountProbe {
         this::fallBack);
   }
 
-  private Demand entry(Hash about, long ordinal, Optional<Long> seal) {
+  private Demand.NthEntry entry(Hash about, long ordinal, Optional<Long> seal) {
     return seal.map(window -> Demand.NthEntry.atSeal(own.lane(), about, ordinal, window))
         .orElseGet(() -> new Demand.NthEntry(own.lane(), about, ordinal, newestWindow + 1));
   }
 
   private void demand(Demand demand, Consumer<Answer.Count> onCount, Consumer<Progress> otherwise) {
-    steps.after(
-        world.prosecutor().demand(demand),
+    await(world.prosecutor().demand(demand), onCount, otherwise);
+  }
+
+  /** The true counts from just before and after the wrong ones show when the entry was not due. */
+  private void demandPhantom(
+      Demand.NthEntry demand, Consumer<Answer.Count> onCount, Consumer<Progress> otherwise) {
+    List<Witness.SealedCount> counts =
+        Stream.concat(wrongWindows.stream().limit(1).map(wrong -> wrong - 1), Stream.of(lastRightWindow))
+            .flatMap(window -> own.sealedCount(demand.tag(), window).stream())
+            .toList();
+    await(world.prosecutor().demandPhantom(demand, counts), onCount, otherwise);
+  }
+
+  private void await(CompletableFuture<Certified<Progress>> demand, Consumer<Answer.Count> onCount, Consumer<Progress> otherwise) {
+    steps.after(demand,
         news -> {
           if (news.value() instanceof Progress.Answered(Answer.Count count, _)) {
             onCount.accept(count);
@@ -289,13 +308,12 @@ final class CountProbe {
     long ordinal = theirs.proof().count();
     Consumer<Answer.Count> contradict =
         lower -> report(new Evidence.CountTooLow(Witnesses.count(lower), theirs));
-    demand(
-        entry(about, ordinal, Optional.empty()),
+    demandPhantom(entry(about, ordinal, Optional.empty()),
         contradict,
         outcome -> {
           Optional<Evidence> earlier = Witnesses.given(outcome).flatMap(leaf -> own.uncounted(leaf, theirs.window() - 1));
 if (earlier.isPresent()) { report(earlier.get()); } else if (outcome instanceof Progress.Answered) {
-            demand(entry(about, ordinal, Optional.of(theirs.window())), contradict, this::end);
+            demandPhantom(entry(about, ordinal, Optional.of(theirs.window())), contradict, this::end);
           } else {
             end(outcome);
           }

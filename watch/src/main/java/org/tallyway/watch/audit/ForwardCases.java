@@ -33,7 +33,7 @@ record ForwardCases(Prosecutor prosecutor, FailedWindow window) {
               .map(count -> prosecutor.report(new Evidence.CountTooLow(count, leaf)))
               .orElseGet(
                   () ->
-                      SuspectCases.demandSkipped(prosecutor, leaf)
+                      SuspectCases.demandSkipped(prosecutor, window, leaf)
                           .thenCompose(outcome -> confront(outcome, leaf)));
     };
   }

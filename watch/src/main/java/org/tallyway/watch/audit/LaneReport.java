@@ -12,23 +12,22 @@ import org.tallyway.protocol.window.Vouch;
  *
  * @param mirroredWindows those that are rebuilt, compared and durable, whether or not they passed
  * @param lacksEntries whether it has gone past any that nobody gave it
+ * @param countsDiffer whether its newest counts are not the sealed ones, and so answer no demand
  * @param countsFrom the first window under whose seal it can still prove counts
  * @param stoppedAt the window whose wrong root stopped the vouching
  * @param waitingSinceMs the board time at which the first window beyond the vouch was sealed
  */
 public record LaneReport(
     long mirroredWindows,
-    boolean lacksEntries,
+    boolean lacksEntries, boolean countsDiffer,
     long countsFrom,
     Optional<Signed<Vouch>> vouch,
     OptionalLong stoppedAt,
     OptionalLong waitingSinceMs) {
-  static final LaneReport NONE =
-      new LaneReport(0, false, 0, Optional.empty(), OptionalLong.empty(), OptionalLong.empty());
+  static final LaneReport NONE = new LaneReport(0, false, false, 0, Optional.empty(), OptionalLong.empty(), OptionalLong.empty());
 
   /** Of a lane whose process has never been heard from. */
-  public static final LaneReport UNHEARD =
-      new LaneReport(0, false, 0, Optional.empty(), OptionalLong.empty(), OptionalLong.of(0));
+  public static final LaneReport UNHEARD = new LaneReport(0, false, false, 0, Optional.empty(), OptionalLong.empty(), OptionalLong.of(0));
 
   /** How many windows their vouches span together. */
   public static long windowsIn(Collection<LaneReport> reports) {

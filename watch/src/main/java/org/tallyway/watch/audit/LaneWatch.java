@@ -104,7 +104,7 @@ starvation.recordsMirrored();
   public void reachChanged(ReachReport reach, Status status) {
     Runnable review = () -> {
       running.audit().reachChanged();
-      starvation.review(reach, status, running.audit().heldWindows());
+      starvation.review(reach, status, running.audit().heldUpAt(reach.firstComplainable()));
     };
     world.loop().execute(() -> running.steps().run(review));
   }

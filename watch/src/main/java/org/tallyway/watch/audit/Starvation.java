@@ -44,7 +44,7 @@ final class Starvation {
     audit.ifPresent(running -> steps().run(running::pump));
   }
 
-  /** {@code mirrored} counts the windows that the mirror has durably audited. */
+  /** {@code mirrored} is the first window that the mirror cannot yet judge. */
   void review(ReachReport reach, Status status, long mirrored) {
     startedAtMs = Math.min(startedAtMs, status.timeMs());
     steps()

@@ -19,10 +19,12 @@ final class SuspectCases {
   private final Prosecutor prosecutor;
   private final Steps steps;
   private final Archive archive;
-  private final Findings findings;
+  private final OwnCounts own;
+private final Findings findings;
   private final Set<Suspect> underWay = new HashSet<>();
 
-  SuspectCases(Prosecutor prosecutor, Steps steps, Archive archive, Findings findings) {
+  SuspectCases(Prosecutor prosecutor, Steps steps, Archive archive, OwnCounts own, Findings findings) {
+this.own = own;
     this.prosecutor = prosecutor;
     this.steps = steps;
     this.archive = archive;
@@ -48,7 +50,7 @@ final class SuspectCases {
           case MALFORMED -> prosecutor.report(new Evidence.MalformedLeaf(leaf));
           case REUSED_ORDINAL -> reportReuse(suspect.otherSlot(), leaf);
           case REUSED_OLD_ORDINAL -> reportReuse(archive.slotOf(suspect.otherSlot()), leaf);
-          case SKIPPED_ORDINAL -> demandSkipped(prosecutor, leaf);
+          case SKIPPED_ORDINAL -> demandSkipped(prosecutor, own, leaf);
         };
     steps.after(judged, _ -> close(suspect));
   }
@@ -68,14 +70,13 @@ final class SuspectCases {
    * The operator has no good answer. Silence convicts, so does a count below this leaf's ordinal,
    * and an entry sealed later to fill the gap is a reused ordinal, which the audit will meet.
    */
-  static CompletableFuture<Progress> demandSkipped(Prosecutor prosecutor, Witness.SealedLeaf after) {
+  static CompletableFuture<Progress> demandSkipped(Prosecutor prosecutor, OwnCounts own, Witness.SealedLeaf after) {
     if (!prosecutor.canDemand()) {
       return completedFuture(new Progress.Refused("this watch has no board account"));
     }
     Leaf leaf = after.leaf();
     return prosecutor
-        .demand(
-            new Demand.NthEntry(after.lane(), leaf.tag(), leaf.ordinal() - 1, after.window() + 1))
+        .demandPhantom(new Demand.NthEntry(after.lane(), leaf.tag(), leaf.ordinal() - 1, after.window() + 1), own.sealedCount(leaf.tag(), after.window() - 1).stream().toList())
         .thenCompose(
             news ->
                 news.value() instanceof Progress.Answered(Answer.Count count, _)

@@ -1,5 +1,10 @@
 package org.tallyway.watch.board;
 
+import org.tallyway.client.board.DemandAnswer;
+import java.time.Duration;
+import org.tallyway.protocol.demand.Answer;
+import java.util.List;
+import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.complaint.Complaint;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -37,7 +42,13 @@ public final class Prosecutor {
   /** Long enough to wait in the board's queue, too short to be worth replaying. */
   private static final long FILING_LIFE_MS = 60_000;
 
+  /** The board says nothing of what became of an answer, so a count is sent for about a minute. */
+  private static final int TRIES_TO_POSTDATE = 12;
+
+  private static final Duration POSTDATE_PAUSE = Duration.ofSeconds(5);
+
   private final Genesis genesis;
+  private final Loop loop;
   private final BoardApi board;
   private final Optional<BoardAccount> account;
   private final Supplier<Status> newest;
@@ -55,6 +66,7 @@ public final class Prosecutor {
       Metrics metrics) {
     this.genesis = genesis;
     this.board = board;
+this.loop = loop;
     this.account = account;
     newest = () -> feed.latest().orElseThrow().status();
     reports = BoardSubmitter.reports(board, loop);
@@ -89,6 +101,39 @@ public final class Prosecutor {
    */
   public CompletableFuture<Certified<Progress>> demand(Demand demand) {
     return demands.settle(() -> sign(demand), this::note);
+  }
+
+  /**
+   * The same for an entry that should not exist. The operator may have had an earlier bond pay for
+   * it in advance. Then these counts of its account, if lower, have the demand heard again.
+   */
+  public CompletableFuture<Certified<Progress>> demandPhantom(
+      Demand.NthEntry demand, List<Witness.SealedCount> counts) {
+    List<DemandAnswer> lower =
+        counts.stream()
+            .filter(its -> its.proof().count() < demand.ordinal())
+            .map(its -> new DemandAnswer(demand.id(), new Answer.Count(its.lane(), its.window(), its.proof())))
+            .toList();
+    return demandPhantom(demand, lower, lower.isEmpty() ? 0 : TRIES_TO_POSTDATE);
+  }
+
+  private CompletableFuture<Certified<Progress>> demandPhantom(
+      Demand demand, List<DemandAnswer> lower, int tries) {
+    return demand(demand)
+        .thenCompose(
+            news -> {
+              Status status = news.status();
+              if (tries == 0
+                  || status.bond() == 0
+                  || !(news.value() instanceof Progress.Convicted(var proven))
+                  || proven.item().charge().bond() == status.bondNumber()) {
+                return CompletableFuture.completedFuture(news);
+              }
+              var _ = board.answer(lower);
+              var paused = new CompletableFuture<Void>();
+              loop.schedule(POSTDATE_PAUSE, () -> paused.complete(null));
+              return paused.thenCompose(_ -> demandPhantom(demand, lower, tries - 1));
+            });
   }
 
   /** The same for a receipt's leaf. The receipt is its own credential, so it takes no turn. */

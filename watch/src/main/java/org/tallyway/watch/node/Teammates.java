@@ -99,7 +99,7 @@ public final class Teammates {
                 ? its
                 : new LaneReport(
                     its.mirroredWindows(),
-                    its.lacksEntries(),
+                    its.lacksEntries(), its.countsDiffer(),
                     its.countsFrom(),
                     its.vouch(),
                     its.stoppedAt(),
@@ -115,7 +115,7 @@ public final class Teammates {
           Math.toIntExact(lane.number("lane")),
           new LaneReport(
               lane.number("mirrored_windows"),
-              HttpWatch.lacksEntriesIn(lane),
+              HttpWatch.lacksEntriesIn(lane), HttpWatch.countsDifferIn(lane),
               HttpWatch.countsFromIn(lane),
               HttpWatch.vouchIn(lane),
               lane.has("stopped_at_window")

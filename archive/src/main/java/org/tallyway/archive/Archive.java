@@ -1,6 +1,5 @@
 package org.tallyway.archive;
 
-import org.tallyway.protocol.counts.CountsPage;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +42,7 @@ import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.receipt.Entry;

@@ -88,9 +88,12 @@ public final class Cast {
   }
 
   /** A complaint of the first lane, by the union or the operator. */
-  public ComplaintItem complaint(String name, long from) { return complaint(name, from, false); }
+  public ComplaintItem complaint(String name, long from) {
+    return complaint(name, from, false);
+  }
 
-public ComplaintItem complaint(String name, long from, boolean withCounts) { var lack = new ComplaintItem.Lack(0, name, from, Decoder.MAX_NUMBER, withCounts);
+  public ComplaintItem complaint(String name, long from, boolean withCounts) {
+    var lack = new ComplaintItem.Lack(0, name, from, Decoder.MAX_NUMBER, withCounts);
     return new ComplaintItem.Lodge(
         Signed.sign(lack, genesis, name.equals("union") ? union : account));
   }

@@ -1,7 +1,5 @@
 package org.tallyway.simulator;
 
-import org.tallyway.protocol.counts.CountsPage;
-import org.tallyway.protocol.window.Windows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -24,6 +22,7 @@ import org.tallyway.protocol.complaint.Complaint;
 import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.complaint.Delivery;
 import org.tallyway.protocol.complaint.Parcel;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.genesis.Signed;
@@ -34,6 +33,7 @@ import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.rpc.RpcResult;
 import org.tallyway.testkit.MemoryDirectory;
@@ -147,7 +147,8 @@ class DeliveryTest {
 
   private Optional<Delivery.Reply> offer(Complaint forCounts, CountsPage page) {
     return rig.clock.await(
-        rig.client.askParty(2, BoardCalls.DELIVER, new Delivery(forCounts, List.of(), List.of(page))));
+        rig.client.askParty(
+            2, BoardCalls.DELIVER, new Delivery(forCounts, List.of(), List.of(page))));
   }
 
   private void deliverThrough(BoardClient client) {
@@ -175,7 +176,8 @@ class DeliveryTest {
 
   private Optional<Delivery.Reply> offer(Parcel parcel) {
     return rig.clock.await(
-        rig.client.askParty(2, BoardCalls.DELIVER, new Delivery(complaint, List.of(parcel), List.of())));
+        rig.client.askParty(
+            2, BoardCalls.DELIVER, new Delivery(complaint, List.of(parcel), List.of())));
   }
 
   private Optional<Parcel> parcelAt(int seat, long slot) {

@@ -1,6 +1,5 @@
 package org.tallyway.watch;
 
-import org.tallyway.watch.audit.ForwardStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +46,7 @@ import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.runtime.store.Directory;
 import org.tallyway.watch.audit.ArchiveStore;
 import org.tallyway.watch.audit.AuditWorld;
+import org.tallyway.watch.audit.ForwardStore;
 import org.tallyway.watch.audit.HistoryCheck;
 import org.tallyway.watch.audit.LaneWatch;
 import org.tallyway.watch.audit.SpentCheck;
@@ -103,7 +103,8 @@ public final class Watch {
    */
   public record Lane(
       Loop loop,
-      ArchiveStore store, ForwardStore forward,
+      ArchiveStore store,
+      ForwardStore forward,
       Supplier<List<ArchiveApi>> sources,
       Supplier<List<HistoryApi>> logs,
       Directory journal,
@@ -341,10 +342,7 @@ public final class Watch {
     reach.follow(
         feed,
         (report, status) -> {
-          complainant.review(
-              lane.firstLackedFrom(report.firstComplainable()),
-              report,
-              status);
+          complainant.review(lane.firstLackedFrom(report.firstComplainable()), report, status);
           courier.review(report, status, COURIERS_AHEAD);
           lane.reachChanged(report, status);
         });

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -338,7 +337,6 @@ class CheatTest {
     assertFalse(rig.board.bondStands());
   }
 
-  
   @Test
   void aFalseCountBehindManyEntriesThatHaveCostABondCostsTheNext() {
     Rig rig = rig(1);
@@ -356,7 +354,7 @@ class CheatTest {
     }
 
     assertFalse(rig.board.bondStands());
-assertEquals(Offence.COUNT_TOO_LOW, rig.board.offences().getLast());
+    assertEquals(Offence.COUNT_TOO_LOW, rig.board.offences().getLast());
   }
 
   @ParameterizedTest

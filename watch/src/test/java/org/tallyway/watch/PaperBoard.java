@@ -1,7 +1,5 @@
 package org.tallyway.watch;
 
-import org.tallyway.protocol.counts.CountsPage;
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -14,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -43,6 +42,7 @@ import org.tallyway.protocol.complaint.Complaints;
 import org.tallyway.protocol.complaint.Parcel;
 import org.tallyway.protocol.complaint.Reach;
 import org.tallyway.protocol.complaint.ReachReport;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
@@ -100,19 +100,19 @@ final class PaperBoard implements BoardApi, BoardFacts {
   private final Map<Complaint, Archive> delivered = new LinkedHashMap<>();
 
   /** Where their pages of counts come from. */
-Function<CountsPage.Name, Optional<CountsPage>> counts = _ -> Optional.empty();
+  Function<CountsPage.Name, Optional<CountsPage>> counts = _ -> Optional.empty();
 
-private final SimulatedLoop loop;
+  private final SimulatedLoop loop;
   private final List<Lane> lanes;
   private final MemoryTree convictionTree = new MemoryTree();
   private final Map<Hash, OpenDemand> open = new LinkedHashMap<>();
   final Map<Hash, Answer> answers = new HashMap<>();
   private final List<Runnable> atNextBlock = new ArrayList<>();
-  
-/** The first bond backs every demand, until a lower count under a later one follows its miss. */
-private final List<Hash> postdated = new ArrayList<>();
 
-private long height = 1;
+  /** The first bond backs every demand, until a lower count under a later one follows its miss. */
+  private final List<Hash> postdated = new ArrayList<>();
+
+  private long height = 1;
   private long bondNumber = 1;
   private @Nullable Certificate certificate;
 
@@ -205,9 +205,10 @@ private long height = 1;
               Optional.of(
                   parcelWith(seat == 0 ? asked.slot() ^ Parcel.ENTRIES : asked.slot())
                       .filter(_ -> seat == 0 || seat > 3));
-          case CountsPage.Name name when seat == 0 -> Optional.of(page(new CountsPage.Name(0, name.window(), name.index() ^ 1)));
-case CountsPage.Name name -> Optional.of(seat > 3 ? page(name) : Optional.empty());
-case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
+          case CountsPage.Name name when seat == 0 ->
+              Optional.of(page(new CountsPage.Name(0, name.window(), name.index() ^ 1)));
+          case CountsPage.Name name -> Optional.of(seat > 3 ? page(name) : Optional.empty());
+          case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
           default -> Optional.empty();
         };
     return completedFuture((Optional<R>) reply);
@@ -215,7 +216,8 @@ case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
 
   private Progress lodge(ComplaintItem.Lack lack) {
     try {
-      complaints = Optional.of(reachOf(lack.lane()).lodging(lack.account(), lack.from(), lack.withCounts()));
+      complaints =
+          Optional.of(reachOf(lack.lane()).lodging(lack.account(), lack.from(), lack.withCounts()));
       return new Progress.Queued();
     } catch (InvalidException refusal) {
       return new Progress.Refused(refusal.getMessage());
@@ -225,7 +227,8 @@ case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
   private Optional<CountsPage> page(CountsPage.Name name) {
     return reachOf(0).live().stream()
         .map(Complaints.Filed::complaint)
-        .filter(its -> its.withCounts() && its.from() == name.window() && delivered.containsKey(its))
+        .filter(
+            its -> its.withCounts() && its.from() == name.window() && delivered.containsKey(its))
         .findFirst()
         .flatMap(_ -> counts.apply(name));
   }
@@ -397,7 +400,12 @@ case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
     if (filed == null) {
       filed =
           OpenDemand.confirmed(
-              demand, postdated.contains(demand.id()) ? bondNumber : 1, sealedWindows(demand.lane()), timeMs(), height, genesis.timing());
+              demand,
+              postdated.contains(demand.id()) ? bondNumber : 1,
+              sealedWindows(demand.lane()),
+              timeMs(),
+              height,
+              genesis.timing());
       open.put(demand.id(), filed);
       demanded.add(demand);
     }
@@ -422,11 +430,14 @@ case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
         .isPresent()) {
       open.remove(demandId);
       answers.put(demandId, answer);
-} else if (answer instanceof Answer.Count count
+    } else if (answer instanceof Answer.Count count
         && sealed(count.lane(), count.window()).reserved().bond() > 1
         && openDemand(demandId)
             .filter(its -> its.bond() == 1 && its.isOverdue(timeMs(), height))
-            .filter(its -> its.demand() instanceof Demand.NthEntry asked && count.proof().count() < asked.ordinal())
+            .filter(
+                its ->
+                    its.demand() instanceof Demand.NthEntry asked
+                        && count.proof().count() < asked.ordinal())
             .isPresent()) {
       open.remove(demandId);
       postdated.add(demandId);
@@ -445,7 +456,10 @@ case ComplaintItem.Lodge(var signed) -> Optional.of(lodge(signed.message()));
             .map(each -> each.evidence().caseId())
             .toList()
             .lastIndexOf(evidence.caseId());
-if (index < 0 || (evidence instanceof Evidence.MissedDemand(Hash id) && postdated.contains(id) && bondStands())) {
+    if (index < 0
+        || (evidence instanceof Evidence.MissedDemand(Hash id)
+            && postdated.contains(id)
+            && bondStands())) {
       try {
         convictions.add(Conviction.of(evidence, this, loop.utcMillis(), genesis));
       } catch (InvalidException refusal) {

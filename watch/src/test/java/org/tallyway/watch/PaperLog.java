@@ -1,6 +1,5 @@
 package org.tallyway.watch;
 
-import org.tallyway.protocol.counts.CountsPage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Set;
 import org.tallyway.archive.Answerer;
 import org.tallyway.archive.Archive;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Body;
@@ -155,9 +155,11 @@ final class PaperLog {
     return new Answer.Count(lane, window, books.countProof(tag, window).orElseThrow());
   }
 
-  Optional<CountsPage> countsPage(CountsPage.Name name) { return books.countsPage(name.index(), name.window()); }
+  Optional<CountsPage> countsPage(CountsPage.Name name) {
+    return books.countsPage(name.index(), name.window());
+  }
 
-private boolean holdsLost(Answer answer) {
+  private boolean holdsLost(Answer answer) {
     return answer instanceof Answer.Entries given
         && given.entries().stream().anyMatch(entry -> lostSlots.contains(entry.leaf().slot()));
   }

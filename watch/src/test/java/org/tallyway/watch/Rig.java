@@ -1,13 +1,12 @@
 package org.tallyway.watch;
 
-import org.tallyway.watch.audit.ForwardStore;
-import org.tallyway.archive.counts.BareCounts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.counts.BareCounts;
 import org.tallyway.archive.journal.PackedPieces;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.ledgerapi.ClaimAudit;
@@ -23,6 +22,7 @@ import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.watch.audit.ArchiveStore;
+import org.tallyway.watch.audit.ForwardStore;
 import org.tallyway.watch.audit.LaneReport;
 
 /** One real watch, with a paper board, log and ledger around it, on simulated time. */
@@ -36,7 +36,7 @@ final class Rig {
   final PaperLedger ledger = new PaperLedger();
   final List<Server> servers;
   final Disk disk = new Disk();
-final ForwardDisk forward = new ForwardDisk();
+  final ForwardDisk forward = new ForwardDisk();
   Watch watch;
 
   private final SigningKey vouchKey;
@@ -72,13 +72,22 @@ final ForwardDisk forward = new ForwardDisk();
     private boolean exists;
 
     @Override
-    public boolean exists() { return exists; }
+    public boolean exists() {
+      return exists;
+    }
 
     @Override
-    public BareCounts open() { exists = true; return new BareCounts(files, index); }
+    public BareCounts open() {
+      exists = true;
+      return new BareCounts(files, index);
+    }
 
     @Override
-    public void discard() { files = new MemoryDirectory(); index = new MemoryKeyValue(); exists = false; }
+    public void discard() {
+      files = new MemoryDirectory();
+      index = new MemoryKeyValue();
+      exists = false;
+    }
   }
 
   Rig(long seed) {
@@ -86,7 +95,7 @@ final ForwardDisk forward = new ForwardDisk();
     SimulatedLoop outside = clock.newLoop();
     board = new PaperBoard(outside, 1, random);
     log = new PaperLog(board, 0);
-board.counts = log::countsPage;
+    board.counts = log::countsPage;
     outside.every(Duration.ofMillis(300), log::answerDemands);
     servers = Stream.generate(() -> new Server(() -> log.archive)).limit(3).toList();
     vouchKey = SigningKey.generate(random);
@@ -99,8 +108,11 @@ board.counts = log::countsPage;
     loop.crash();
     disk.files = disk.files.afterCrash(random);
     disk.index = disk.index.afterCrash(random);
-    if (forward.exists) { forward.files = forward.files.afterCrash(random); forward.index = forward.index.afterCrash(random); }
-alarmFile = alarmFile.afterCrash();
+    if (forward.exists) {
+      forward.files = forward.files.afterCrash(random);
+      forward.index = forward.index.afterCrash(random);
+    }
+    alarmFile = alarmFile.afterCrash();
     loop = clock.newLoop();
     watch = startWatch();
   }
@@ -128,7 +140,9 @@ alarmFile = alarmFile.afterCrash();
             _ -> true,
             _ ->
                 new Watch.Lane(
-                    loop, disk, forward,
+                    loop,
+                    disk,
+                    forward,
                     () -> List.<ArchiveApi>copyOf(servers),
                     List::of,
                     new MemoryDirectory(),

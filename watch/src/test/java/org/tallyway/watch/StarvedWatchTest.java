@@ -1,19 +1,20 @@
 package org.tallyway.watch;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tallyway.protocol.archive.EntryPage;
-import java.util.List;
-import org.tallyway.protocol.archive.RawEntry;
-import java.util.Optional;
-import org.tallyway.protocol.window.Windows;
-import java.util.concurrent.CompletableFuture;
-import java.util.Collections;
-import org.tallyway.protocol.evidence.Offence;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.evidence.Offence;
+import org.tallyway.protocol.window.Windows;
 
 /** The operator has lost a bond for entries that it still keeps back, and answers when it must. */
 class StarvedWatchTest {
@@ -59,7 +60,8 @@ class StarvedWatchTest {
   @Test
   void aFalseCountConvictsThoughDeliveriesAreLateAndTheWatchRestartsAfterTheCountsAreGone() {
     pass(4, 0);
-    rig.servers.forEach(server -> server.spoiler = _ -> CompletableFuture.completedFuture(Optional.empty()));
+    rig.servers.forEach(
+        server -> server.spoiler = _ -> CompletableFuture.completedFuture(Optional.empty()));
     rig.decide(EntryPage.MAX_ENTRIES);
     rig.runHonestly(1);
     undercountForOneSeal();
@@ -118,6 +120,20 @@ class StarvedWatchTest {
     pass(6, 0);
 
     assertLostTo(Offence.ORDINAL_MISUSE);
+  }
+
+  @Test
+  void casesThatCostNothingDoNotSetThePace() {
+    rig.runHonestly(1);
+    for (int window = 0; window < 10; window++) {
+      rig.log.put(RawEntry.of(rig.log.entry(WITHHELD, -1)));
+      rig.runHonestly(1);
+    }
+    rig.log.put(VOID);
+
+    pass(5, 0);
+
+    assertLostTo(Offence.MALFORMED_LEAF);
   }
 
   private void undercountForOneSeal() {

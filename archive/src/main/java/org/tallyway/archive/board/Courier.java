@@ -1,6 +1,5 @@
 package org.tallyway.archive.board;
 
-import org.tallyway.protocol.counts.CountsPage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,15 +27,16 @@ import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.complaint.Delivery;
 import org.tallyway.protocol.complaint.Parcel;
 import org.tallyway.protocol.complaint.ReachReport;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
 
 /**
- * Delivers the entries and counts of one lane's open complaints to the board's nodes, and closes each
- * complaint with four of their signatures. Each node is served at its own pace, and only while it
- * advances. For one loop.
+ * Delivers the entries and counts of one lane's open complaints to the board's nodes, and closes
+ * each complaint with four of their signatures. Each node is served at its own pace, and only while
+ * it advances. For one loop.
  */
 public final class Courier {
   /** The log's seals travel on the same connection. */
@@ -105,17 +105,18 @@ public final class Courier {
     }
 
     /** A node's place is its next slot plus its next page. It must get beyond {@code lastPlace}. */
-private void send(Delivery delivery, long lastPlace) {
+    private void send(Delivery delivery, long lastPlace) {
       var _ =
           board
               .askParty(seat, BoardCalls.DELIVER, delivery)
-              .thenAccept(reply -> loop.execute(() -> take(delivery.complaint(), lastPlace, reply)));
+              .thenAccept(
+                  reply -> loop.execute(() -> take(delivery.complaint(), lastPlace, reply)));
     }
 
     private void take(Complaint complaint, long lastPlace, Optional<Delivery.Reply> reply) {
       SortedMap<Integer, PartySignature> holders = due.get(complaint);
       long next = reply.map(its -> Parcel.startOf(its.nextSlot())).orElse(lastPlace);
-int page = reply.map(Delivery.Reply::nextPage).orElse(0);
+      int page = reply.map(Delivery.Reply::nextPage).orElse(0);
       Optional<PartySignature> holder = reply.flatMap(Delivery.Reply::holder);
       if (holders == null || next + page <= lastPlace) {
         nextComplaint();
@@ -177,12 +178,13 @@ int page = reply.map(Delivery.Reply::nextPage).orElse(0);
       pages.add(page.get());
       bytes += page.get().toBytes().length;
     }
-    return pages.isEmpty() ? Optional.empty() : Optional.of(new Delivery(complaint, List.of(), pages));
+    return pages.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Delivery(complaint, List.of(), pages));
   }
 
   /** The next parcels, which are none in a run of empty windows. */
-  private static Optional<Delivery> parcelsFrom(
-      long from, Complaint complaint, Archive archive) {
+  private static Optional<Delivery> parcelsFrom(long from, Complaint complaint, Archive archive) {
     List<Parcel> parcels = new ArrayList<>();
     long slot = from;
     int bytes = 0;
@@ -207,6 +209,8 @@ int page = reply.map(Delivery.Reply::nextPage).orElse(0);
       }
       slot = Parcel.after(first, window.get());
     }
-    return slot > from ? Optional.of(new Delivery(complaint, parcels, List.of())) : Optional.empty();
+    return slot > from
+        ? Optional.of(new Delivery(complaint, parcels, List.of()))
+        : Optional.empty();
   }
 }

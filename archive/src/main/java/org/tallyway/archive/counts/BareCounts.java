@@ -1,18 +1,19 @@
 package org.tallyway.archive.counts;
 
-import java.util.Map;
-import java.util.Optional;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.counts.CountProof;
-import org.tallyway.runtime.store.Directory;
-import org.tallyway.protocol.counts.CountsTree;
-import org.tallyway.runtime.store.Batch;
-import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.crypto.Hash;
-import java.util.Objects;
-import org.tallyway.protocol.counts.CountsPage;
-import org.tallyway.runtime.store.KeyValue;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.counts.CountsPage;
+import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.KeyValue;
+
 /**
  * A lane's counts with no entries behind them. They begin as the pages under one seal. Nothing is
  * durable until {@link #save}. For one thread; any call may throw {@link DamagedException}.

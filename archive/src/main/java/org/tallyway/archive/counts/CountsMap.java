@@ -1,6 +1,5 @@
 package org.tallyway.archive.counts;
 
-import org.tallyway.protocol.counts.CountsPage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,12 +22,10 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.tree.Tile;
-import org.tallyway.archive.tree.TiledTree;
 import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.merkle.Merkle;
-import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.store.DamagedException;
@@ -360,10 +357,8 @@ public final class CountsMap implements Stored {
             window,
             past -> {
               Page bucket = Page.of(tag);
-              
-              return new CountProof(
-                  tag,
-                  past.rows(bucket), past.pathAbove(bucket, 0));
+
+              return new CountProof(tag, past.rows(bucket), past.pathAbove(bucket, 0));
             })
         .filter(proof -> leadsTo(proof, countsRoot));
   }

@@ -1,15 +1,15 @@
 package org.tallyway.archive.counts;
 
-import org.tallyway.protocol.merkle.Merkle;
-import org.tallyway.archive.tree.TiledTree;
-import java.util.List;
-import org.tallyway.protocol.wire.Bytes;
-import org.tallyway.protocol.counts.CountsTree;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import org.tallyway.archive.tree.TiledTree;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.wire.Bytes;
 
 /** The pages as they were after one window. For one thread, while no seal changes the tree. */
 final class Past {
@@ -64,12 +64,15 @@ final class Past {
 
   /** Reads the past of some lowest tiles of one parent in a single scan. */
   void expect(Page first, int tiles) {
-    List<Map<Integer, UnaryOperator<long[]>>> read = undo.rowsAt(first, tiles, window, sealedWindows);
+    List<Map<Integer, UnaryOperator<long[]>>> read =
+        undo.rowsAt(first, tiles, window, sealedWindows);
     for (int at = 0; at < tiles; at++) {
       undoersByTile.put(new Page(1, first.index() + at), read.get(at));
     }
   }
 
   private Map<Integer, UnaryOperator<long[]>> undoers(Page tile) {
-    return undoersByTile.computeIfAbsent(tile, _ -> undo.rowsAt(tile, 1, window, sealedWindows).getFirst()); }
+    return undoersByTile.computeIfAbsent(
+        tile, _ -> undo.rowsAt(tile, 1, window, sealedWindows).getFirst());
+  }
 }

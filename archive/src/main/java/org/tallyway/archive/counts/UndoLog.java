@@ -1,6 +1,5 @@
 package org.tallyway.archive.counts;
 
-import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
@@ -144,8 +144,12 @@ public final class UndoLog {
     return hashes;
   }
 
-  /** For some tiles of one parent, from this one on: what turns each bucket back that has changed since a window. */
-  List<Map<Integer, UnaryOperator<long[]>>> rowsAt(Page tile, int tiles, long window, long sealedWindows) {
+  /**
+   * For some tiles of one parent, from this one on: what turns each bucket back that has changed
+   * since a window.
+   */
+  List<Map<Integer, UnaryOperator<long[]>>> rowsAt(
+      Page tile, int tiles, long window, long sealedWindows) {
     Map<Integer, List<Replaced>> oldestFirst = new HashMap<>();
     scan(
         tile.parent(),
@@ -159,13 +163,19 @@ public final class UndoLog {
             }
             var row =
                 new Replaced(record.number(Windows.SIZE << 8), record.number(), record.number());
-            if (child / Tile.WIDTH >= tile.slot()) { oldestFirst.computeIfAbsent(child, _ -> new ArrayList<>()).add(row);
+            if (child / Tile.WIDTH >= tile.slot()) {
+              oldestFirst.computeIfAbsent(child, _ -> new ArrayList<>()).add(row);
             }
           }
           return true;
         });
-    List<Map<Integer, UnaryOperator<long[]>>> undoers = Stream.<Map<Integer, UnaryOperator<long[]>>>generate(HashMap::new).limit(tiles).toList();
-    oldestFirst.forEach((child, replaced) -> undoers.get(child / Tile.WIDTH - tile.slot()).put(child % Tile.WIDTH, rows -> undo(rows, replaced)));
+    List<Map<Integer, UnaryOperator<long[]>>> undoers =
+        Stream.<Map<Integer, UnaryOperator<long[]>>>generate(HashMap::new).limit(tiles).toList();
+    oldestFirst.forEach(
+        (child, replaced) ->
+            undoers
+                .get(child / Tile.WIDTH - tile.slot())
+                .put(child % Tile.WIDTH, rows -> undo(rows, replaced)));
     return undoers;
   }
 

@@ -48,7 +48,9 @@ record ComplaintRules(BoardState state, Genesis genesis) {
         "the complaint is not signed by that board account");
     return keep(
         lack.lane(),
-        state.reach(lack.lane(), genesis.timing()).lodging(lack.account(), lack.from(), lack.withCounts()));
+        state
+            .reach(lack.lane(), genesis.timing())
+            .lodging(lack.account(), lack.from(), lack.withCounts()));
   }
 
   private Ruling close(Complaint complaint, List<PartySignature> holders) {

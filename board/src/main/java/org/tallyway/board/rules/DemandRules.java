@@ -138,7 +138,10 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
   private Ruling backdate(Hash id, OpenDemand open, Demand.NthEntry asked, long window) {
     Hash account = Misdeeds.ofAccount(asked);
     Precedents precedents = new Precedents(state);
-long paid = Misdeeds.ofMissing(asked).flatMap(entry -> precedents.bondPaidFor(entry, account)).orElse(0L);
+    long paid =
+        Misdeeds.ofMissing(asked)
+            .flatMap(entry -> precedents.bondPaidFor(entry, account))
+            .orElse(0L);
     require(
         state.sealed(asked.lane(), window).reserved().bond() <= paid,
         "that is not the answer to this demand");
@@ -177,7 +180,9 @@ long paid = Misdeeds.ofMissing(asked).flatMap(entry -> precedents.bondPaidFor(en
     count.check(state.sealed(count.lane(), count.window()));
     require(count.proof().count() < missed.ordinal(), "that is not the answer to this demand");
     return new Ruling.Accepted(
-        () -> state.settle(Misdeeds.ofPremature(entry.get()), state.convictionOf(entry.get()).orElseThrow()));
+        () ->
+            state.settle(
+                Misdeeds.ofPremature(entry.get()), state.convictionOf(entry.get()).orElseThrow()));
   }
 
   /** Anyone may answer, so a padded answer could otherwise use up the space that the log needs. */

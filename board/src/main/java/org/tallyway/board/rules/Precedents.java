@@ -52,7 +52,8 @@ public record Precedents(BoardState state) {
    * and a seal that a demand names costs only the bond that backed it.
    */
   long bondFor(Demand demand) {
-    long bond = Misdeeds.ofMissing(demand).flatMap(id -> bondPaidFor(id, id)).orElse(state.bondNumber());
+    long bond =
+        Misdeeds.ofMissing(demand).flatMap(id -> bondPaidFor(id, id)).orElse(state.bondNumber());
     return demand
         .namedSeal()
         .flatMap(window -> state.window(demand.lane(), window).reservation())
@@ -67,11 +68,16 @@ public record Precedents(BoardState state) {
   Optional<Hash> entryInPaidWindow(Demand demand) {
     return demand instanceof Demand.Inclusion(PublicPart part)
             && Misdeeds.ofMissing(demand).flatMap(this::bondChargedFor).isPresent()
-        ? Misdeeds.ofEntryOf(part).filter(entry -> !isPaidForGood(entry, demand)) : Optional.empty(); }
+        ? Misdeeds.ofEntryOf(part).filter(entry -> !isPaidForGood(entry, demand))
+        : Optional.empty();
+  }
 
   /** From the fifth level, a payment from before the window's own may yet prove premature. */
   private boolean isPaidForGood(Hash entry, Demand inWindow) {
-    long since = state.level() < Level.FIFTH ? 0 : Misdeeds.ofMissing(inWindow).flatMap(state::convictionOf).orElseThrow();
+    long since =
+        state.level() < Level.FIFTH
+            ? 0
+            : Misdeeds.ofMissing(inWindow).flatMap(state::convictionOf).orElseThrow();
     return state.convictionOf(entry).filter(index -> index >= since).isPresent();
   }
 

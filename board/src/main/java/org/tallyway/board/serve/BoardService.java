@@ -71,7 +71,7 @@ public final class BoardService {
             read(BoardCalls.REACH, Priority.PAGES, depot::reach),
             read(BoardCalls.DELIVER, Priority.PARCELS, depot::take),
             read(BoardCalls.PARCEL, Priority.PARCELS, (_, slot) -> depot.parcelWith(slot)),
-read(BoardCalls.COUNTS, Priority.PARCELS, (_, name) -> depot.store().find(name)),
+            read(BoardCalls.COUNTS, Priority.PARCELS, (_, name) -> depot.store().find(name)),
             new Endpoint<>(
                 BoardCalls.COMPLAIN, Optional.of(Priority::bySize), submissions::complain),
             new Endpoint<>(BoardCalls.AMEND, Optional.of(Priority::bySize), submissions::amend),

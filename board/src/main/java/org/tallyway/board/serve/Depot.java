@@ -1,6 +1,5 @@
 package org.tallyway.board.serve;
 
-import org.tallyway.protocol.counts.CountsPage;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.tallyway.protocol.complaint.Complaint;
 import org.tallyway.protocol.complaint.Delivery;
 import org.tallyway.protocol.complaint.Parcel;
 import org.tallyway.protocol.complaint.ReachReport;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Reference;
@@ -18,8 +18,8 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.http.Problem;
 
 /**
- * Takes the entries and counts of complaints, signs for those that it holds in full, and gives them to
- * watches. Any thread may call, and may wait for the disk.
+ * Takes the entries and counts of complaints, signs for those that it holds in full, and gives them
+ * to watches. Any thread may call, and may wait for the disk.
  *
  * @param key this node's own
  */
@@ -50,7 +50,9 @@ public record Depot(Genesis genesis, SigningKey key, ParcelStore store) {
       page.check(state.sealed(complaint.lane(), complaint.from()).countsRoot());
     }
     ParcelStore.Held held = store.add(delivery, window -> state.sealed(complaint.lane(), window));
-    return new Delivery.Reply(held.belowSlot(), held.pages(),
+    return new Delivery.Reply(
+        held.belowSlot(),
+        held.pages(),
         Windows.windowOf(held.belowSlot()) < complaint.to() || held.pages() < complaint.pages()
             ? Optional.empty()
             : Optional.of(new PartySignature(seat, key.sign(complaint.signedBytes(genesis)))));

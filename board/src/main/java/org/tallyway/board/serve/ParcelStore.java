@@ -1,7 +1,5 @@
 package org.tallyway.board.serve;
 
-import org.tallyway.protocol.wire.Wire;
-import org.tallyway.protocol.counts.CountsPage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,11 +17,13 @@ import org.tallyway.board.assembly.chain.Storage;
 import org.tallyway.protocol.complaint.Complaint;
 import org.tallyway.protocol.complaint.Delivery;
 import org.tallyway.protocol.complaint.Parcel;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
@@ -32,8 +32,8 @@ import org.tallyway.runtime.store.FileWork;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * The entries and counts that were delivered to this node. They are no part of the board's state, and their
- * directory exists only while a complaint needs it. Any thread may call.
+ * The entries and counts that were delivered to this node. They are no part of the board's state,
+ * and their directory exists only while a complaint needs it. Any thread may call.
  */
 public final class ParcelStore {
   private static final System.Logger LOG = System.getLogger(ParcelStore.class.getName());
@@ -66,9 +66,7 @@ public final class ParcelStore {
     return exists;
   }
 
-  /**
-   * Syncs a delivery that has been checked.
-   */
+  /** Syncs a delivery that has been checked. */
   synchronized Held add(Delivery delivery, LongFunction<WindowRecord> records) {
     Complaint complaint = delivery.complaint();
     return using(
@@ -78,7 +76,8 @@ public final class ParcelStore {
             putIfLacking(key(complaint.lane(), parcel.firstSlot()), parcel, batch, open);
           }
           for (CountsPage page : delivery.pages()) {
-            putIfLacking(pageKey(complaint.lane(), complaint.from(), page.index()), page, batch, open);
+            putIfLacking(
+                pageKey(complaint.lane(), complaint.from(), page.index()), page, batch, open);
           }
           if (!batch.changes().isEmpty()) {
             if (!storage.hasRoomIn(directory)) {
@@ -105,7 +104,8 @@ public final class ParcelStore {
   }
 
   Optional<CountsPage> find(CountsPage.Name name) {
-    return read(pageKey(name.lane(), name.window(), name.index())).map(raw -> Decoder.parse(raw, CountsPage::decode));
+    return read(pageKey(name.lane(), name.window(), name.index()))
+        .map(raw -> Decoder.parse(raw, CountsPage::decode));
   }
 
   private synchronized Optional<byte[]> read(byte[] key) {
@@ -131,7 +131,7 @@ public final class ParcelStore {
     var batch = new Batch();
     byte[] unneededFrom = key(0, 0);
     for (Span each : spans) {
-byte[] first = key(each.shelf(), Windows.firstSlot(each.from()));
+      byte[] first = key(each.shelf(), Windows.firstSlot(each.from()));
       byte[] end = key(each.shelf(), Windows.firstSlot(each.to()));
       if (Arrays.compareUnsigned(unneededFrom, first) < 0) {
         batch.deleteRange(unneededFrom, first);
@@ -153,8 +153,9 @@ byte[] first = key(each.shelf(), Windows.firstSlot(each.from()));
   }
 
   private Held advance(Complaint complaint, LongFunction<WindowRecord> records, KeyValue open) {
-    Held before = heldBelow.getOrDefault(complaint, new Held(Windows.firstSlot(complaint.from()), 0));
-long slot = before.belowSlot();
+    Held before =
+        heldBelow.getOrDefault(complaint, new Held(Windows.firstSlot(complaint.from()), 0));
+    long slot = before.belowSlot();
     for (int passed = 0;
         passed < MAX_PASSED_PER_CALL && complaint.covers(Windows.windowOf(slot));
         passed++) {
@@ -213,6 +214,7 @@ long slot = before.belowSlot();
     return key(Genesis.MAX_LANES + lane, Windows.firstSlot(window) + index);
   }
 
-  private static byte[] key(int shelf, long firstSlot) { return new Encoder().i32(shelf).i64(firstSlot).toArray();
+  private static byte[] key(int shelf, long firstSlot) {
+    return new Encoder().i32(shelf).i64(firstSlot).toArray();
   }
 }

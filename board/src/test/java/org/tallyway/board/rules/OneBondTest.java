@@ -58,10 +58,13 @@ class OneBondTest {
   @ParameterizedTest
   @ValueSource(ints = {Level.FOURTH, Level.FIFTH})
   void anOrdinalThatWasMissedBeforeItWasCountedCostsTheBondThatCountsIt(int level) {
-    chain.at(level).pledge(0, cast.signing); chain.pledgeToDeliver(cast.signing); miss(TAG, 6);
+    chain.at(level).pledge(0, cast.signing);
+    chain.pledgeToDeliver(cast.signing);
+    miss(TAG, 6);
     postBond();
     Witness.SealedCount lower = chain.sealCount(TAG, 5);
-    Filing filing = cast.byUnion(new Demand.NthEntry(0, TAG, 6, chain.sealCount(TAG, 6).window() + 1));
+    Filing filing =
+        cast.byUnion(new Demand.NthEntry(0, TAG, 6, chain.sealCount(TAG, 6).window() + 1));
     miss(filing);
     assertThat(bondsLost()).isEqualTo(1);
 

@@ -18,7 +18,8 @@ record WatchCover(BoardApi board, Status status, Timing timing) {
       long sealed = status.lane(lane.lane()).sealedWindows();
       long countsFrom = Math.min(HttpWatch.countsFromIn(report), sealed);
       if (report.count("lane") != lane.lane()
-          || !hearsBoard(report) || HttpWatch.countsDifferIn(report)
+          || !hearsBoard(report)
+          || HttpWatch.countsDifferIn(report)
           || !holdsAllOf(sealed, report)) {
         return false;
       }

@@ -1,7 +1,5 @@
 package org.tallyway.e2e.formats;
 
-import org.tallyway.protocol.counts.CountsPage;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +51,7 @@ import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.PartySignature;
 import org.tallyway.protocol.complaint.Complaint;
 import org.tallyway.protocol.complaint.ComplaintItem;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.Decision;
@@ -60,6 +60,9 @@ import org.tallyway.protocol.decision.PostalAddress;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.window.WindowProof;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -140,7 +143,7 @@ class BinaryFuzzTest {
                 records(),
                 logCommands().map(BinaryFuzzTest::bare),
                 complaintItems().map(BinaryFuzzTest::bare),
-                Stream.of(amendment(), raftFrame()))
+                Stream.of(amendment(), raftFrame(), certifiedLeaves(vectors)))
             .flatMap(each -> each)
             .toList();
     int accepted = 0;
@@ -235,14 +238,25 @@ class BinaryFuzzTest {
 
   /** A fork, which no vector holds, and which mutation reaches only by luck. */
   private static byte[] twoCertificates(List<byte[]> vectors) {
+    return new Encoder().put(certificateIn(vectors)).put(certificateIn(vectors)).toArray();
+  }
+
+  private static byte[] certifiedLeaves(List<byte[]> vectors) {
+    return new Encoder()
+        .put(certificateIn(vectors))
+        .put(WindowRecord.decodeProven(new Decoder(new byte[PADDING_BYTES])))
+        .put(new WindowProof(List.of(new WindowProof.Placed(0, Windows.VOID_LEAF)), List.of()))
+        .toArray();
+  }
+
+  private static Certificate certificateIn(List<byte[]> vectors) {
     byte[] vector =
         vectors.stream()
             .filter(
                 each -> Trial.run(bytes -> Certificate.decode(new Decoder(bytes)), each).isEmpty())
             .findFirst()
             .orElseThrow();
-    Certificate certificate = Certificate.decode(new Decoder(vector));
-    return new Encoder().put(certificate).put(certificate).toArray();
+    return Certificate.decode(new Decoder(vector));
   }
 
   private static Stream<byte[]> records() {
@@ -269,10 +283,12 @@ class BinaryFuzzTest {
     var signature = SigningKey.generate(new SplittableRandom(1)).sign(new byte[0]);
     return Stream.of(
         new ComplaintItem.Pledge(new Signed<>(new ComplaintItem.DeliveryPledge(0), signature)),
-        new ComplaintItem.Lodge(new Signed<>(new ComplaintItem.Lack(0, "watch", 1, 2, true), signature)),
+        new ComplaintItem.Lodge(
+            new Signed<>(new ComplaintItem.Lack(0, "watch", 1, 2, true), signature)),
         new ComplaintItem.Close(
             new Complaint(0, "watch", 1, 2, 1, 3, true), List.of(new PartySignature(0, signature))),
-new CountsPage(1, Collections.nCopies(CountsPage.BUCKETS, Bytes.wrap(new byte[0])), List.of()));
+        new CountsPage(
+            1, Collections.nCopies(CountsPage.BUCKETS, Bytes.wrap(new byte[0])), List.of()));
   }
 
   private static byte[] bare(Wire value) {

@@ -15,7 +15,8 @@ import org.tallyway.protocol.wire.Encoder;
  * @param bond the number of the bond that backs those windows. The complaint ends with that bond.
  * @param withCounts whether it also lacks all the counts under the first window's seal
  */
-public record Complaint(int lane, String account, long from, long to, long bond, long filedAtMs, boolean withCounts)
+public record Complaint(
+    int lane, String account, long from, long to, long bond, long filedAtMs, boolean withCounts)
     implements Signable {
   public static Complaint decode(Decoder in) {
     return new Complaint(
@@ -24,12 +25,19 @@ public record Complaint(int lane, String account, long from, long to, long bond,
         Windows.decodeWindow(in),
         Windows.decodeWindow(in),
         in.number(),
-        in.number(), in.bool());
+        in.number(),
+        in.bool());
   }
 
   @Override
   public void encode(Encoder out) {
-    out.number(lane).text(account).number(from).number(to).number(bond).number(filedAtMs).bool(withCounts);
+    out.number(lane)
+        .text(account)
+        .number(from)
+        .number(to)
+        .number(bond)
+        .number(filedAtMs)
+        .bool(withCounts);
   }
 
   @Override
@@ -38,9 +46,11 @@ public record Complaint(int lane, String account, long from, long to, long bond,
   }
 
   /** How many pages of counts the parties must hold. */
-public int pages() { return withCounts ? CountsPage.PAGES : 0; }
+  public int pages() {
+    return withCounts ? CountsPage.PAGES : 0;
+  }
 
-public boolean covers(long window) {
+  public boolean covers(long window) {
     return from <= window && window < to;
   }
 }

@@ -31,13 +31,15 @@ public sealed interface ComplaintItem extends Wire {
   }
 
   /** What an account signs to complain of the windows from {@code from} on. */
-  record Lack(int lane, String account, long from, long expiresAtMs, boolean withCounts) implements Signable {
+  record Lack(int lane, String account, long from, long expiresAtMs, boolean withCounts)
+      implements Signable {
     static Lack decode(Decoder in) {
       return new Lack(
           Genesis.decodeLane(in),
           in.text(Genesis.MAX_NAME_BYTES),
           Windows.decodeWindow(in),
-          in.number(), in.bool());
+          in.number(),
+          in.bool());
     }
 
     @Override

@@ -69,7 +69,8 @@ public record Reach(
     }
     require(from < sealedWindows, "no window is sealed that the account could complain of");
     require(canComplainOf(from), "the window is too old, or its bond is gone");
-    var complaint = new Complaint(lane, account, from, sealedWindows, standingBond, board.timeMs(), withCounts);
+    var complaint =
+        new Complaint(lane, account, from, sealedWindows, standingBond, board.timeMs(), withCounts);
     return with(
         Stream.concat(
             all().stream()
@@ -112,9 +113,11 @@ public record Reach(
             .reduce(board.sealed(lane, window).sealedAtMs(), Math::max);
   }
 
-  private long firstComplainable() { return Bisection.first(sealedWindows, this::canComplainOf); }
+  private long firstComplainable() {
+    return Bisection.first(sealedWindows, this::canComplainOf);
+  }
 
-private boolean canComplainOf(long window) {
+  private boolean canComplainOf(long window) {
     return board.sealed(lane, window).reserved().bond() == standingBond
         && clockMs(window) <= timing.countsReachMs();
   }

@@ -2,7 +2,6 @@ package org.tallyway.protocol.counts;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
 
-import java.util.Arrays;
 import java.util.List;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Merkle;

@@ -1,20 +1,20 @@
 package org.tallyway.protocol.counts;
 
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Wire;
-import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.merkle.Merkle;
-import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.protocol.window.Windows;
-import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.wire.Bytes;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
 
 /**
  * One of the equal parts in which a whole map of counts travels. The fullest takes 5.3 MB.

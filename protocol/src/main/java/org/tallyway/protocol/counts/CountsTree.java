@@ -1,13 +1,13 @@
 package org.tallyway.protocol.counts;
 
 import java.util.Arrays;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Bytes;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
 
 /**
  * The shape of a lane's map from tag to count: 2^20 buckets, picked by a tag's first 20 bits, under
@@ -60,7 +60,7 @@ public final class CountsTree {
     return true;
   }
 
-/** The hash of 2^level empty buckets. */
+  /** The hash of 2^level empty buckets. */
   public static Hash emptySubtree(int level) {
     return EMPTY_SUBTREES.get(level);
   }

@@ -1,11 +1,12 @@
 package org.tallyway.simulator.cluster;
 
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.tallyway.archive.counts.BareCounts;
-import org.tallyway.watch.audit.ForwardStore;
-import org.tallyway.runtime.store.FileWork;
 import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.runtime.store.FileWork;
+import org.tallyway.watch.audit.ForwardStore;
+
 /** The counts of a watch's forward audit, on its simulated disk. */
 record ForwardDisk(Life life, int lane) implements ForwardStore {
   @Override

@@ -445,7 +445,9 @@ final class Shells {
                 url -> new HttpArchive(http, life.deployment.genesis(), _ -> List.of(url)))
             .toList();
     return new Watch.Lane(
-        life.newLoop(), store, new ForwardDisk(life, lane),
+        life.newLoop(),
+        store,
+        new ForwardDisk(life, lane),
         () -> sources,
         () ->
             HttpHistory.of(

@@ -1,6 +1,5 @@
 package org.tallyway.watch.audit;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.lang.System.Logger;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.tallyway.archive.Archive;
@@ -51,7 +51,7 @@ final class Audit {
   private final Findings findings;
   private final Download download;
   private final MirrorCounts counts;
-private final SuspectCases cases;
+  private final SuspectCases cases;
   private final CountProbe probe;
   private final Counter mirrored;
   private Optional<Signed<Vouch>> vouch = Optional.empty();
@@ -63,8 +63,8 @@ private final SuspectCases cases;
   private boolean resumed;
   private boolean goingBack;
 
-/** Whether the newest window that was compared has another counts root than its seal. */
-private boolean countsDiffer;
+  /** Whether the newest window that was compared has another counts root than its seal. */
+  private boolean countsDiffer;
 
   /**
    * @param reopen stops this audit, and starts another from the last save with the same loss
@@ -74,7 +74,9 @@ private boolean countsDiffer;
       Steps steps,
       Archive archive,
       Loss loss,
-      Runnable reopen, BooleanSupplier anotherSearches, Consumer<LaneReport> publish) {
+      Runnable reopen,
+      BooleanSupplier anotherSearches,
+      Consumer<LaneReport> publish) {
     this.loss = loss;
     this.reopen = reopen;
     this.world = world;
@@ -84,9 +86,16 @@ private boolean countsDiffer;
     archive.keepCountsFor(world.genesis().timing(), world.reach()::firstKept);
     findings = Findings.read(archive.marker());
     download =
-        world.download(loss.slots, new Download.Reader(archive.openWindow(), archive.used(), archive::record, archive::expect, this::pumpSoon));
+        world.download(
+            loss.slots,
+            new Download.Reader(
+                archive.openWindow(),
+                archive.used(),
+                archive::record,
+                archive::expect,
+                this::pumpSoon));
     counts = new MirrorCounts(archive, findings, this::saveSearch, anotherSearches);
-cases = new SuspectCases(world.prosecutor(), steps, archive, counts, findings);
+    cases = new SuspectCases(world.prosecutor(), steps, archive, counts, findings);
     probe = new CountProbe(world, steps, counts, loss);
     mirrored =
         world
@@ -127,7 +136,7 @@ cases = new SuspectCases(world.prosecutor(), steps, archive, counts, findings);
     long newest = findings.checkedWindows() - 1;
     if (newest >= 0) {
       countsDiffer = !counts.agree(newest);
-probe.resume(excluded(), newest);
+      probe.resume(excluded(), newest);
     }
     compareUpTo(archive.sealedWindows() - 1);
   }
@@ -147,13 +156,21 @@ probe.resume(excluded(), newest);
    */
   long heldUpAt(long reachable) {
     long held = heldWindows();
-    return held > reachable && reachable > 0 && countsDiffer && !counts.agree(reachable - 1) && !counts.agree(reachable) ? reachable - 1 : held;
+    return held > reachable
+            && reachable > 0
+            && countsDiffer
+            && !counts.agree(reachable - 1)
+            && !counts.agree(reachable)
+        ? reachable - 1
+        : held;
   }
 
   /** How many windows are rebuilt, compared and durable. */
-  private long heldWindows() { return Math.min(durableWindows, findings.checkedWindows()); }
+  private long heldWindows() {
+    return Math.min(durableWindows, findings.checkedWindows());
+  }
 
-long wholeWindows() {
+  long wholeWindows() {
     return findings.wholeWindows();
   }
 
@@ -286,7 +303,7 @@ long wholeWindows() {
     }
     boolean countsAgree = rebuilt.countsRoot().equals(sealed.countsRoot());
     findings.checked(countsAgree);
-countsDiffer = !countsAgree;
+    countsDiffer = !countsAgree;
     if (loss.isLearningAt(window)) {
       probe.checked(window, countsAgree);
       if (countsAgree && !loss.slots.anyAfter(window)) {
@@ -362,7 +379,8 @@ countsDiffer = !countsAgree;
     publish.accept(
         new LaneReport(
             held,
-            findings.lacksAny(), countsDiffer,
+            findings.lacksAny(),
+            countsDiffer,
             archive.countsFrom(),
             vouch,
             findings.stoppedAt(),

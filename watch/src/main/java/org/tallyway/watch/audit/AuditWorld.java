@@ -1,7 +1,5 @@
 package org.tallyway.watch.audit;
 
-import org.tallyway.watch.mirror.LostSlots;
-import org.tallyway.watch.mirror.Download;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.tallyway.archive.board.ReachFeed;
@@ -10,7 +8,9 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.watch.board.Prosecutor;
+import org.tallyway.watch.mirror.Download;
 import org.tallyway.watch.mirror.LostLeaves;
+import org.tallyway.watch.mirror.LostSlots;
 import org.tallyway.watch.mirror.Sources;
 
 /**
@@ -32,5 +32,7 @@ public record AuditWorld(
     BooleanSupplier mayVouch,
     Runnable onReport,
     Metrics metrics) {
-Download download(LostSlots lost, Download.Reader reader) { return new Download(loop, sources, prosecutor, lost, lostLeaves, reader); }
+  Download download(LostSlots lost, Download.Reader reader) {
+    return new Download(loop, sources, prosecutor, lost, lostLeaves, reader);
+  }
 }

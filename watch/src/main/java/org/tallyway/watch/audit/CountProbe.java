@@ -1,19 +1,17 @@
 package org.tallyway.watch.audit;
 
-import java.util.concurrent.CompletableFuture;
-import org.tallyway.client.board.Certified;
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.archive.Archive;
-import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.counts.CountsTree;
@@ -22,7 +20,6 @@ import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Witness;
-import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Bisection;
 import org.tallyway.protocol.wire.Decoder;
@@ -49,7 +46,6 @@ final class CountProbe {
   private final Steps steps;
   private final OwnCounts own;
   private final Loss loss;
-  
 
   /** The mirror's proof for the tag under each seal that the answer may name, however late. */
   private final NavigableMap<Long, CountProof> ownProofs = new TreeMap<>();
@@ -64,7 +60,7 @@ final class CountProbe {
   private @Nullable Runnable afterNextWindow;
   private long newestWindow;
   private long firstWrongWindow;
-private long lastRightWindow = -1;
+  private long lastRightWindow = -1;
 
   /** The first window in which the mirror counts the last ordinals that were found lost. */
   private long mendedWindow;
@@ -75,8 +71,7 @@ private long lastRightWindow = -1;
   /** The last bond that a search has cost. The board's status says so only a moment later. */
   private long paidBond;
 
-  CountProbe(
-      AuditWorld world, Steps steps, OwnCounts own, Loss loss) {
+  CountProbe(AuditWorld world, Steps steps, OwnCounts own, Loss loss) {
     this.loss = loss;
     this.world = world;
     this.steps = steps;
@@ -88,7 +83,7 @@ private long lastRightWindow = -1;
     newestWindow = window;
     firstWrongWindow = newestIsWrong ? firstWrongWindow : window;
     newestIsWrong = !countsAgree;
-lastRightWindow = countsAgree ? window : lastRightWindow;
+    lastRightWindow = countsAgree ? window : lastRightWindow;
     if (newestIsWrong && window >= mendedWindow) {
       wrongWindows.add(window);
     }
@@ -115,8 +110,6 @@ lastRightWindow = countsAgree ? window : lastRightWindow;
         .forEach(wrongWindows::add);
     checked(newest, own.agree(newest));
   }
-
-  
 
   private boolean hasExpired(long window) {
     return window < world.reach().firstKept().orElse(0L);
@@ -151,10 +144,11 @@ lastRightWindow = countsAgree ? window : lastRightWindow;
     }
     int first =
         (int) Bisection.first(wrongWindows.size(), at -> isInReach(wrongWindows.get((int) at)));
-    Optional<SearchStep> begun =
-        own.search().filter(step -> wrongWindows.contains(step.window()));
+    Optional<SearchStep> begun = own.search().filter(step -> wrongWindows.contains(step.window()));
     // While lost ordinals are being learnt, only the newest counts can show them.
-    if (first == wrongWindows.size() || loss.isUnderWay() || !own.mayNameSeals()) { followNewest(); } else if (begun.filter(step -> isInReach(step.window())).isPresent()) {
+    if (first == wrongWindows.size() || loss.isUnderWay() || !own.mayNameSeals()) {
+      followNewest();
+    } else if (begun.filter(step -> isInReach(step.window())).isPresent()) {
       searching = true;
       named = begun.map(SearchStep::window);
       askCount(begun.get().tag(), begun.get().level());
@@ -195,7 +189,10 @@ lastRightWindow = countsAgree ? window : lastRightWindow;
   }
 
   private void askCount(Hash about, int belowLevel) {
-if (named.isPresent() && !own.mayNameSeals()) { restInPlace(); return; }
+    if (named.isPresent() && !own.mayNameSeals()) {
+      restInPlace();
+      return;
+    }
     tag = about;
     ownProofs.clear();
     keepOwnProof();
@@ -221,14 +218,19 @@ if (named.isPresent() && !own.mayNameSeals()) { restInPlace(); return; }
   private void demandPhantom(
       Demand.NthEntry demand, Consumer<Answer.Count> onCount, Consumer<Progress> otherwise) {
     List<Witness.SealedCount> counts =
-        Stream.concat(wrongWindows.stream().limit(1).map(wrong -> wrong - 1), Stream.of(lastRightWindow))
+        Stream.concat(
+                wrongWindows.stream().limit(1).map(wrong -> wrong - 1), Stream.of(lastRightWindow))
             .flatMap(window -> own.sealedCount(demand.tag(), window).stream())
             .toList();
     await(world.prosecutor().demandPhantom(demand, counts), onCount, otherwise);
   }
 
-  private void await(CompletableFuture<Certified<Progress>> demand, Consumer<Answer.Count> onCount, Consumer<Progress> otherwise) {
-    steps.after(demand,
+  private void await(
+      CompletableFuture<Certified<Progress>> demand,
+      Consumer<Answer.Count> onCount,
+      Consumer<Progress> otherwise) {
+    steps.after(
+        demand,
         news -> {
           if (news.value() instanceof Progress.Answered(Answer.Count count, _)) {
             onCount.accept(count);
@@ -294,26 +296,34 @@ if (named.isPresent() && !own.mayNameSeals()) { restInPlace(); return; }
     } else {
       steps.fetching(
           () ->
-              own.witness(about, ownCount).ifPresentOrElse(higher -> report(new Evidence.CountTooLow(theirs, higher)), this::rest),
+              own.witness(about, ownCount)
+                  .ifPresentOrElse(
+                      higher -> report(new Evidence.CountTooLow(theirs, higher)), this::rest),
           this::rest);
     }
   }
 
   /**
    * The entry did not exist at that seal. A lower count, then or later, contradicts this one. If
-   * the entry has been logged since, only a demand that names the seal has no answer. If it is older than the audit, the seal before this one left it out.
+   * the entry has been logged since, only a demand that names the seal has no answer. If it is
+   * older than the audit, the seal before this one left it out.
    */
   private void disproveEntry(Witness.SealedCount theirs) {
     Hash about = theirs.proof().tag();
     long ordinal = theirs.proof().count();
     Consumer<Answer.Count> contradict =
         lower -> report(new Evidence.CountTooLow(Witnesses.count(lower), theirs));
-    demandPhantom(entry(about, ordinal, Optional.empty()),
+    demandPhantom(
+        entry(about, ordinal, Optional.empty()),
         contradict,
         outcome -> {
-          Optional<Evidence> earlier = Witnesses.given(outcome).flatMap(leaf -> own.uncounted(leaf, theirs.window() - 1));
-if (earlier.isPresent()) { report(earlier.get()); } else if (outcome instanceof Progress.Answered) {
-            demandPhantom(entry(about, ordinal, Optional.of(theirs.window())), contradict, this::end);
+          Optional<Evidence> earlier =
+              Witnesses.given(outcome).flatMap(leaf -> own.uncounted(leaf, theirs.window() - 1));
+          if (earlier.isPresent()) {
+            report(earlier.get());
+          } else if (outcome instanceof Progress.Answered) {
+            demandPhantom(
+                entry(about, ordinal, Optional.of(theirs.window())), contradict, this::end);
           } else {
             end(outcome);
           }

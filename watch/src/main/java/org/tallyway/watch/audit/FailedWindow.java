@@ -1,18 +1,19 @@
 package org.tallyway.watch.audit;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
+import org.tallyway.archive.counts.BareCounts;
 import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.merkle.MemoryTree;
-import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Merkle;
-import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.WindowProof;
-import java.util.List;
-import org.tallyway.archive.counts.BareCounts;
-import java.util.stream.LongStream;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
+
 /** The window at which a forward audit has stopped, which is the newest in its counts. */
 final class FailedWindow implements OwnCounts {
   private final LaneWatch lane;
@@ -47,10 +48,12 @@ final class FailedWindow implements OwnCounts {
   }
 
   @Override
-public long openWindow() { return counts.sealedWindows(); }
+  public long openWindow() {
+    return counts.sealedWindows();
+  }
 
-@Override
-public boolean agree(long window) {
+  @Override
+  public boolean agree(long window) {
     return window == sealed.window()
         ? counts.root().equals(sealed.countsRoot())
         : window >= findings.first();

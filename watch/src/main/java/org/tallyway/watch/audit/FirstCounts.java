@@ -1,15 +1,16 @@
 package org.tallyway.watch.audit;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.time.Duration;
-import org.tallyway.protocol.evidence.Witness;
-import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.counts.BareCounts;
+import org.tallyway.protocol.counts.CountsPage;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.window.WindowRecord;
+
 /**
  * Fetches the counts from which a forward audit starts, as the board's parties hold them, and
  * convicts any that is below a leaf in the mirror.
@@ -25,16 +26,19 @@ record FirstCounts(
     Runnable then) {
   private static final Duration PAUSE = Duration.ofMillis(500);
 
-  void fetchFrom(int index) { fetch(index, index); }
+  void fetchFrom(int index) {
+    fetch(index, index);
+  }
 
-private void fetch(int index, int thisTry) {
+  private void fetch(int index, int thisTry) {
     if (index == CountsPage.PAGES) {
       then.run();
     } else if (!world.prosecutor().isGone(seal.reserved().bond())) {
       steps.after(
           world.sources().parties().countsPage(seal, index, thisTry),
           page ->
-              page.ifPresentOrElse(this::take, () -> steps.later(PAUSE, () -> fetch(index, thisTry + 1))));
+              page.ifPresentOrElse(
+                  this::take, () -> steps.later(PAUSE, () -> fetch(index, thisTry + 1))));
     }
   }
 

@@ -1,21 +1,24 @@
 package org.tallyway.watch.audit;
 
-import java.util.Map;
-import org.tallyway.protocol.archive.RawEntry;
-import java.util.Optional;
-import org.tallyway.watch.mirror.Download;
-import org.tallyway.protocol.evidence.Witness;
-import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.watch.mirror.LostSlots;
 import java.util.ArrayList;
-import org.tallyway.archive.counts.Latest;
-import org.tallyway.protocol.receipt.Leaf;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.tallyway.archive.counts.BareCounts;
+import org.tallyway.archive.counts.Latest;
+import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Bytes;
-import java.util.LinkedHashMap;
+import org.tallyway.watch.mirror.Download;
+import org.tallyway.watch.mirror.LostSlots;
+
 /**
  * Checks the ordinals and counts roots of one bond's windows without the entries before them. It
  * starts from the operator's own counts under one seal, so it can convict, but never vouches. An
@@ -50,7 +53,8 @@ final class ForwardAudit {
         world.download(
             new LostSlots(),
             new Download.Reader(
-                nextWindow(), 0,
+                nextWindow(),
+                0,
                 window ->
                     lane.archive()
                         .record(window)
@@ -130,12 +134,28 @@ final class ForwardAudit {
           .map(this::count)
           .orElse(Optional.of(Suspect.malformed(slot)))
           .filter(_ -> suspects.size() < ForwardFindings.MAX_SUSPECTS)
+          .filter(suspect -> isWorthKeeping(suspect, entry))
           .ifPresent(suspects::add);
     }
     if (chunk.endsWindow()) {
       close(chunk.window());
     }
     steps.soon(this::pump);
+  }
+
+  /**
+   * A first use that the mirror lacks may be lost and paid for, so such suspects crowd out no
+   * other.
+   */
+  private boolean isWorthKeeping(Suspect suspect, RawEntry entry) {
+    if (suspects.isEmpty() || suspect.flaw() != Suspect.Flaw.REUSED_OLD_ORDINAL) {
+      return true;
+    }
+    Leaf leaf = Leaf.at(entry.leaf(), suspect.slot());
+    return lane.read(mirror -> mirror.countProof(leaf.tag(), mirror.sealedWindows() - 1))
+        .flatMap(proof -> proof)
+        .filter(proof -> proof.count() >= leaf.ordinal())
+        .isPresent();
   }
 
   /** The first counts include their own window, so there an account may start at any ordinal. */
@@ -177,10 +197,18 @@ final class ForwardAudit {
 
   private void prosecute(Suspect suspect, FailedWindow window) {
     Consumer<Optional<Witness.SealedLeaf>> open =
-        mirrored ->
-            steps.after(
-                new ForwardCases(world.prosecutor(), window).open(suspect, mirrored),
-                _ -> judged());
+        mirrored -> {
+          CompletableFuture<Progress> judged =
+              new ForwardCases(world.prosecutor(), window).open(suspect, mirrored);
+          // Such a case may cost nothing, and one in each window would then set the audit's pace.
+          boolean mayBeFree =
+              suspect.flaw() == Suspect.Flaw.REUSED_OLD_ORDINAL && mirrored.isEmpty();
+          if (mayBeFree) {
+            steps.soon(this::judged);
+          } else {
+            steps.after(judged, _ -> judged());
+          }
+        };
     Optional<Leaf> leaf = Leaf.wellFormed(window.leaf(suspect.slot()).leafBytes(), suspect.slot());
     steps.fetching(
         () ->

@@ -1,14 +1,16 @@
 package org.tallyway.watch.audit;
 
-import org.tallyway.watch.board.Prosecutor;
-import org.tallyway.protocol.evidence.Judge;
-import org.tallyway.client.board.Progress;
-import org.tallyway.protocol.evidence.Witness;
-import java.util.Optional;
-import org.tallyway.protocol.evidence.Evidence;
-import java.util.concurrent.CompletableFuture;
-import org.tallyway.protocol.demand.Demand;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Judge;
+import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.watch.board.Prosecutor;
 
 /**
  * Brings a forward audit's suspect leaves before the board. That audit keeps no earlier leaf, so it
@@ -24,7 +26,7 @@ record ForwardCases(Prosecutor prosecutor, FailedWindow window) {
       case REUSED_OLD_ORDINAL ->
           mirrored
               .filter(earlier -> earlier.slot() < leaf.slot())
-              .map(earlier -> confront(earlier, leaf))
+              .map(earlier -> prosecutor.report(new Evidence.OrdinalMisuse(earlier, leaf)))
               .orElseGet(() -> demand(firstUseOf(leaf), leaf));
       case SKIPPED_ORDINAL ->
           window
@@ -32,9 +34,7 @@ record ForwardCases(Prosecutor prosecutor, FailedWindow window) {
               .filter(count -> Judge.exceeds(leaf, count))
               .map(count -> prosecutor.report(new Evidence.CountTooLow(count, leaf)))
               .orElseGet(
-                  () ->
-                      SuspectCases.demandSkipped(prosecutor, window, leaf)
-                          .thenCompose(outcome -> confront(outcome, leaf)));
+                  () -> confront(SuspectCases.demandSkipped(prosecutor, window, leaf), leaf));
     };
   }
 
@@ -43,24 +43,29 @@ record ForwardCases(Prosecutor prosecutor, FailedWindow window) {
         reuse.lane(), reuse.leaf().tag(), reuse.leaf().ordinal(), reuse.window() - 1);
   }
 
-  private CompletableFuture<Progress> demand(Demand demand, Witness.SealedLeaf leaf) {
-    return prosecutor.demand(demand).thenCompose(news -> confront(news.value(), leaf));
+  /** The answer comes on another thread, when the counts may be gone, so they are read first. */
+  private CompletableFuture<Progress> confront(
+      CompletableFuture<Progress> demand, Witness.SealedLeaf leaf) {
+    Optional<Witness.SealedCount> before = window.sealedCount(leaf.leaf().tag(), leaf.window() - 1);
+    return demand.thenCompose(
+        outcome ->
+            Witnesses.given(outcome)
+                .map(given -> prosecutor.report(evidence(given, leaf, before)))
+                .orElse(completedFuture(outcome)));
   }
 
-  private CompletableFuture<Progress> confront(Progress outcome, Witness.SealedLeaf leaf) {
-    return Witnesses.given(outcome)
-        .map(given -> confront(given, leaf))
-        .orElse(completedFuture(outcome));
+  private CompletableFuture<Progress> demand(Demand demand, Witness.SealedLeaf leaf) {
+    return confront(prosecutor.demand(demand).thenApply(Certified::value), leaf);
   }
 
   /** An entry that is in order with the suspect was left out of the counts before it. */
-  private CompletableFuture<Progress> confront(Witness.SealedLeaf given, Witness.SealedLeaf leaf) {
-    if (given.slot() > leaf.slot()) {
-      return prosecutor.report(new Evidence.OrdinalMisuse(leaf, given));
-    }
-    return prosecutor.report(
-        window
-            .uncounted(given, leaf.window() - 1)
-            .orElse(new Evidence.OrdinalMisuse(given, leaf)));
+  private static Evidence evidence(
+      Witness.SealedLeaf given, Witness.SealedLeaf leaf, Optional<Witness.SealedCount> before) {
+    return given.slot() > leaf.slot()
+        ? new Evidence.OrdinalMisuse(leaf, given)
+        : before
+            .filter(count -> Judge.exceeds(given, count))
+            .<Evidence>map(count -> new Evidence.CountTooLow(count, given))
+            .orElse(new Evidence.OrdinalMisuse(given, leaf));
   }
 }

@@ -1,13 +1,14 @@
 package org.tallyway.watch.audit;
 
-import org.tallyway.protocol.window.WindowProof;
 import java.util.List;
 import java.util.Optional;
-import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.window.WindowProof;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+
 /**
  * What a forward audit saves with its counts.
  *

@@ -19,15 +19,20 @@ import org.tallyway.protocol.window.Vouch;
  */
 public record LaneReport(
     long mirroredWindows,
-    boolean lacksEntries, boolean countsDiffer,
+    boolean lacksEntries,
+    boolean countsDiffer,
     long countsFrom,
     Optional<Signed<Vouch>> vouch,
     OptionalLong stoppedAt,
     OptionalLong waitingSinceMs) {
-  static final LaneReport NONE = new LaneReport(0, false, false, 0, Optional.empty(), OptionalLong.empty(), OptionalLong.empty());
+  static final LaneReport NONE =
+      new LaneReport(
+          0, false, false, 0, Optional.empty(), OptionalLong.empty(), OptionalLong.empty());
 
   /** Of a lane whose process has never been heard from. */
-  public static final LaneReport UNHEARD = new LaneReport(0, false, false, 0, Optional.empty(), OptionalLong.empty(), OptionalLong.of(0));
+  public static final LaneReport UNHEARD =
+      new LaneReport(
+          0, false, false, 0, Optional.empty(), OptionalLong.empty(), OptionalLong.of(0));
 
   /** How many windows their vouches span together. */
   public static long windowsIn(Collection<LaneReport> reports) {

@@ -1,8 +1,5 @@
 package org.tallyway.watch.audit;
 
-import org.tallyway.protocol.complaint.ReachReport;
-import org.tallyway.protocol.board.Status;
-import java.util.stream.Stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.lang.System.Logger;
@@ -13,8 +10,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.complaint.ReachReport;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.runtime.metrics.Counter;
@@ -35,7 +35,7 @@ public final class LaneWatch {
   private final AuditWorld world;
   private final ArchiveStore store;
   private final Starvation starvation;
-private final Counter discarded;
+  private final Counter discarded;
   private volatile Running running;
   private volatile LaneReport report = LaneReport.NONE;
   private volatile long sealedWindows;
@@ -45,7 +45,7 @@ private final Counter discarded;
   public LaneWatch(AuditWorld world, ArchiveStore store, ForwardStore forward) {
     this.world = world;
     this.store = store;
-starvation = new Starvation(world, this, forward);
+    starvation = new Starvation(world, this, forward);
     discarded =
         world
             .metrics()
@@ -97,15 +97,16 @@ starvation = new Starvation(world, this, forward);
     sealedWindows = certificate.status().lane(archive().lane()).sealedWindows();
     caughtUp |= !isFarBehind();
     running.steps().run(() -> running.audit().mirror(certificate, checkpoint, records));
-starvation.recordsMirrored();
+    starvation.recordsMirrored();
   }
 
   /** Takes the board's newest word on what may be named and complained of. */
   public void reachChanged(ReachReport reach, Status status) {
-    Runnable review = () -> {
-      running.audit().reachChanged();
-      starvation.review(reach, status, running.audit().heldUpAt(reach.firstComplainable()));
-    };
+    Runnable review =
+        () -> {
+          running.audit().reachChanged();
+          starvation.review(reach, status, running.audit().heldUpAt(reach.firstComplainable()));
+        };
     world.loop().execute(() -> running.steps().run(review));
   }
 
@@ -157,7 +158,12 @@ starvation.recordsMirrored();
 
   /** Stops writing, and completes once the archive may be closed. */
   public CompletableFuture<Void> stop() {
-    return CompletableFuture.supplyAsync(() -> { starvation.stop(); return running.audit().stop(); }, world.loop())
+    return CompletableFuture.supplyAsync(
+            () -> {
+              starvation.stop();
+              return running.audit().stop();
+            },
+            world.loop())
         .thenCompose(saved -> saved);
   }
 
@@ -175,7 +181,16 @@ starvation.recordsMirrored();
     }
     var steps = new Steps(world.loop(), this::startAfresh);
     return new Running(
-        archive, steps, new Audit(world, steps, archive, loss, () -> reopen(loss), starvation::isSearching, this::publish));
+        archive,
+        steps,
+        new Audit(
+            world,
+            steps,
+            archive,
+            loss,
+            () -> reopen(loss),
+            starvation::isSearching,
+            this::publish));
   }
 
   private void reopen(Loss loss) {
@@ -203,8 +218,8 @@ starvation.recordsMirrored();
     LOG.log(Level.ERROR, "A mirror is damaged, and will be copied afresh: " + damage.getMessage());
     discarded.increment();
     caughtUp = false;
-// It reads the board's records from the mirror.
-starvation.discard();
+    // It reads the board's records from the mirror.
+    starvation.discard();
     store.discard();
   }
 

@@ -1,14 +1,15 @@
 package org.tallyway.watch.audit;
 
-import org.tallyway.protocol.receipt.Leaf;
-import org.tallyway.protocol.evidence.Witness;
-import java.util.function.BooleanSupplier;
 import java.util.Optional;
-import org.tallyway.protocol.counts.CountProof;
-import org.tallyway.archive.pack.NotFetched;
-import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.protocol.crypto.Hash;
+import java.util.function.BooleanSupplier;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.WindowRecord;
+
 /**
  * The counts of a mirror.
  *
@@ -34,10 +35,12 @@ record MirrorCounts(
   }
 
   @Override
-public long openWindow() { return archive.openWindow(); }
+  public long openWindow() {
+    return archive.openWindow();
+  }
 
-@Override
-public boolean agree(long window) {
+  @Override
+  public boolean agree(long window) {
     return archive.sealed(window).countsRoot().equals(record(window).countsRoot());
   }
 

@@ -1,12 +1,13 @@
 package org.tallyway.watch.audit;
 
+import java.util.Optional;
+import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Judge;
 import org.tallyway.protocol.evidence.Witness;
-import java.util.Optional;
-import org.tallyway.protocol.evidence.Evidence;
-import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.protocol.crypto.Hash;
+
 /** The counts that an audit has worked out, as its {@link CountProbe} sees them. */
 interface OwnCounts {
   int lane();

@@ -1,15 +1,15 @@
 package org.tallyway.watch.audit;
 
-import java.util.Optional;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.complaint.ReachReport;
-import org.tallyway.protocol.board.Status;
-import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.protocol.complaint.Complaint;
-import org.tallyway.protocol.complaint.Complaints;
-import org.tallyway.archive.counts.BareCounts;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.util.Optional;
+import org.tallyway.archive.counts.BareCounts;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.complaint.Complaint;
+import org.tallyway.protocol.complaint.Complaints;
+import org.tallyway.protocol.complaint.ReachReport;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.Decoder;
 
 /**
  * Runs a {@link ForwardAudit} while a lane's mirror is <i>starved</i>: held up at a window that no
@@ -85,7 +85,9 @@ final class Starvation {
     if (world.prosecutor().isGone(running.bond())) {
       return false;
     }
-    return running.hasFailed() ? next > reach.firstKept() : mirrored < next && !starves(next, reach);
+    return running.hasFailed()
+        ? next > reach.firstKept()
+        : mirrored < next && !starves(next, reach);
   }
 
   /** The watch and the first window are each a deadline old, so a short lag asks for no counts. */

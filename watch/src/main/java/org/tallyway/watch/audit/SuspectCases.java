@@ -20,11 +20,12 @@ final class SuspectCases {
   private final Steps steps;
   private final Archive archive;
   private final OwnCounts own;
-private final Findings findings;
+  private final Findings findings;
   private final Set<Suspect> underWay = new HashSet<>();
 
-  SuspectCases(Prosecutor prosecutor, Steps steps, Archive archive, OwnCounts own, Findings findings) {
-this.own = own;
+  SuspectCases(
+      Prosecutor prosecutor, Steps steps, Archive archive, OwnCounts own, Findings findings) {
+    this.own = own;
     this.prosecutor = prosecutor;
     this.steps = steps;
     this.archive = archive;
@@ -70,13 +71,16 @@ this.own = own;
    * The operator has no good answer. Silence convicts, so does a count below this leaf's ordinal,
    * and an entry sealed later to fill the gap is a reused ordinal, which the audit will meet.
    */
-  static CompletableFuture<Progress> demandSkipped(Prosecutor prosecutor, OwnCounts own, Witness.SealedLeaf after) {
+  static CompletableFuture<Progress> demandSkipped(
+      Prosecutor prosecutor, OwnCounts own, Witness.SealedLeaf after) {
     if (!prosecutor.canDemand()) {
       return completedFuture(new Progress.Refused("this watch has no board account"));
     }
     Leaf leaf = after.leaf();
     return prosecutor
-        .demandPhantom(new Demand.NthEntry(after.lane(), leaf.tag(), leaf.ordinal() - 1, after.window() + 1), own.sealedCount(leaf.tag(), after.window() - 1).stream().toList())
+        .demandPhantom(
+            new Demand.NthEntry(after.lane(), leaf.tag(), leaf.ordinal() - 1, after.window() + 1),
+            own.sealedCount(leaf.tag(), after.window() - 1).stream().toList())
         .thenCompose(
             news ->
                 news.value() instanceof Progress.Answered(Answer.Count count, _)

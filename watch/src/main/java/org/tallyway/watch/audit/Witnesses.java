@@ -1,10 +1,10 @@
 package org.tallyway.watch.audit;
 
-import org.tallyway.client.board.Progress;
-import org.tallyway.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.archive.Archive;
+import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.window.Windows;

@@ -23,10 +23,7 @@ public final class Complainant {
   /** {@code lacked} is the first window that an audit waits for, and that can be complained of. */
   public void review(Optional<WindowRecord> lacked, ReachReport reach, Status status) {
     boolean isBehind =
-        lacked
-            
-            .filter(its -> status.timeMs() - its.sealedAtMs() > timing.demandMs())
-            .isPresent();
+        lacked.filter(its -> status.timeMs() - its.sealedAtMs() > timing.demandMs()).isPresent();
     // A watch that has just started gets a moment to catch up.
     if (isBehind && wasBehind && reach.pledged() && prosecutor.canDemand()) {
       prosecutor.complain(lacked.orElseThrow());

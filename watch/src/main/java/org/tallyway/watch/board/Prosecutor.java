@@ -1,13 +1,9 @@
 package org.tallyway.watch.board;
 
-import org.tallyway.client.board.DemandAnswer;
-import java.time.Duration;
-import org.tallyway.protocol.demand.Answer;
-import java.util.List;
-import org.tallyway.protocol.evidence.Witness;
-import org.tallyway.protocol.complaint.Complaint;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,18 +11,22 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.DemandAnswer;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.Report;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.demand.BoardSubmitter;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.complaint.Complaint;
 import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -66,7 +66,7 @@ public final class Prosecutor {
       Metrics metrics) {
     this.genesis = genesis;
     this.board = board;
-this.loop = loop;
+    this.loop = loop;
     this.account = account;
     newest = () -> feed.latest().orElseThrow().status();
     reports = BoardSubmitter.reports(board, loop);
@@ -112,7 +112,10 @@ this.loop = loop;
     List<DemandAnswer> lower =
         counts.stream()
             .filter(its -> its.proof().count() < demand.ordinal())
-            .map(its -> new DemandAnswer(demand.id(), new Answer.Count(its.lane(), its.window(), its.proof())))
+            .map(
+                its ->
+                    new DemandAnswer(
+                        demand.id(), new Answer.Count(its.lane(), its.window(), its.proof())))
             .toList();
     return demandPhantom(demand, lower, lower.isEmpty() ? 0 : TRIES_TO_POSTDATE);
   }
@@ -159,7 +162,11 @@ this.loop = loop;
     BoardAccount own = account.orElseThrow();
     var lack =
         new ComplaintItem.Lack(
-            lacked.lane(), own.name(), lacked.window(), newest.get().timeMs() + FILING_LIFE_MS, withCounts);
+            lacked.lane(),
+            own.name(),
+            lacked.window(),
+            newest.get().timeMs() + FILING_LIFE_MS,
+            withCounts);
     var _ =
         board.askAll(
             BoardCalls.COMPLAIN, new ComplaintItem.Lodge(Signed.sign(lack, genesis, own.key())));

@@ -1,12 +1,11 @@
 package org.tallyway.watch.mirror;
 
-import java.util.function.ObjLongConsumer;
-import java.util.function.LongFunction;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import org.tallyway.archive.Archive;
+import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import org.tallyway.archive.store.Prefetch;
 import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
@@ -34,7 +33,12 @@ public final class Download {
    * @param expect told of entries that wait their turn, and of the slot of their first
    * @param onReady runs when {@link #poll} may have more
    */
-  public record Reader(long window, int index, LongFunction<Optional<WindowRecord>> records, ObjLongConsumer<List<RawEntry>> expect, Runnable onReady) {}
+  public record Reader(
+      long window,
+      int index,
+      LongFunction<Optional<WindowRecord>> records,
+      ObjLongConsumer<List<RawEntry>> expect,
+      Runnable onReady) {}
 
   private final Loop loop;
   private final Sources sources;
@@ -46,7 +50,6 @@ public final class Download {
   private long nextWindow;
   private int nextIndex;
 
-  
   public Download(
       Loop loop,
       Sources sources,
@@ -59,7 +62,9 @@ public final class Download {
     this.prosecutor = prosecutor;
     this.lost = lost;
     this.leaves = leaves;
-    this.reader = reader; nextWindow = reader.window(); nextIndex = reader.index();
+    this.reader = reader;
+    nextWindow = reader.window();
+    nextIndex = reader.index();
   }
 
   /** The next chunk, if it has arrived. Call it again whenever more records are mirrored. */
@@ -90,8 +95,11 @@ public final class Download {
   }
 
   private void fetchAhead() {
-    while (hasRoom()) { WindowRecord window = reader.records().apply(nextWindow).orElse(null);
-if (window == null) { return; }
+    while (hasRoom()) {
+      WindowRecord window = reader.records().apply(nextWindow).orElse(null);
+      if (window == null) {
+        return;
+      }
       var fetch =
           new ChunkFetch(loop, sources, prosecutor, lost, leaves, window, nextIndex, this::arrived);
       ahead.add(fetch);
@@ -112,8 +120,10 @@ if (window == null) { return; }
   /** Reading accounts is half of the writer's work, so it is done while a chunk waits its turn. */
   private void arrived(ChunkFetch chunk) {
     if (!chunk.equals(ahead.peekFirst()) && chunk.size() >= Prefetch.AT_ONCE) {
-      reader.expect().accept(chunk.entries(), chunk.window().firstSlot() + chunk.end() - chunk.size());
+      reader
+          .expect()
+          .accept(chunk.entries(), chunk.window().firstSlot() + chunk.end() - chunk.size());
     }
-reader.onReady().run();
+    reader.onReady().run();
   }
 }

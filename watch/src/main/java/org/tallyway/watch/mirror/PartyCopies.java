@@ -1,15 +1,15 @@
 package org.tallyway.watch.mirror;
 
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
-import org.tallyway.protocol.counts.CountsPage;
-import org.tallyway.client.board.wire.BoardCall;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.tallyway.archive.board.ReachFeed;
 import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.protocol.complaint.Parcel;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.window.WindowRecord;
@@ -17,9 +17,9 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 
 /**
- * The entries and counts that the board's parties hold because of a complaint. Two are asked at once, the one
- * that was quickest last time and each other in turn, so that no party can set the pace. For one
- * loop.
+ * The entries and counts that the board's parties hold because of a complaint. Two are asked at
+ * once, the one that was quickest last time and each other in turn, so that no party can set the
+ * pace. For one loop.
  */
 public final class PartyCopies {
   private final BoardApi board;
@@ -47,11 +47,15 @@ public final class PartyCopies {
   /** The checked parcel with this slot. It completes on the loop, and never fails. */
   CompletableFuture<Optional<Parcel>> parcelWith(long slot, WindowRecord window, int thisTry) {
     return race(
-        BoardCalls.PARCEL, new Reference(window.lane(), slot), its -> isSound(its, slot, window), thisTry);
+        BoardCalls.PARCEL,
+        new Reference(window.lane(), slot),
+        its -> isSound(its, slot, window),
+        thisTry);
   }
 
   /** The same for a page of the counts under a seal. */
-  public CompletableFuture<Optional<CountsPage>> countsPage(WindowRecord seal, int index, int thisTry) {
+  public CompletableFuture<Optional<CountsPage>> countsPage(
+      WindowRecord seal, int index, int thisTry) {
     return race(
         BoardCalls.COUNTS,
         new CountsPage.Name(seal.lane(), seal.window(), index),

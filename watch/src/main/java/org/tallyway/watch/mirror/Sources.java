@@ -16,9 +16,11 @@ public final class Sources {
     this.servers = servers;
   }
 
-  public PartyCopies parties() { return parties; }
+  public PartyCopies parties() {
+    return parties;
+  }
 
-int size() {
+  int size() {
     return servers.get().size();
   }
 

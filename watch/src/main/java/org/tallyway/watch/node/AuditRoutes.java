@@ -195,7 +195,7 @@ public final class AuditRoutes {
     out.writeNumberField("mirrored_windows", report.mirroredWindows());
     out.writeBooleanField("lacks_entries", report.lacksEntries() || objects.needsPeers());
     out.writeBooleanField("counts_differ", report.countsDiffer());
-out.writeNumberField("counts_from", report.countsFrom());
+    out.writeNumberField("counts_from", report.countsFrom());
     out.writeBooleanField("hears_board", watch.boardNow().isPresent());
     out.writeBooleanField("delivers", watch.lane(lane).isPresent());
     Optional<Status> board = watch.boardStatus().filter(status -> lane < status.lanes().size());

@@ -18,7 +18,7 @@ import org.tallyway.watch.audit.LaneWatch;
 /** One lane's mirror, in a directory of its own. */
 final class DiskStore implements ArchiveStore, AutoCloseable {
   final ForwardFolder forward;
-private final int lane;
+  private final int lane;
   private final Path directory;
   private final Path discarded;
   private final Executor background;
@@ -28,7 +28,7 @@ private final int lane;
   DiskStore(int lane, Path dataDir, Executor background, UnaryOperator<Archive> withObjects) {
     this.withObjects = withObjects;
     this.lane = lane;
-forward = new ForwardFolder(lane, dataDir);
+    forward = new ForwardFolder(lane, dataDir);
     this.background = background;
     directory = directoryOf(lane, dataDir);
     discarded = dataDir.resolve("lane-" + lane + ".discarded");
@@ -57,14 +57,18 @@ forward = new ForwardFolder(lane, dataDir);
 
   /** One rename, so that a crash cannot leave half a mirror in place. */
   @Override
-  public void discard() { closeMirror();
+  public void discard() {
+    closeMirror();
     FileWork.orHalt("set a damaged mirror aside", () -> Files.move(directory, discarded));
   }
 
   @Override
-  public void close() { closeMirror(); forward.close(); }
+  public void close() {
+    closeMirror();
+    forward.close();
+  }
 
-private void closeMirror() {
+  private void closeMirror() {
     Archive open = archive;
     archive = null;
     if (open != null) {

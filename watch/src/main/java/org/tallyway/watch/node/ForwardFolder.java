@@ -1,16 +1,17 @@
 package org.tallyway.watch.node;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import org.tallyway.runtime.store.DiskDirectory;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.counts.BareCounts;
+import org.tallyway.runtime.store.DiskDirectory;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.runtime.store.FileWork;
+import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.RocksKeyValue;
 import org.tallyway.watch.audit.ForwardStore;
-import org.tallyway.runtime.store.KeyValue;
-import org.tallyway.runtime.store.FileWork;
-import org.tallyway.runtime.store.FileTrees;
+
 /** The counts of one lane's forward audit, in a directory that exists only while that runs. */
 final class ForwardFolder implements ForwardStore, AutoCloseable {
   private final Path directory;

@@ -99,7 +99,8 @@ public final class Teammates {
                 ? its
                 : new LaneReport(
                     its.mirroredWindows(),
-                    its.lacksEntries(), its.countsDiffer(),
+                    its.lacksEntries(),
+                    its.countsDiffer(),
                     its.countsFrom(),
                     its.vouch(),
                     its.stoppedAt(),
@@ -115,7 +116,8 @@ public final class Teammates {
           Math.toIntExact(lane.number("lane")),
           new LaneReport(
               lane.number("mirrored_windows"),
-              HttpWatch.lacksEntriesIn(lane), HttpWatch.countsDifferIn(lane),
+              HttpWatch.lacksEntriesIn(lane),
+              HttpWatch.countsDifferIn(lane),
               HttpWatch.countsFromIn(lane),
               HttpWatch.vouchIn(lane),
               lane.has("stopped_at_window")

@@ -101,7 +101,8 @@ public final class WatchNode {
                   .toList();
           return new Watch.Lane(
               node.newLoop("audit-" + lane),
-              stores.getLast(), stores.getLast().forward,
+              stores.getLast(),
+              stores.getLast().forward,
               sources(node, downloads, lane),
               () ->
                   HttpHistory.of(

@@ -1,6 +1,5 @@
 package org.tallyway.client.board.wire;
 
-import org.tallyway.protocol.counts.CountsPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +19,7 @@ import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.complaint.Delivery;
 import org.tallyway.protocol.complaint.Parcel;
 import org.tallyway.protocol.complaint.ReachReport;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Genesis;
@@ -163,7 +163,10 @@ public final class BoardCalls {
 
   /** The reply is that page of a complaint's counts, if the node holds it. */
   public static final BoardCall<CountsPage.Name, Optional<CountsPage>> COUNTS =
-      new BoardCall<>("counts", MEGABYTES, Codec.of(CountsPage.Name::decode),
+      new BoardCall<>(
+          "counts",
+          MEGABYTES,
+          Codec.of(CountsPage.Name::decode),
           new Codec<>(Encoder::optional, in -> in.optional(CountsPage::decode)));
 
   private BoardCalls() {}

@@ -44,14 +44,31 @@ It was checked by reading, before it was built, and not by its author.
 A wrong root could also be harmless, by junk in a bucket, and so use up the time for a harmful one. The design had the board refuse every count in such a form. That was built, and two older scripts showed the cost:
 a count that is lowered to 0 no longer named its victim, and convicted a deadline later. Now only one special demand needs the canonical form. That replaces searching several roots at once.
 
-## What is still open
+## Where no complaint reaches
 
-The watch needs every earlier entry to work out a root. So it can still be starved where no complaint reaches:
+A mirror needs every earlier entry to work out a root. So it could still be starved:
 
 - behind any undelivered window of a bond that is gone, whatever took that bond. Independent testing of the fix showed this on real processes. The watch passes a missed one by itself, but learns each withheld ordinal by about ten demands, at the operator's pace;
-- behind a backlog of over 24 D, such as one from before the lane's pledge.
+- behind a backlog of over 24 D, such as one from before the lane's pledge;
+- behind a count that includes a missed entry which has cost a bond. That looks like a loss, so it is free for good, and every later root differs from the mirror's.
 
-Letting complaints reach further back would let one account hold an honest log's counts for as long as its history takes to deliver, or stop a lane that has lost an entry.
-And once a missed entry has cost a bond, a count that includes it is free for good. That looks like a loss, so it must be, and it can screen another root.
+| Option | Why not |
+| --- | --- |
+| Complaints reach further back, or outlive their bond | One account holds an honest log's counts for as long as its history takes to deliver, or stops a lane that has lost an entry. |
+| The clock stands while a watch learns lost ordinals, within a budget for each | A million withheld entries buy years of windows, even with prompt answers. |
+| Each bond starts an empty counts map | It changes every proof and both verifiers, and does nothing for a backlog. |
+| Parcels carry a count's proof for each entry, and the parties check the roots | Many times the bytes. A false root would stop the lane, and convict nobody. |
+| The mirror gives up old windows, and takes the operator's counts | A long, honest catch-up looks the same, and would lose complete statements for good. |
+| **A complaint may ask for the counts, and a second audit runs forward from them** | Chosen. It needs nothing from before the standing bond, and the log delivers only what it must already keep. |
 
-All three need the watch to start from the counts map under a later seal. A complaint would have to cover that map's pages. That is not built.
+[The watch's page](../watch/README.md#a-starved-mirror) has the rules. This design too was checked by reading before it was built, and not by its author.
+
+| Who | How | Mend |
+| --- | --- | --- |
+| A cheat | The first counts are the false ones, and the next are right. | The entry that the log then gives convicts the earlier seal. The audit adopts no count. |
+| A cheat | It loses another bond while the parties still serve the counts. | The limit of one copy ends with the bond. |
+| A cheat | Its own account asks for counts that are about to expire. | A watch uses only its own complaint. |
+| A cheat | It starves the mirror in short spells. | Only the age of the bond's first window counts. |
+| An account | It asks a busy log for a map that is hours old. | Each of the 4,096 pages costs one scan of the undo records, as one named demand does. This was not timed on a large lane. |
+
+A decision in a withheld window of a forfeited bond stays unseen, and so may a later reuse of its ordinal. That window has cost its bond.

@@ -8,7 +8,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | A shard's rollback loses the orders that the log had [not yet copied](bugs/rollback-takes-orders-from-the-audit-feed.md), and the feed says so. |
 | An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and six ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. |
 | Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | [In part](bugs/id-in-other-letter-case-paid-twice.md): irregular ids that no table of 0.4.0 sent. A hold that is paid to another account [still shows as held](bugs/still-held-disagrees-with-the-log.md). |
-| Hidden decisions | Idle accounts, dropped searches, roots after a loss, `slash`, starved watches, and receipts of an unknown lane or a retired key | [In part](pace-of-the-audit.md#what-is-still-open): watches that are starved behind a forfeited bond's windows, or an old backlog. |
+| Hidden decisions | Idle accounts, dropped searches, roots after a loss, `slash`, starved watches, ordinals paid for in advance, and receipts of an unknown lane or a retired key | |
 | `reconcile` | Bookings, accounts, gaps, `--record`, `--settle`, lasting findings, charges, rows that are passed over | [No fix is possible](bugs/exports-of-one-day-hid-a-repeat.md) for two exports of one day in which nothing tells a repeat from a copy. |
 | Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows, passbooks across payee banks | |
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check`, payees' names | |
@@ -55,9 +55,9 @@ Each was seen once or only read, and has no test.
 - A watch that has gone past a lost entry lends counts with shifted links. Once, with the counts lost on every replica, the account of an entry that was given up got `retry` for over a minute.
 - The test of restores lists its commands, so a new kind is not forced into it.
 - `pause` exits 0 while the newest seal is false, though no watch can then answer a count demand.
-- A missed demand for a future ordinal makes that entry free under every later bond. A free missed range is left out of an account's convictions. `watch clear` gives up windows in all lanes at once.
+- When convictions are too many to read, a watch's list for an account leaves out a missed range that cost nothing, though it held that account's entry.
 - After all seven seats have moved, a new watch from the founding trust file mirrored nothing in 10 s.
-- A watch that is learning lost ordinals neither complains nor searches named seals. A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
+- A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
 - `key rotate` kept refusing for a replica that lacked the key. It was probably a removed one, which the trust file still listed.
 - After a rollback, claw-backs that waited on a `ref` were listed as `in_doubt`, but not by `doubts`.
 - A dependent payout or a replacement in an unfetched bank file is not recalled when its source's outcome changes.

@@ -6,7 +6,7 @@
 
 **Cause.** The time to name a seal ran from the seal, whatever the watches could see.
 
-**Fix.** A watch that falls behind complains. The clock then stands until four parties hold the entries. [The design](../pace-of-the-audit.md) has the options, two tries that failed, and what is still open for an operator that has lost a bond.
+**Fix.** A watch that falls behind complains. The clock then stands until four parties hold the entries. [The design](../pace-of-the-audit.md) has the options and two tries that failed. An operator that has lost a bond needed [a second fix](watches-starved-behind-a-lost-bond.md).
 A search saves each step. A watch gives up a missed window once a new bond has worked for two deadlines. A root with junk in a bucket now costs the bond.
 
 **Cost.** Level 5, a second pledge, and four board calls. Past counts are kept for 50 deadlines in place of 26, and none is dropped until two board nodes have been upgraded. Any account can make the parties store hours of entries.

@@ -12,6 +12,11 @@ public final class JvmOptions {
       -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1
       """;
 
+  private static final String ROOMY_YOUNG = "-Xmn512m -XX:MaxTenuringThreshold=2";
+
+  /** The first heap holds the young objects, the node's own, and all that the public may hold. */
+  private static final String ROOMY_LOG = "-Xms1g -Dtallyway.firstHeap=true " + ROOMY_YOUNG;
+
   private static final int PROCESSORS_OF_LARGE_HOST = 16;
 
   private static final int PROCESSORS_FOR_ZGC_ALONE = 4;
@@ -62,7 +67,9 @@ public final class JvmOptions {
           case LOG ->
               alone
                   ? pauseless(memory() >= AMPLE_BYTES_FOR_LOG ? "6g" : "3g")
-                  : onPaymentPath(roomy ? "6g" : large ? "3g" : "2g", roomy);
+                  : roomy
+                      ? onPaymentPath(ROOMY_LOG, "6g")
+                      : onPaymentPath(large ? "3g" : "2g", false);
           case LEDGER -> alone ? pauseless("1500m") : onPaymentPath(roomy ? "1500m" : "1g", roomy);
           case BANK -> alone ? pauseless("2g") : onPaymentPath(roomy ? "1500m" : "1g", roomy);
           case GATEWAY ->
@@ -88,7 +95,12 @@ public final class JvmOptions {
 
   /** Every pause of these roles is a wait for some payment. */
   private static String onPaymentPath(String maxHeap, boolean roomy) {
-    return (roomy ? "-Xms640m -Xmn512m -XX:MaxTenuringThreshold=2 -Xmx" : "-Xms192m -Xmn128m -Xmx")
+    return onPaymentPath(roomy ? "-Xms640m " + ROOMY_YOUNG : "-Xms192m -Xmn128m", maxHeap);
+  }
+
+  private static String onPaymentPath(String firstHeap, String maxHeap) {
+    return firstHeap
+        + " -Xmx"
         + maxHeap
         + " -XX:+UseG1GC -XX:ParallelGCThreads=4 -XX:CICompilerCount=4\n-XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=5000\n";
   }

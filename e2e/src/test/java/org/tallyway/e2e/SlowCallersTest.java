@@ -47,18 +47,19 @@ class SlowCallersTest {
   @Test
   void noCrowdStopsAPaymentASealOrAWorker() throws Exception {
     try (Cluster cluster = Cluster.up();
-        var client = new TallywayClient(endpoints(cluster))) {
+        var client = new TallywayClient(endpoints(cluster));
+        var loops = new LoopSampler(cluster.nodes())) {
       List<String> receipts =
           Payroll.field(cluster.payroll().decide(Payroll.ids("filler", 10_000)), "receipt");
-      waits(client, "warm", Kind.PAY, Duration.ofSeconds(3));
-      waits(client, "warm-hold", Kind.HOLD, Duration.ZERO);
+      waits(client, loops, "warm", Kind.PAY, Duration.ofSeconds(3));
+      waits(client, loops, "warm-hold", Kind.HOLD, Duration.ZERO);
 
       List<Duration> payments;
       List<Duration> holds;
       try (var crowd = new Crowd()) {
         gather(crowd, cluster);
-        var paying = inBackground(client, "pay", Kind.PAY);
-        var holding = inBackground(client, "hold", Kind.HOLD);
+        var paying = inBackground(client, loops, "pay", Kind.PAY);
+        var holding = inBackground(client, loops, "hold", Kind.HOLD);
         while (!paying.isDone() || !holding.isDone()) {
           for (LocalNode node : cluster.nodes()) {
             assertThat(Web.get(node.node().url(), "/health", "").status())
@@ -158,27 +159,33 @@ class SlowCallersTest {
   }
 
   private static CompletableFuture<List<Duration>> inBackground(
-      TallywayClient client, String batch, Kind kind) {
+      TallywayClient client, LoopSampler loops, String batch, Kind kind) {
     return CompletableFuture.supplyAsync(
-        () -> waits(client, batch, kind, LENGTH), task -> Thread.ofPlatform().start(task));
+        () -> waits(client, loops, batch, kind, LENGTH), task -> Thread.ofPlatform().start(task));
   }
 
   /** Decides and pays one after another, and gives the time that each took, shortest first. */
   private static List<Duration> waits(
-      TallywayClient client, String batch, Kind kind, Duration length) {
+      TallywayClient client, LoopSampler loops, String batch, Kind kind, Duration length) {
     List<Duration> waits = new ArrayList<>();
     long began = System.nanoTime();
     do {
       String id = batch + "-" + waits.size();
       String reason = kind == Kind.PAY ? null : "under review";
       long sent = System.nanoTime();
-      SteadyLoad.decideAndPay(
-          client,
-          List.of(
-              Decision.of(id, "w-1", kind, 1250, "EUR", "bank-3", "CROWD1", reason, null, null)));
+      List<String> receipts =
+          SteadyLoad.decide(
+              client,
+              List.of(
+                  Decision.of(
+                      id, "w-1", kind, 1250, "EUR", "bank-3", "CROWD1", reason, null, null)));
+      Duration deciding = Duration.ofNanos(System.nanoTime() - sent);
+      SteadyLoad.payAll(client, receipts);
       waits.add(Duration.ofNanos(System.nanoTime() - sent));
       if (kind == Kind.PAY && waits.getLast().compareTo(LONGEST_PAYMENT.dividedBy(5)) > 0) {
-        System.out.printf("%s took %s, until %s%n", id, waits.getLast(), Instant.now());
+        System.out.printf(
+            "%s took %s, of which %s at the log, until %s%n%s",
+            id, waits.getLast(), deciding, Instant.now(), loops.since(sent));
       }
       LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
     } while (System.nanoTime() - began < length.toNanos());

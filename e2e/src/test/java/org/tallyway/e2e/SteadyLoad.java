@@ -75,6 +75,11 @@ final class SteadyLoad implements AutoCloseable {
 
   /** Fails unless all are paid. */
   static void decideAndPay(TallywayClient client, List<Decision> decisions) {
+    payAll(client, decide(client, decisions));
+  }
+
+  /** Gives the receipts, and fails unless all are issued. */
+  static List<String> decide(TallywayClient client, List<Decision> decisions) {
     List<String> receipts = new ArrayList<>();
     for (var outcome : client.decide(decisions, TallywayClient.DEFAULT_PATIENCE).join()) {
       if (!(outcome instanceof Outcome.Answered<DecisionResult>(DecisionResult.Issued issued))) {
@@ -82,6 +87,10 @@ final class SteadyLoad implements AutoCloseable {
       }
       receipts.add(issued.receipt());
     }
+    return receipts;
+  }
+
+  static void payAll(TallywayClient client, List<String> receipts) {
     assertThat(client.pay(receipts, TallywayClient.DEFAULT_PATIENCE).join())
         .allMatch(
             outcome ->

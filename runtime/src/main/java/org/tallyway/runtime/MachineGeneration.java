@@ -113,7 +113,7 @@ public final class MachineGeneration {
   }
 
   @SuppressWarnings("restricted")
-  private static MethodHandle libc(String name, MemoryLayout result, MemoryLayout... arguments) {
+  static MethodHandle libc(String name, MemoryLayout result, MemoryLayout... arguments) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));

@@ -320,6 +320,32 @@ class PackingTest {
     assertThat(unprovenInFirstWindow()).hasSize(andLastEntry ? entries : 0);
   }
 
+  @Test
+  void anEntryWhoseLinkNobodyKnowsIsKeptInItsPlaceAsALastResort() {
+    lane.append(Stream.of(100, 101).map(TestLane::tag).toList());
+    lane.fill(200, 30);
+    MemoryAppendFile file = packed.directory.open("entries-0000000000000000.seg");
+    long position = file.size();
+    lane.append(Stream.of(101, 101).map(TestLane::tag).toList());
+    lane.seal();
+    List<Bytes> records = lane.archive.refill().recordsFrom(192, 32);
+    List<RawEntry> proven = lane.archive.entries(192, 32);
+    LongStream.of(0, SegmentedFile.span(file.read(0).length), position)
+        .forEach(start -> file.damage(start + 40));
+    fillAndPack();
+
+    var _ = lane.archive.refill().takeProven(192, records, proven, true);
+    lane.archive = packed.open().giveUpEntriesBefore(1);
+    packed.pack();
+    packed.pack();
+
+    assertThat(unreadInFirstWindow()).containsExactly(0L, 1L);
+    assertThat(packed.prove(prover -> prover.statement(TestLane.tag(101), 2, 25)))
+        .hasValueSatisfying(page -> assertThat(page.entries()).hasSize(2));
+    assertThat(packed.prove(prover -> prover.statement(TestLane.tag(101), 1, 25))).isEmpty();
+    assertThat(lane.archive.flaws()).isEmpty();
+  }
+
   private List<Long> unreadInFirstWindow() {
     return lane.entriesIn(0).stream()
         .filter(

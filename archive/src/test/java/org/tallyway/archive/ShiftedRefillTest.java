@@ -1,18 +1,20 @@
 package org.tallyway.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.testkit.MemoryAppendFile;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
@@ -37,7 +39,8 @@ class ShiftedRefillTest {
       log.seal();
       for (Entry entry : log.entriesIn(watch.sealedWindows())) {
         if (entry.leaf().slot() == 0) {
-          watch.appendHashOnly(entry.leaf());
+          var _ = watch.append(List.of(new RawEntry(Windows.VOID_LEAF, Optional.empty())));
+          watch.countLost(entry.leaf().tag(), 0, 1);
         } else {
           var _ = watch.append(List.of(RawEntry.of(entry)));
         }
@@ -47,8 +50,9 @@ class ShiftedRefillTest {
     damage(0);
   }
 
+  /** Entry 1 is in the slot after the lost one, and entry 4 is its account's next. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 5})
+  @ValueSource(ints = {1, 2, 4, 5})
   void aLaterEntryIsRefilledWithItsOwnLink(int number) {
     byte[] sound = entries().read(ends.get(number - 1));
     damage(number);
@@ -58,15 +62,27 @@ class ShiftedRefillTest {
     assertThat(entries().read(ends.get(number - 1))).isEqualTo(sound);
   }
 
-  /** Expected to fail: its link leads to the lost entry, and nothing says where that lay. */
   @Test
-  void theNextEntryOfTheLostOnesAccountIsRefilled() {
+  void allLaterEntriesAreRefilledThoughNoneIsLeft() {
+    List<byte[]> sound = entries().readAll(ends.getFirst(), ends.getLast());
+    IntStream.range(1, 6).forEach(this::damage);
+
+    IntStream.range(0, 3).forEach(_ -> refill());
+
+    assertThat(entries().readAll(ends.getFirst(), ends.getLast())).containsExactlyElementsOf(sound);
+  }
+
+  @Test
+  void noLinkIsTakenWhileEitherOfTwoLostEntriesMayBeTheOneBefore() {
+    damage(3);
     damage(4);
+    long tile = Windows.firstSlot(1);
+    var records = new ArrayList<>(watch.refill().recordsFrom(tile, 32));
+    records.set(0, watch.refill().recordsFrom(0, 1).getFirst());
 
-    refill();
+    assertThat(log.archive.refill().take(tile, records)).isFalse();
 
-    assertThatThrownBy(() -> assertThatNoException().isThrownBy(() -> entries().read(ends.get(3))))
-        .isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> entries().read(ends.get(3))).isInstanceOf(DamagedException.class);
   }
 
   private void refill() {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.protocol.window.Windows;
 
 /** A replica whose leave to give entries up is far too wide still packs all that anyone has. */
@@ -114,6 +115,28 @@ class GivingUpTest {
     Archive archive = archiveOf(rig.node(0));
     long window = archive.packed().saved().windows() - 1;
     assertThat(archive.entries(Windows.firstSlot(window), 20)).hasSize(20);
+  }
+
+  /** Nothing shows which lost entry it links to, or where it starts. */
+  @Test
+  void itTakesFromAWatchTheEntryThatFollowsTwoLostOnesOfItsAccount() {
+    rig.watch.lacksEntries = false;
+    rig.watch.lostAtFirst = 2;
+    for (RigNode node : rig.nodes) {
+      var file = node.files.open("entries-0000000000000000.seg");
+      int position = 0;
+      for (byte[] record : file.readAll(0, file.size()).subList(0, 3)) {
+        damage(node, position + IN_FIRST_ENTRY);
+        position += SegmentedFile.span(record.length);
+      }
+    }
+
+    rig.nodes.forEach(this::pack);
+
+    assertPackedAlike();
+    Archive archive = archiveOf(rig.node(0));
+    long window = archive.packed().saved().windows() - 1;
+    assertThat(archive.entries(Windows.firstSlot(window) + 2, 18)).hasSize(18);
   }
 
   private void pack(RigNode node) {

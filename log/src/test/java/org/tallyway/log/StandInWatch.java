@@ -43,6 +43,9 @@ final class StandInWatch {
   /** As after it has gone past lost entries whose leaves the board showed. */
   boolean hasOnlyLeaves;
 
+  /** It has gone past this many of the lane's first entries, and keeps only their leaves. */
+  int lostAtFirst;
+
   /** Stands between the copy and a lane that asks for it. */
   UnaryOperator<List<JournalPiece>> spoiler = pieces -> pieces;
 
@@ -145,8 +148,13 @@ final class StandInWatch {
     }
     try (Archive archive =
         Archive.open(lane, new MemoryDirectory(), new MemoryKeyValue(), Runnable::run)) {
+      int lost = lostAtFirst;
       for (List<RawEntry> window : windowsOf(lane)) {
-        var _ = archive.append(window);
+        for (RawEntry entry : window) {
+          var _ =
+              archive.append(
+                  List.of(lost-- > 0 ? new RawEntry(entry.leaf(), Optional.empty()) : entry));
+        }
         var _ = archive.closeWindow().join();
       }
       return archive.refill().recordsFrom(slot, 50);

@@ -1,5 +1,7 @@
 package org.tallyway.archive.pack;
 
+import java.util.List;
+import java.util.stream.LongStream;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
@@ -21,6 +23,24 @@ public record StoredEntry(long previous, RawEntry raw) {
 
   public static long positionOf(long link) {
     return link - 1;
+  }
+
+  /**
+   * Whether a link may stand for one to a lost entry, whose place nobody knew. There is one of each
+   * length, since no later entry may move. It is a true link if the right entry starts there.
+   */
+  public static boolean isUnknown(long link) {
+    return unknownLinksBefore(link).contains(link);
+  }
+
+  /** The longest comes first. */
+  public static List<Long> unknownLinksBefore(long position) {
+    return LongStream.range(0, Long.BYTES)
+        .map(bytes -> 1L << (7 * bytes))
+        .filter(at -> at < position)
+        .mapToObj(StoredEntry::linkTo)
+        .toList()
+        .reversed();
   }
 
   public static StoredEntry parse(byte[] record) {

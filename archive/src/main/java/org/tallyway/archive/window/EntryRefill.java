@@ -1,25 +1,16 @@
 package org.tallyway.archive.window;
 
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.tallyway.archive.counts.Latest;
 import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.archive.pack.PlacedEntry;
 import org.tallyway.archive.pack.StoredEntry;
-import org.tallyway.archive.store.SegmentedFile;
-import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.WindowProof;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
@@ -28,8 +19,8 @@ import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * Refills a log's lost or damaged entries from an archive that nobody need trust. A record is taken
- * only if its leaf is under the board's root, its body is the leaf's, and the account's entry
- * before is found here. Those fix all of its bytes.
+ * only if its leaf is under the board's root, its body is the leaf's, and its link is this
+ * archive's own. Those fix all of its bytes.
  */
 public final class EntryRefill {
   private final WindowStore store;
@@ -41,28 +32,28 @@ public final class EntryRefill {
     this.onBoard = onBoard;
   }
 
-  /** For each flaw among the sealed entries, the slots from which to ask for records. */
+  /** For each flaw among the sealed entries, the first slot of its tile. */
   public List<Long> wantedSlots() {
     return store.entries.flaws().stream()
         .flatMap(flaw -> store.lost.tileAround(flaw).stream())
-        .flatMap(tile -> startsIn(tile).stream())
         .toList();
   }
 
-  /**
-   * A tile's first slot, and the first of each run of bad entries after the first such run. Records
-   * end at one that their lender lacks too.
-   */
-  public List<Long> startsIn(long tile) {
-    List<Long> sound =
-        new TileSalvage(store).readableIn(tile).stream().map(StoredLeaf::slot).toList();
-    long window = Windows.windowOf(tile);
-    long end = Math.min(tile + Tile.WIDTH, Windows.firstSlot(window) + store.sealed(window).used());
-    Stream<Long> runs =
-        LongStream.range(tile, end)
-            .filter(slot -> !sound.contains(slot) && (slot == tile || sound.contains(slot - 1)))
-            .boxed();
-    return Stream.concat(Stream.of(tile), runs.skip(1)).toList();
+  /** The first slot of a tile, from one on, that is bad here and whole among the tile's records. */
+  public Optional<Long> nextOffered(long tile, long from, List<Bytes> records) {
+    return badIn(tile).stream()
+        .filter(slot -> slot >= from && slot - tile < records.size())
+        .filter(slot -> parse(records.get((int) (slot - tile)).array(), slot).isPresent())
+        .findFirst();
+  }
+
+  private List<Long> badIn(long tile) {
+    var tiles = new TileSalvage(store);
+    List<Long> sound = tiles.readableIn(tile).stream().map(StoredLeaf::slot).toList();
+    return LongStream.range(tile, tiles.endOf(tile))
+        .filter(slot -> !sound.contains(slot))
+        .boxed()
+        .toList();
   }
 
   /** Up to {@code limit} stored records from a slot on, within its window, if that is sealed. */
@@ -77,24 +68,37 @@ public final class EntryRefill {
   }
 
   /**
-   * Takes what {@link #recordsFrom} gave elsewhere for one of the {@link #wantedSlots}, up to the
-   * first record that is not shown to be right.
+   * Takes what {@link #recordsFrom} gave elsewhere for one of the {@link #wantedSlots}, as far as
+   * it is shown to be right. A watch has a record for every slot, even one whose entry it lacks.
    *
-   * @return whether that mended a flaw
+   * @return whether that mended anything
    */
-  public boolean take(long firstSlot, List<Bytes> offered) {
-    return take(firstSlot, offered, entries -> areSealed(entries, firstSlot));
+  public boolean take(long tile, List<Bytes> offered) {
+    var search = new LinkSearch(store);
+    boolean mended = false;
+    for (Optional<Long> next = Optional.of(tile);
+        next.isPresent();
+        next = nextOffered(tile, next.get() + 1, offered)) {
+      long slot = next.get();
+      Placing placing = placing(slot, offered.subList((int) (slot - tile), offered.size()), search);
+      mended |= mend(placing.sure(), entries -> areSealed(entries, slot));
+    }
+    return mended;
   }
 
   /**
-   * The same with no need of this archive's tiles.
+   * The same for one run of entries, with no need of this archive's tiles.
    *
    * @param proven the entries from that slot on, as another's proof has shown them
+   * @param lastChance whether they will be given up otherwise. An entry is then taken though the
+   *     one before it of its account is not found.
    */
-  public boolean takeProven(long firstSlot, List<Bytes> offered, List<RawEntry> proven) {
-    return take(
-        firstSlot,
-        offered.stream().limit(proven.size()).toList(),
+  public boolean takeProven(
+      long firstSlot, List<Bytes> offered, List<RawEntry> proven, boolean lastChance) {
+    Placing placing =
+        placing(firstSlot, offered.stream().limit(proven.size()).toList(), new LinkSearch(store));
+    return mend(
+        lastChance ? placing.withUnknownLinks() : placing.sure(),
         entries ->
             entries.stream()
                 .map(StoredEntry::raw)
@@ -102,44 +106,28 @@ public final class EntryRefill {
                 .equals(proven.subList(0, entries.size())));
   }
 
-  private boolean take(
-      long firstSlot, List<Bytes> offered, Predicate<List<StoredEntry>> areSealed) {
-    long window = Windows.windowOf(firstSlot);
-    SealedWindow sealed = store.sealed(window);
-    int first = Windows.indexOf(firstSlot);
-    var tiles = new TileSalvage(store);
-    OptionalLong sureStart = tiles.sureStart(firstSlot);
-    if (sureStart.isEmpty()) {
-      return false;
-    }
-    long start = sureStart.getAsLong();
-    requireLinkedEntries(firstSlot, offered);
-    var accepted = new LinkedHashMap<Long, StoredEntry>();
-    var search = new LinkSearch(store, tiles);
-    Map<Hash, Latest> newest = new HashMap<>();
-    long position = start;
-    for (Bytes record : offered.subList(0, Math.min(offered.size(), sealed.used() - first))) {
-      long slot = firstSlot + accepted.size();
-      Optional<StoredEntry> entry =
-          store
-              .entries
-              .soundRecord(position)
-              .flatMap(own -> parse(Bytes.wrap(own), slot))
-              .or(() -> parse(record, slot).flatMap(theirs -> relinked(theirs, newest, search)));
-      if (entry.isEmpty()) {
-        break;
-      }
-      Leaf leaf = entry.orElseThrow().leaf();
-      newest.put(leaf.tag(), new Latest(leaf.ordinal(), StoredEntry.linkTo(position)));
-      accepted.put(position, entry.orElseThrow());
-      position += SegmentedFile.span(entry.orElseThrow().toRecord().length);
-    }
-    List<StoredEntry> entries = List.copyOf(accepted.values());
+  private Placing placing(long firstSlot, List<Bytes> offered, LinkSearch search) {
+    int left = store.sealed(Windows.windowOf(firstSlot)).used() - Windows.indexOf(firstSlot);
+    List<Optional<StoredEntry>> parsed =
+        IntStream.range(0, Math.min(offered.size(), left))
+            .mapToObj(i -> parse(offered.get(i).array(), firstSlot + i))
+            .toList();
+    requireLinkedEntries(parsed);
+    return new Placing(store, search, firstSlot, parsed);
+  }
+
+  private boolean mend(List<PlacedEntry> placed, Predicate<List<StoredEntry>> areSealed) {
+    List<StoredEntry> entries = placed.stream().map(PlacedEntry::stored).toList();
     if (entries.isEmpty() || !areSealed.test(entries)) {
       return false;
     }
-    boolean mends = store.entries.flaws().stream().anyMatch(accepted::containsKey);
-    store.entries.mend(start, entries.stream().map(StoredEntry::toRecord).toList());
+    List<Long> flaws = store.entries.flaws();
+    boolean mends =
+        placed.stream()
+            .map(PlacedEntry::position)
+            .anyMatch(at -> flaws.contains(at) || store.entries.soundRecord(at).isEmpty());
+    store.entries.mend(
+        placed.getFirst().position(), entries.stream().map(StoredEntry::toRecord).toList());
     return mends;
   }
 
@@ -150,16 +138,15 @@ public final class EntryRefill {
   public static int wholeIn(long firstSlot, List<Bytes> offered) {
     return (int)
         IntStream.range(0, offered.size())
-            .takeWhile(i -> parse(offered.get(i), firstSlot + i).isPresent())
+            .takeWhile(i -> parse(offered.get(i).array(), firstSlot + i).isPresent())
             .count();
   }
 
   /** Has all the packed entries that the links lead to fetched at once. */
-  private void requireLinkedEntries(long firstSlot, List<Bytes> offered) {
+  private void requireLinkedEntries(List<Optional<StoredEntry>> offered) {
     List<Long> positions =
-        IntStream.range(0, offered.size())
-            .boxed()
-            .flatMap(i -> parse(offered.get(i), firstSlot + i).stream())
+        offered.stream()
+            .flatMap(Optional::stream)
             .map(entry -> StoredEntry.positionOf(entry.previous()))
             .filter(position -> position >= 0 && position < store.packed.saved().entriesEnd())
             .toList();
@@ -186,22 +173,12 @@ public final class EntryRefill {
     }
   }
 
-  private static Optional<StoredEntry> parse(Bytes record, long slot) {
+  static Optional<StoredEntry> parse(byte[] record, long slot) {
     try {
-      return Optional.of(StoredEntry.parse(record.array()))
+      return Optional.of(StoredEntry.parse(record))
           .filter(entry -> entry.raw().wellFormed(slot).isPresent());
     } catch (InvalidException garbled) {
       return Optional.empty();
     }
-  }
-
-  /** {@code newest} has the accounts of the records before it in the same offer. */
-  private static Optional<StoredEntry> relinked(
-      StoredEntry theirs, Map<Hash, Latest> newest, LinkSearch search) {
-    Leaf leaf = theirs.leaf();
-    Latest before = newest.getOrDefault(leaf.tag(), new Latest(0, 0));
-    Optional<Long> link =
-        before.count() == leaf.ordinal() - 1 ? Optional.of(before.link()) : search.linkOf(theirs);
-    return link.map(own -> new StoredEntry(own, theirs.raw()));
   }
 }

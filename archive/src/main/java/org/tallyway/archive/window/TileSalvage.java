@@ -27,6 +27,9 @@ import org.tallyway.runtime.store.DamagedException;
  * job on one thread.
  */
 final class TileSalvage {
+  /** Where the entry before a slot ends. */
+  record Boundary(long slot, long position) {}
+
   private final WindowStore store;
   private final Map<Long, LeafTile> rebuilt = new HashMap<>();
 
@@ -42,6 +45,12 @@ final class TileSalvage {
     return Optional.ofNullable(rebuilt.get(tile))
         .or(() -> stored(tile))
         .orElseGet(() -> rebuildAround(tile));
+  }
+
+  /** The slot after a tile's last. */
+  long endOf(long tile) {
+    long window = Windows.windowOf(tile);
+    return Math.min(tile + Tile.WIDTH, Windows.firstSlot(window) + store.sealed(window).used());
   }
 
   /** The entries of a recent tile that can be read. */
@@ -68,6 +77,23 @@ final class TileSalvage {
                 .filter(its -> its.isUnknown(its.size() - 1))
                 .isPresent();
     return unsure ? OptionalLong.empty() : OptionalLong.of(own.start());
+  }
+
+  /** The end of the first run of bad entries from a slot on, within its tile, if that is sure. */
+  Optional<Boundary> endOfDamageFrom(long slot) {
+    long tile = slot - slot % Tile.WIDTH;
+    long next = slot;
+    for (StoredLeaf leaf : readableIn(tile)) {
+      if (leaf.slot() > next) {
+        return Optional.of(new Boundary(leaf.slot(), leaf.position()));
+      }
+      next = Math.max(next, leaf.slot() + 1);
+    }
+    LeafTile own = leafTile(tile);
+    boolean unsure =
+        own.isUnknown(own.size() - 1)
+            && after(tile).filter(its -> sureStart(its).isPresent()).isEmpty();
+    return unsure ? Optional.empty() : Optional.of(new Boundary(tile + own.size(), own.end()));
   }
 
   /** With voids. */
@@ -108,9 +134,7 @@ final class TileSalvage {
 
   private LeafTile rebuild(long first, long start, long end) {
     var tile = new LeafTile(start);
-    int size =
-        Math.min(Tile.WIDTH, store.sealed(Windows.windowOf(first)).used() - Windows.indexOf(first));
-    for (long slot = first; slot < first + size; slot++) {
+    for (long slot = first, last = endOf(first) - 1; slot <= last; slot++) {
       long position = tile.end();
       Optional<StoredLeaf> next = store.lost.nextReadable(position, end);
       if (next.isPresent() && next.get().slot() == slot) {

@@ -282,7 +282,9 @@ public final class WindowStore implements Stored {
   StoredEntry follow(long link, Hash tag, Predicate<Leaf> goesOn) {
     StoredEntry stored = follow(link, entry -> goesOn.test(entry.leaf()));
     if (!stored.leaf().tag().equals(tag)) {
-      throw new DamagedException("A link leads to another account's entry.");
+      throw StoredEntry.isUnknown(link)
+          ? packed.neverComes()
+          : new DamagedException("A link leads to another account's entry.");
     }
     return stored;
   }
@@ -316,7 +318,9 @@ public final class WindowStore implements Stored {
   private StoredEntry follow(long link, Predicate<StoredEntry> wantsPrevious) {
     long position = StoredEntry.positionOf(link);
     Optional<StoredEntry> found = find(position, wantsPrevious);
-    if (found.isEmpty() && packed.isGivenUp(position)) {
+    if (found.isEmpty()
+        && (StoredEntry.isUnknown(link)
+            || (position >= 0 && position < packed.saved().entriesEnd()))) {
       throw packed.neverComes();
     }
     return found.orElseGet(() -> StoredEntry.parse(entries.read(position)));

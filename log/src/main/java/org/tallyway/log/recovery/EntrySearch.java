@@ -65,17 +65,31 @@ final class EntrySearch {
 
   private void seek(LaneStore store, long tile) {
     busy = true;
+    boolean waitedEnough =
+        silentSinceNanos.stream()
+            .anyMatch(since -> helpers.loop().nanoTime() - since >= WATCH_PATIENCE_NANOS);
     var _ =
         allAnswer(helpers.peers().get(), peer -> borrow(store, tile, peer))
             .thenCompose(
                 peers ->
-                    allAnswer(helpers.watches().get(), watch -> refill(store, tile, watch))
+                    new Round(store, tile, false)
+                        .run()
+                        .thenCompose(
+                            watches ->
+                                peers && (watches || waitedEnough)
+                                    ? new Round(store, tile, true).run()
+                                    : completedFuture(watches))
                         .thenAcceptAsync(
-                            watches -> conclude(store, tile, peers, watches), helpers.loop()));
+                            watches -> conclude(store, tile, peers, watches, waitedEnough),
+                            helpers.loop()));
   }
 
   private void conclude(
-      LaneStore store, long tile, boolean peersAnswered, boolean watchesAnswered) {
+      LaneStore store,
+      long tile,
+      boolean peersAnswered,
+      boolean watchesAnswered,
+      boolean waitedEnough) {
     busy = false;
     long now = helpers.loop().nanoTime();
     if (peersAnswered && watchesAnswered) {
@@ -85,8 +99,7 @@ final class EntrySearch {
       LOG.log(
           Level.WARNING, "No entry is given up while a peer or watch that may have it is silent");
     }
-    if (peersAnswered
-        && (watchesAnswered || now - silentSinceNanos.orElse(now) >= WATCH_PATIENCE_NANOS)) {
+    if (peersAnswered && (watchesAnswered || waitedEnough)) {
       store.archive().lastResort().wasSought(tile);
       review();
     }
@@ -124,51 +137,6 @@ final class EntrySearch {
     return true;
   }
 
-  private CompletableFuture<Boolean> refill(LaneStore store, long tile, HistoryApi watch) {
-    return helpers
-        .read(store, () -> store.archive().refill().startsIn(tile))
-        .thenCompose(
-            starts ->
-                starts
-                    .map(all -> allAnswer(all, slot -> refillFrom(store, slot, watch)))
-                    .orElse(completedFuture(false)));
-  }
-
-  private CompletableFuture<Boolean> refillFrom(LaneStore store, long slot, HistoryApi watch) {
-    return watch
-        .records(lane.number(), slot)
-        .thenCompose(
-            records ->
-                records.isEmpty()
-                    ? completedFuture(false)
-                    : take(store, slot, records.get(), watch));
-  }
-
-  /** The watch must prove them, since the lane's own tile may be lost too. */
-  private CompletableFuture<Boolean> take(
-      LaneStore store, long slot, List<Bytes> records, HistoryApi watch) {
-    int count = Math.min(EntryRefill.wholeIn(slot, records), Tile.WIDTH);
-    if (count == 0) {
-      return completedFuture(true);
-    }
-    return helpers
-        .read(store, () -> store.archive().record(Windows.windowOf(slot)))
-        .thenCompose(
-            read ->
-                read.flatMap(window -> window)
-                    .map(window -> watch.entries(window, Windows.indexOf(slot), count))
-                    .orElse(completedFuture(Optional.empty())))
-        .thenCompose(
-            proven ->
-                proven.filter(all -> all.size() == count).isEmpty()
-                    ? completedFuture(false)
-                    : helpers
-                        .read(
-                            store,
-                            () -> store.archive().refill().takeProven(slot, records, proven.get()))
-                        .thenApply(Optional::isPresent));
-  }
-
   private void lend(RpcRequest request) {
     long tile = Decoder.parse(request.body(), Decoder::number);
     var _ =
@@ -189,5 +157,64 @@ final class EntrySearch {
 
   private Optional<LaneStore> store() {
     return lane.machine().map(LaneMachine::store);
+  }
+
+  /** Asks each watch for one tile. Every step completes with whether it was answered. */
+  private final class Round {
+    private final LaneStore store;
+    private final long tile;
+    private final boolean lastChance;
+
+    /** See {@link EntryRefill#takeProven} for {@code lastChance}. */
+    Round(LaneStore store, long tile, boolean lastChance) {
+      this.store = store;
+      this.tile = tile;
+      this.lastChance = lastChance;
+    }
+
+    CompletableFuture<Boolean> run() {
+      return allAnswer(
+          helpers.watches().get(),
+          watch -> ifGiven(watch.records(lane.number(), tile), all -> takeFrom(tile, all, watch)));
+    }
+
+    private CompletableFuture<Boolean> takeFrom(long from, List<Bytes> records, HistoryApi watch) {
+      return ifGiven(
+          helpers.read(store, () -> store.archive().refill().nextOffered(tile, from, records)),
+          next -> {
+            if (next.isEmpty()) {
+              return completedFuture(true);
+            }
+            long slot = next.get();
+            return take(slot, records.subList((int) (slot - tile), records.size()), watch)
+                .thenCompose(
+                    answered ->
+                        takeFrom(slot + 1, records, watch).thenApply(rest -> answered && rest));
+          });
+    }
+
+    /** The watch must prove them, since the lane's own tile may be lost too. */
+    private CompletableFuture<Boolean> take(long slot, List<Bytes> records, HistoryApi watch) {
+      int count = Math.min(EntryRefill.wholeIn(slot, records), Tile.WIDTH);
+      EntryRefill refill = store.archive().refill();
+      return ifGiven(
+          helpers
+              .read(store, () -> store.archive().record(Windows.windowOf(slot)))
+              .thenCompose(
+                  read ->
+                      read.flatMap(window -> window)
+                          .map(window -> watch.entries(window, Windows.indexOf(slot), count))
+                          .orElse(completedFuture(Optional.empty())))
+              .thenApply(proven -> proven.filter(all -> all.size() == count)),
+          proven ->
+              helpers
+                  .read(store, () -> refill.takeProven(slot, records, proven, lastChance))
+                  .thenApply(Optional::isPresent));
+    }
+
+    private static <T> CompletableFuture<Boolean> ifGiven(
+        CompletableFuture<Optional<T>> answer, Function<T, CompletableFuture<Boolean>> next) {
+      return answer.thenCompose(given -> given.map(next).orElse(completedFuture(false)));
+    }
   }
 }

@@ -54,9 +54,7 @@ Each was seen once or only read, and has no test.
 - After a double payment is clawed back, a real return of the other payout lists nothing.
 - A watch that has gone past a lost entry lends counts with shifted links. Once, with the counts lost on every replica, the account of an entry that was given up got `retry` for over a minute.
 - The test of restores lists its commands, so a new kind is not forced into it.
-- `pause` exits 0 while the newest seal is false, though no watch can then answer a count demand.
 - When convictions are too many to read, a watch's list for an account leaves out a missed range that cost nothing, though it held that account's entry.
-- After all seven seats have moved, a new watch from the founding trust file mirrored nothing in 10 s.
 - A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
 - `key rotate` kept refusing for a replica that lacked the key. It was probably a removed one, which the trust file still listed.
 - After a rollback, claw-backs that waited on a `ref` were listed as `in_doubt`, but not by `doubts`.

@@ -50,6 +50,9 @@ public final class CountsRepair {
   /** The counts of an earlier release were lost before their links could be summed. */
   private volatile boolean owesLinkSums;
 
+  /** A lender's links were false, so all that were borrowed are being put right. */
+  private volatile boolean relinking;
+
   private volatile @Nullable Recount recount;
   private volatile @Nullable Later later;
   private volatile CompletableFuture<Boolean> fetching = CompletableFuture.completedFuture(true);
@@ -75,7 +78,11 @@ public final class CountsRepair {
 
   /** Any thread. It reads nothing. */
   public boolean isNeeded() {
-    return lacksCounts() || owesIndex || owesLinkSums || recount != null;
+    return needsCounting() || owesIndex || recount != null;
+  }
+
+  private boolean needsCounting() {
+    return lacksCounts() || owesLinkSums || relinking || counts.doubtsLinks();
   }
 
   /**
@@ -102,6 +109,14 @@ public final class CountsRepair {
    */
   public CompletableFuture<Progress> step(List<Borrowing.Lender> lenders, Executor disk) {
     Executor open = whileOpen.apply(disk);
+    // A leader's read does not wait for a repair, so nothing else would ask again.
+    return counts.doubtsLinks()
+        ? CompletableFuture.runAsync(counts::checkDoubtedLinks, open)
+            .thenCompose(_ -> borrowOrCount(lenders, open))
+        : borrowOrCount(lenders, open);
+  }
+
+  private CompletableFuture<Progress> borrowOrCount(List<Borrowing.Lender> lenders, Executor open) {
     long found = counts.falseLinks();
     if (found > falseLinks) {
       falseLinks = found;
@@ -158,7 +173,7 @@ public final class CountsRepair {
   }
 
   private CompletableFuture<Boolean> recount(Executor disk) {
-    if (!lacksCounts() && !owesIndex && !owesLinkSums) {
+    if (!needsCounting() && !owesIndex) {
       close();
       return CompletableFuture.completedFuture(false);
     }
@@ -166,8 +181,7 @@ public final class CountsRepair {
       return CompletableFuture.completedFuture(false);
     }
     // The index needs every entry, and the lane needs only the counts.
-    boolean fillsIndex =
-        owesIndex && !((lacksCounts() || owesLinkSums) && windows.lost.areGivenUp());
+    boolean fillsIndex = owesIndex && !(needsCounting() && windows.lost.areGivenUp());
     Recount earlier = recount;
     if (earlier != null && isUseless(earlier, fillsIndex)) {
       close();
@@ -188,9 +202,15 @@ public final class CountsRepair {
         takeLinkSums(running);
         return CompletableFuture.completedFuture(!wasLevel);
       }
+      if (running.isLevel() && (relinking || counts.doubtsLinks())) {
+        relinking = !running.relink(counts);
+        if (!relinking) {
+          counts.forgetDoubts();
+        }
+      }
       return running.isLevel()
           ? borrow(request -> CompletableFuture.completedFuture(running.lend(request)), disk)
-              .thenApply(gained -> gained || !wasLevel)
+              .thenApply(gained -> gained || !wasLevel || relinking)
           : CompletableFuture.completedFuture(true);
     } catch (MissingPages inItsOwnFiles) {
       close();
@@ -212,7 +232,7 @@ public final class CountsRepair {
   }
 
   private boolean isUseless(Recount running, boolean fillsIndex) {
-    if (!lacksCounts() && !owesLinkSums) {
+    if (!needsCounting()) {
       return !running.fillsIndex();
     }
     return running.hasFilledIndex()

@@ -2,10 +2,13 @@ package org.tallyway.archive;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.CountsMark;
 import org.tallyway.archive.counts.Loan;
 import org.tallyway.archive.counts.OpenAccounts;
+import org.tallyway.archive.counts.Relinking;
 import org.tallyway.archive.counts.Tally;
 import org.tallyway.archive.counts.UndoLog;
 import org.tallyway.archive.tree.Tile;
@@ -14,6 +17,7 @@ import org.tallyway.archive.window.StoredLeaf;
 import org.tallyway.archive.window.WindowStore;
 import org.tallyway.archive.window.WindowWriter;
 import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Batch;
@@ -26,6 +30,9 @@ import org.tallyway.runtime.store.KeyValue;
  * After a restart it begins again. For one thread at a time.
  */
 final class Recount implements AutoCloseable {
+  /** The links of two entries, between which some are lost. */
+  private record Gap(long after, long before) {}
+
   private static final String NAME = "recount";
 
   /** Present while the index lacks what the windows below its value would have written. */
@@ -45,6 +52,10 @@ final class Recount implements AutoCloseable {
   private final CountsMap counts;
   private final Tally tally;
   private final Counting counting;
+  private final List<Gap> gaps = new ArrayList<>();
+  private @Nullable Relinking relinking;
+  private long lastLink;
+  private boolean inGap;
   private long steps;
   private boolean mayLackEntries;
 
@@ -137,6 +148,7 @@ final class Recount implements AutoCloseable {
       leaves.addAll(held);
       work += held.size() + 1;
     }
+    noteGaps(first, end, leaves);
     mayLackEntries |= !filling && windows.lost.areGivenUp();
     tally.skipTo(end - 1);
     WindowWriter.Closed closed = counting.countAndClose(leaves);
@@ -151,6 +163,39 @@ final class Recount implements AutoCloseable {
       index.write(hasFilledIndex() ? closed.anchors().delete(OWED_BELOW) : closed.anchors());
     }
     return leaves.size() + (int) (end - first);
+  }
+
+  private void noteGaps(long firstWindow, long endWindow, List<StoredLeaf> leaves) {
+    int next = 0;
+    for (long window = firstWindow; window < endWindow; window++) {
+      long end = Windows.firstSlot(window) + windows.sealed(window).used();
+      for (long slot = Windows.firstSlot(window); slot < end; slot++) {
+        boolean held = next < leaves.size() && leaves.get(next).slot() == slot;
+        if (held) {
+          long link = leaves.get(next++).link();
+          if (inGap) {
+            gaps.add(new Gap(lastLink, link));
+          }
+          lastLink = link;
+        }
+        inGap = !held;
+      }
+    }
+  }
+
+  private LongStream lostLinks() {
+    return LongStream.concat(
+        gaps.stream().flatMapToLong(gap -> LongStream.range(gap.after() + 1, gap.before())),
+        LongStream.range(lastLink + 1, inGap ? windows.nextLink() : 0));
+  }
+
+  /** Takes a step of a {@link Relinking}, and says whether that is over. */
+  boolean relink(CountsMap borrowed) {
+    Relinking pass =
+        relinking == null ? new Relinking(borrowed, counts, this::lostLinks) : relinking;
+    boolean over = pass.step();
+    relinking = over ? null : pass;
+    return over;
   }
 
   /** See {@link CountsMap#adoptLinkSums}. After a success, only close it. */

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.archive.TestLane.tag;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +18,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.counts.Loan;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.receipt.Entry;
@@ -32,10 +36,12 @@ class CountsRepairTest {
   private static final byte[] MARKER = {1};
   private static final String ROWS = "counts-rows-0000000000000000.seg";
   private static final String TILES = "counts-tiles-0000000000000000.seg";
+  private static final String ENTRIES = "entries-0000000000000000.seg";
   private static final int SUBJECTS = 150;
 
   private final MemoryDirectory directory = new MemoryDirectory();
   private MemoryKeyValue index = new MemoryKeyValue();
+  private final List<Long> firstEntries = new ArrayList<>();
   private final TestLane log = new TestLane(open(), 4);
   private final TestLane watch = new TestLane(TestLane.inMemory(), 4);
 
@@ -116,7 +122,7 @@ class CountsRepairTest {
     sealWindows(watch, 20);
     loseCounts();
     // It stops a recount, and is no account's newest entry, so no check of a link reads it.
-    MemoryAppendFile entries = directory.open("entries-0000000000000000.seg");
+    MemoryAppendFile entries = directory.open(ENTRIES);
     entries.damage(20);
     Borrowing.Lender liar = liarAbout(word);
     List<Hash> tags = log.entries.stream().map(entry -> entry.leaf().tag()).toList();
@@ -157,7 +163,7 @@ class CountsRepairTest {
     sealWindows(log, 20);
     sealWindows(watch, 20);
     loseCounts();
-    MemoryAppendFile entries = directory.open("entries-0000000000000000.seg");
+    MemoryAppendFile entries = directory.open(ENTRIES);
     entries.damage(20);
     Borrowing.Lender liar =
         request -> {
@@ -184,7 +190,7 @@ class CountsRepairTest {
     sealWindows(log, 20);
     loseCounts();
     index = new MemoryKeyValue();
-    MemoryAppendFile entries = directory.open("entries-0000000000000000.seg");
+    MemoryAppendFile entries = directory.open(ENTRIES);
     entries.damage(20);
     log.archive = open();
     giveUpLostEntries();
@@ -200,6 +206,89 @@ class CountsRepairTest {
       var _ = step();
     }
     assertWhole();
+  }
+
+  /** Its links all fall short, and the entries are too many to count in one step. */
+  @Test
+  void oneRecountPutsRightAllTheLinksOfAWatchThatHasGonePastALostEntry() {
+    Archive past = watchPastTheLossOf(List.of(tag(0)), 150_000);
+
+    assertThat(isServedAfterRepair(tag(1), past)).isTrue();
+
+    assertThat(log.archive.repair().isNeeded()).isFalse();
+    assertThat(tryFetch(IntStream.range(0, SUBJECTS).mapToObj(TestLane::tag).toList())).isTrue();
+  }
+
+  @Test
+  void anAccountWhoseNewestEntryIsLostGetsItsCountAndItsTrueLink() {
+    Archive past = watchPastTheLossOf(List.of(tag(0), tag(SUBJECTS)), 300);
+
+    assertThat(isServedAfterRepair(tag(SUBJECTS), past)).isTrue();
+
+    damageFirstEntries();
+    log.append(List.of(tag(SUBJECTS)));
+    assertWhole();
+    assertThat(log.verifiedStatement(tag(SUBJECTS))).hasSize(2);
+  }
+
+  /** Expected to fail: one sum cannot prove two links. */
+  @Test
+  void twoNeighboursWhoseNewestEntriesAreLostGetTheirCounts() {
+    List<Hash> neighbours = List.of(new Hash(0, 0, 0, 1), new Hash(0, 0, 0, 2));
+    Archive past = watchPastTheLossOf(neighbours, 300);
+
+    boolean served = isServedAfterRepair(neighbours.getFirst(), past);
+
+    assertThatThrownBy(() -> assertThat(served).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  /** The log's first entries are lost for good, and then its counts. */
+  private Archive watchPastTheLossOf(List<Hash> tags, int laterEntries) {
+    log.append(tags);
+    MemoryAppendFile file = directory.open(ENTRIES);
+    long position = 0;
+    for (byte[] record : file.readAll(0, file.size())) {
+      firstEntries.add(position);
+      position += SegmentedFile.span(record.length);
+    }
+    log.fill(laterEntries / 3, SUBJECTS);
+    for (int window = 0; window < 3; window++) {
+      log.seal();
+      for (Entry entry : log.entriesIn(window)) {
+        boolean lost = entry.leaf().slot() < tags.size();
+        var standIn = new RawEntry(Windows.VOID_LEAF, Optional.empty());
+        var _ = watch.archive.append(List.of(lost ? standIn : RawEntry.of(entry)));
+        if (lost) {
+          watch.archive.countLost(entry.leaf().tag(), 0, 1);
+        }
+      }
+      var _ = watch.archive.closeWindow().join();
+      log.fill(window < 2 ? laterEntries / 3 : 0, SUBJECTS);
+    }
+    loseCounts();
+    damageFirstEntries();
+    giveUpLostEntries();
+    return watch.archive;
+  }
+
+  /** A second call undoes it. */
+  private void damageFirstEntries() {
+    firstEntries.forEach(start -> directory.open(ENTRIES).damage(start + 20));
+  }
+
+  /** As a leader does, it waits for no repair, and its caller comes back now and then. */
+  private boolean isServedAfterRepair(Hash tag, Archive lender) {
+    for (int tries = 0; tries < 2; tries++) {
+      var _ = tryFetch(List.of(tag));
+      for (int step = 0; step < 100 && log.archive.repair().isNeeded(); step++) {
+        var _ = step(lender(lender));
+      }
+    }
+    return tryFetch(List.of(tag));
+  }
+
+  private boolean tryFetch(List<Hash> tags) {
+    return log.archive.ordinals().tryFetch(tags, Runnable::run).state() == Future.State.SUCCESS;
   }
 
   private void giveUpLostEntries() {
@@ -268,7 +357,7 @@ class CountsRepairTest {
     log.archive.persist(MARKER).join();
     index = new MemoryKeyValue();
     // Only a reader of old entries can meet this.
-    MemoryAppendFile entries = directory.open("entries-0000000000000000.seg");
+    MemoryAppendFile entries = directory.open(ENTRIES);
     entries.damage(100);
     log.archive = open();
 

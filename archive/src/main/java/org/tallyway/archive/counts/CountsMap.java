@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -75,6 +76,9 @@ public final class CountsMap implements Stored {
 
   /** The lowest tiles whose links have added up since a bucket of theirs was last borrowed. */
   private final Set<Page> addedUp = ConcurrentHashMap.newKeySet();
+
+  /** Those whose links did not add up when they were last checked. */
+  private final Set<Page> doubted = new ConcurrentSkipListSet<>();
 
   private final Wants wants = new Wants();
   private final AtomicLong falseLinks = new AtomicLong();
@@ -296,7 +300,7 @@ public final class CountsMap implements Stored {
 
   private Map<Hash, Latest> newestLostIn(Page bucket, CountsMap counted) {
     Map<Hash, Latest> lost = new HashMap<>();
-    long[] rows = noting(() -> store.content(bucket));
+    long[] rows = rowsOf(bucket);
     for (int at = 0; at < rows.length; at += Rows.LONGS) {
       Hash tag = Rows.tag(rows, at);
       var own = new Latest(rows[at + Rows.COUNT], Links.plain(rows[at + Rows.LINK]));
@@ -332,9 +336,57 @@ public final class CountsMap implements Stored {
       throw wants.note(new MissingPages(missing, null));
     }
     if (!borrowed.isEmpty() && sum != sums.expectedOf(tile)) {
+      doubted.add(tile);
       throw falseLinkIn(borrowed);
     }
+    doubted.remove(tile);
     addedUp.add(tile);
+  }
+
+  /** Whether some borrowed links have failed their sum, and not passed since. It reads nothing. */
+  public boolean doubtsLinks() {
+    return !doubted.isEmpty();
+  }
+
+  /** Checks those links as a read would, up to the first that fail again. */
+  public void checkDoubtedLinks() {
+    version.readLock().lock();
+    try {
+      doubted.forEach(tile -> addUp(tile, linkSums.orElseThrow()));
+    } catch (MissingPages nowWanted) {
+      LOG.log(System.Logger.Level.DEBUG, "Some borrowed links are still not proved", nowWanted);
+    } finally {
+      version.readLock().unlock();
+    }
+  }
+
+  /** Leaves any link that is still false to the next read that meets it. */
+  public void forgetDoubts() {
+    doubted.clear();
+  }
+
+  /** Empty if the lowest tile has no rows, or some are missing. */
+  Optional<Relinking.Held> heldUnder(Page tile) {
+    LinkSums sums = linkSums.orElseThrow();
+    version.readLock().lock();
+    try {
+      if (store.tree.place(tile).isEmpty()) {
+        return Optional.empty();
+      }
+      Map<Page, long[]> buckets = new TreeMap<>();
+      for (int slot = 0; slot < Tile.WIDTH; slot++) {
+        buckets.put(tile.child(slot), rowsOf(tile.child(slot)));
+      }
+      return Optional.of(new Relinking.Held(sealedWindows, buckets, sums, sums.expectedOf(tile)));
+    } catch (MissingPages notBorrowedYet) {
+      return Optional.empty();
+    } finally {
+      version.readLock().unlock();
+    }
+  }
+
+  long[] rowsOf(Page bucket) {
+    return noting(() -> store.content(bucket));
   }
 
   private MissingPages falseLinkIn(List<Page> buckets) {

@@ -74,7 +74,7 @@ final class LinkSums {
     return sum;
   }
 
-  private int term(long[] rows, int at, long link) {
+  int term(long[] rows, int at, long link) {
     if (link == 0) {
       return 0;
     }

@@ -131,6 +131,11 @@ public final class WindowStore implements Stored {
     tiles.beginAt(saved.packed().tilesEnd());
   }
 
+  /** The link that the next entry will have. */
+  public long nextLink() {
+    return StoredEntry.linkTo(entries.size());
+  }
+
   public long slotOf(long link) {
     return follow(link).leaf().slot();
   }

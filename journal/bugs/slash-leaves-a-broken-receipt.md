@@ -12,4 +12,4 @@ The same reading found two smaller faults, now mended. A watch paired outcomes w
 
 **Cost.** `slash` reads a statement three times, and may wait for a demand's deadline.
 
-**Test.** `StatementTest.itIsDemandedIfItsSlotIsAnotherAccounts`. The false statement, the outcomes' route and the report's names have no test of their own.
+**Tests.** `StatementTest.itIsDemandedIfItsSlotIsAnotherAccounts`, `SlashCommandTest`, `WitnessedStatementTest.outcomesBesideALostEntryKeepTheirOwnSlots` and `WorkerFilesTest.theReportNamesThePartiesWhoSitNow`.

@@ -381,6 +381,7 @@ class CheatTest {
     assertFalse(rig.board.bondStands());
     rig.board.postBond();
     rig.runHonestly(60);
+    assertTrue(rig.report().countsDiffer());
     undercountForOneSeal(rig);
 
     for (int round = 0; round < 4; round++) {
@@ -426,6 +427,7 @@ class CheatTest {
     rig.runHonestly(1);
     assertEquals(OptionalLong.of(3), rig.report().stoppedAt());
     assertEquals(3, rig.report().auditedWindows());
+    assertFalse(rig.report().countsDiffer());
 
     rig.clock.await(rig.watch.clear());
     rig.crashWatch();

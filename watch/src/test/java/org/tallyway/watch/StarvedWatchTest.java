@@ -123,17 +123,33 @@ class StarvedWatchTest {
   }
 
   @Test
+  void anOrdinalThatIsReusedInTheVeryFirstWindowConvicts() {
+    rig.log.put(RawEntry.of(rig.log.entry(MIRRORED, -1)));
+    holdTheMirror();
+
+    pass(5, 0);
+
+    assertLostTo(Offence.ORDINAL_MISUSE);
+  }
+
+  @Test
   void casesThatCostNothingDoNotSetThePace() {
     rig.runHonestly(1);
     for (int window = 0; window < 10; window++) {
-      rig.log.put(RawEntry.of(rig.log.entry(WITHHELD, -1)));
+      rig.log.put(RawEntry.of(rig.log.entry(WITHHELD + window, -1)));
       rig.runHonestly(1);
     }
     rig.log.put(VOID);
+    holdTheMirror();
 
     pass(5, 0);
 
     assertLostTo(Offence.MALFORMED_LEAF);
+  }
+
+  /** Sources that never answer keep the mirror from giving the old entries up. */
+  private void holdTheMirror() {
+    rig.servers.forEach(server -> server.spoiler = _ -> new CompletableFuture<>());
   }
 
   private void undercountForOneSeal() {

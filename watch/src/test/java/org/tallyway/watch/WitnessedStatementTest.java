@@ -457,6 +457,28 @@ class WitnessedStatementTest {
     assertEquals(List.of(known, known, PaymentOutcome.UNKNOWN, known, known), outcomes());
   }
 
+  @Test
+  void outcomesBesideALostEntryKeepTheirOwnSlots() {
+    seal(0);
+    Entry lost = rig.log.decide(WORKER);
+    rig.lose(lost);
+    Leaf next = rig.log.decide(WORKER).leaf();
+    giveUpWhatIsLost();
+
+    Testimony.Placed placed =
+        rig.clock
+            .await(
+                new Honest(KEY)
+                    .testimony.outcomes(
+                        PASSBOOK.tag(), 0, List.of(lost.leaf().slot(), next.slot())))
+            .orElseThrow();
+
+    assertEquals(List.of(next.slot()), placed.slots());
+    assertEquals(
+        List.of(next.hash()),
+        placed.word().message().items().stream().map(Outcomes.Item::leaf).toList());
+  }
+
   /** Seals a leaf of the worker's that is malformed in each way, with a sound one after each. */
   private void sealMalformed() {
     Body other = rig.log.entry(WORKER + 2, -1).body();

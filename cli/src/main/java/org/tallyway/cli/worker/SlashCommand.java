@@ -113,7 +113,7 @@ public final class SlashCommand extends Subcommand {
       onBoard.findMissedDeadlines(status);
       return "The board's state shows no missed deadline.";
     }
-    read(status, deployment.genesis());
+    read(status);
     int unchecked =
         onBoard.checkReceipts(
             status,
@@ -128,7 +128,8 @@ public final class SlashCommand extends Subcommand {
             .formatted(unchecked);
   }
 
-  private void read(Status status, Genesis genesis) throws IOException {
+  void read(Status status) throws IOException {
+    Genesis genesis = target.trust().genesis();
     List<Input> inputs = new ArrayList<>();
     List<Input> statements = new ArrayList<>();
     try {

@@ -63,6 +63,16 @@ class WorkerFilesTest {
   }
 
   @Test
+  void theReportNamesThePartiesWhoSitNow() throws IOException {
+    Path page = directory.resolve("report.html");
+    try (var report = new PrintableReport(page, printer.withNewcomer("newcomer"))) {
+      report.publish(List.of("Verified."));
+    }
+
+    assertTrue(Files.readString(page).contains("run by newcomer, party-1, "));
+  }
+
+  @Test
   void aReasonStaysTextInTheReport() throws IOException {
     Path page = directory.resolve("report.html");
     try (var report = new PrintableReport(page, Charter.of(printer.genesis()))) {

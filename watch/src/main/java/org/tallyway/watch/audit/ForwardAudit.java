@@ -11,6 +11,7 @@ import org.tallyway.archive.counts.BareCounts;
 import org.tallyway.archive.counts.Latest;
 import org.tallyway.client.board.Progress;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.receipt.Leaf;
@@ -152,18 +153,31 @@ final class ForwardAudit {
       return true;
     }
     Leaf leaf = Leaf.at(entry.leaf(), suspect.slot());
-    return lane.read(mirror -> mirror.countProof(leaf.tag(), mirror.sealedWindows() - 1))
-        .flatMap(proof -> proof)
-        .filter(proof -> proof.count() >= leaf.ordinal())
-        .isPresent();
+    return mirroredCount(leaf.tag()) >= leaf.ordinal();
   }
 
-  /** The first counts include their own window, so there an account may start at any ordinal. */
+  /** What the mirror has counted of the windows before the first. */
+  private long mirroredCount(Hash tag) {
+    return lane.read(
+            mirror -> mirror.countProof(tag, Math.min(first.window(), mirror.sealedWindows()) - 1))
+        .flatMap(proof -> proof)
+        .map(CountProof::count)
+        .orElse(0L);
+  }
+
+  /**
+   * The first counts include their own window, so there an account may start at any ordinal above
+   * the mirror's.
+   */
   private Optional<Suspect> count(Leaf leaf) {
     boolean isCounted = nextWindow() == first.window();
     Latest sealed = counts.latest(leaf.tag());
     Latest before =
-        changed.getOrDefault(leaf.tag(), isCounted ? new Latest(leaf.ordinal() - 1, 0) : sealed);
+        changed.getOrDefault(
+            leaf.tag(),
+            isCounted
+                ? new Latest(Math.max(leaf.ordinal() - 1, mirroredCount(leaf.tag())), 0)
+                : sealed);
     if (leaf.ordinal() <= before.count()) {
       return Optional.of(
           before.link() == 0

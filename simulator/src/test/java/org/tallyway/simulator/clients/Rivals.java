@@ -1,5 +1,10 @@
 package org.tallyway.simulator.clients;
 
+import org.tallyway.client.payout.Payout;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.URLEncoder;
+import java.net.URI;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -71,6 +76,7 @@ public final class Rivals {
     private String toReplace;
     private boolean firstHasEnded;
     private boolean paid;
+    private boolean leftToPerson;
     private int rivals;
     private int roundsLeft = ROUNDS_AFTER_PAYMENT;
 
@@ -109,7 +115,7 @@ public final class Rivals {
           loop.schedule(dice.millis(0, 40), () -> cancel(rival));
         }
       }
-      if (open.isEmpty()) {
+      if (open.isEmpty() || leftToPerson) {
         finished.run();
         return;
       }
@@ -141,6 +147,19 @@ public final class Rivals {
       return held ? rival : rival.with(new Details(toReplace, null, null, null));
     }
 
+    /** Only sending it again could end a doubt at a bank with keys, and a cancellation bars that. */
+    private void leaveIfListed(Decision cancelled) {
+      send(
+          Request.get(anyLog(), "/v1/payouts?id=" + URLEncoder.encode(cancelled.id(), UTF_8), TIMEOUT),
+          found -> {
+            Payout payout = Payout.read(found);
+            if (payout.needsPerson() && payout.outcome() == PaymentOutcome.IN_DOUBT) {
+              journal.note("rival left to a person", cancelled.id());
+              leftToPerson = true;
+            }
+          });
+    }
+
     private void hear(Decision decision, JsonValue said) {
       String outcome = said.peekText("outcome").orElse("");
       Optional<Receipt> receipt =
@@ -151,6 +170,9 @@ public final class Rivals {
       if (outcome.equals("in_doubt")) {
         // After a rollback, only a receipt that is presented comes before the payment side.
         cancel(decision);
+        if (cluster.deployment().hasKeys(decision.bank())) {
+          leaveIfListed(decision);
+        }
       }
       boolean failed = outcome.equals("rejected") || outcome.equals("cancelled");
       boolean refused = outcome.isEmpty() && said.text("status").equals("refused");
@@ -191,12 +213,21 @@ public final class Rivals {
   }
 
   private void post(String path, byte[] body, Consumer<JsonValue> result) {
+    send(
+        Request.post(anyLog(), path, body, TIMEOUT),
+        answer -> result.accept(answer.get("results").list().getFirst()));
+  }
+
+  private URI anyLog() {
+    return dice.oneOf(cluster.deployment().trust().nodes(Role.LOG)).url();
+  }
+
+  private void send(Request request, Consumer<JsonValue> answered) {
     http.send(
-        Request.post(
-            dice.oneOf(cluster.deployment().trust().nodes(Role.LOG)).url(), path, body, TIMEOUT),
+        request,
         ended -> {
           if (ended instanceof HttpResult.Answered(Response response) && response.status() == 200) {
-            result.accept(Json.parse(response.body()).get("results").list().getFirst());
+            answered.accept(Json.parse(response.body()));
           }
         });
   }

@@ -199,7 +199,11 @@ public final class PayoutEngine {
         cancelled.contains(payout.id())
             && deployment.hasKeys(bank)
             && payout.outcome() == PaymentOutcome.IN_DOUBT;
-    if (payout.needsPerson() && (bank.equals(Deployment.UNFENCED_BANK) || cancelledInDoubt)) {
+    boolean mayNeedPerson = bank.equals(Deployment.UNFENCED_BANK) || cancelledInDoubt;
+    if (mayNeedPerson && payout.outcome() == PaymentOutcome.IN_DOUBT) {
+      journal.awaitListing("the outcome of " + payout.id());
+    }
+    if (payout.needsPerson() && mayNeedPerson) {
       journal.note("payout left to a person", payout.id());
       return true;
     }

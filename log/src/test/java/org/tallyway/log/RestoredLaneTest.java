@@ -1,5 +1,16 @@
 package org.tallyway.log;
 
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.runtime.store.ActList;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.ledgerapi.LedgerActs;
+import org.tallyway.log.state.Command;
+import org.tallyway.protocol.wire.Decoder;
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallyway.log.RigHttp.OPERATOR;
@@ -258,7 +269,7 @@ class RestoredLaneTest {
 
   /** The backup is taken before that step, and the lane is lost straight after its last answer. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19})
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
   void aLaneThatHasCaughtUpAnswersAsTheLostOneDid(int step) {
     var engine = new RigEngine(rig, rig.node(0));
     var sender = new Origin("engine", "");
@@ -268,6 +279,7 @@ class RestoredLaneTest {
             () -> engine.setLimits(LimitsTest.limits("EUR", 100, -1)),
             () -> engine.send(sender, List.of(Rig.decision("large", 1, 101))),
             () -> rig.decide(Rig.decision("asked later")),
+            this::returnAWageThatWasClawedBackAndReissueIt,
             () -> rig.gateway.bankDown = true,
             () -> payOut("slow"),
             () -> payOut("cancelled"),
@@ -284,16 +296,47 @@ class RestoredLaneTest {
             () -> ok("PUT", "/v1/limits", "{'limits': []}"),
             () -> rig.run(5),
             () -> ok("POST", "/v1/freezes", "{'reason': 'x'}"));
+    Set<Class<?>> kinds = new HashSet<>();
+    rig.commands =
+        command -> {
+          Command outer = Decoder.parse(command, Command::decode);
+          kinds.add(outer.getClass());
+          if (outer instanceof Command.Dated dated) {
+            kinds.add(dated.news().getClass());
+          }
+          return command;
+        };
     steps.subList(0, step).forEach(Runnable::run);
     List<RigNode> old = backups.take();
     steps.subList(step, steps.size()).forEach(Runnable::run);
     rig.clock.await(rig.node(1).core.payouts().pages().page(0, 0, true));
     List<Object> before = allAnswers();
-    assertThat(rig.gateway.paidSlots).hasSize(3);
+    assertThat(rig.gateway.paidSlots).hasSize(5);
+    assertThat(Command.ForBook.class.getPermittedSubclasses())
+        .as("each new command for the book needs a step here")
+        .filteredOn(kind -> !kinds.contains(kind))
+        // Two are for older releases' data, and the third needs a long queue.
+        .isSubsetOf(Command.TakeUndatedNotes.class, Command.TakeReturns.class, Command.TakeTurn.class);
 
     backups.restore(old);
 
     assertThat(allAnswers()).containsExactlyElementsOf(before);
+  }
+
+  private void returnAWageThatWasClawedBackAndReissueIt() {
+    var engine = new RigEngine(rig, rig.node(0));
+    Decision wage = RefRig.decision("wage", Kind.PAY, 100, null);
+    engine.pay(wage);
+    engine.pay(RefRig.decision("back", Kind.CLAWBACK, 40, "wage"));
+    rig.run(1);
+    rig.gateway.acts.add(new ActList.Placed(1, Act.of(1, LedgerActs.ADMIN, "record_return", "", _ -> {})));
+    rig.gateway.recordReturn(engine.lookUp("wage").slot(), PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.run(4);
+    Decision overLimit = RefRig.successor("again", RefRig.decision("wage", Kind.PAY, 101, null));
+    new Caller(rig).decide(rig.node(0), overLimit);
+    rig.run(1);
+    rig.clock.await(engine.lookUps().resume(List.of("again")));
+    new Caller(rig).decide(rig.node(0), overLimit);
   }
 
   private List<Object> allAnswers() {
@@ -306,6 +349,7 @@ class RestoredLaneTest {
             "/v1/limits",
             "/v1/batches/b",
             "/v1/payouts?needs_person=1",
+            "/v1/payouts?id=again",
             "/v1/payouts?id=slow",
             "/v1/payouts?id=large",
             "/v1/payouts?id=cancelled")) {

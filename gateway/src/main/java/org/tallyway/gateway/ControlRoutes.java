@@ -1,5 +1,6 @@
 package org.tallyway.gateway;
 
+import org.tallyway.gateway.doubt.LogKeys;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ import org.tallyway.runtime.store.Act;
 import org.tallyway.runtime.store.ActList;
 
 /** Takes the log's freezes to the ledger, and keeps there the orders given to the payment side. */
-record ControlRoutes(Function<Exchange, Gateway> cores) {
+record ControlRoutes(Function<Exchange, Gateway> cores, LogKeys log) {
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final int MOST_TRIES = 30;
 
@@ -41,7 +42,10 @@ record ControlRoutes(Function<Exchange, Gateway> cores) {
     routes.taking("after").get(LedgerActs.PATH, Routes.Access.TOKEN, this::acts);
   }
 
-  /** Records an admin's order about a payment, and only then obeys it. */
+  /**
+   * Records an admin's order about a payment, has the log copy that, and only then obeys it. A log
+   * that does not answer stops no order, or the operator could keep a return from being recorded.
+   */
   void recordThen(Exchange call, String action, SlotId slot, Runnable obey) {
     World world = cores.apply(call).world();
     Act act =
@@ -66,7 +70,7 @@ record ControlRoutes(Function<Exchange, Gateway> cores) {
                       if (!recorded) {
                         throw Problem.unavailable("This gateway cannot reach the ledger's quorum.");
                       }
-                      obey.run();
+                      log.whenCopied(world.ledger().shardOf(slot)).thenRunAsync(() -> call.guard(obey), world.loop());
                     }));
   }
 

@@ -97,7 +97,7 @@ public final class GatewayRoutes {
   private final List<Loop> bulkLoops;
   private final LogKeys logKeys;
   private final BatchRoute batches;
-  private final ControlRoutes controls = new ControlRoutes(this::core);
+  private final ControlRoutes controls;
   private final AtomicInteger longLists = new AtomicInteger();
   private final ListRequest.Form<Presented, PaymentReply> paymentForm;
   private final ListRequest.Form<Presented, PaymentReply> cancellationForm;
@@ -108,6 +108,7 @@ public final class GatewayRoutes {
   public GatewayRoutes(
       Map<Loop, Gateway> cores, List<Loop> bulkLoops, LogKeys logKeys, Metrics metrics) {
     this.logKeys = logKeys;
+    controls = new ControlRoutes(this::core, logKeys);
     this.cores = cores;
     this.bulkLoops = bulkLoops;
     var payments =
@@ -458,11 +459,9 @@ public final class GatewayRoutes {
   }
 
   private void record(Exchange call, Return word) {
-    controls.recordThen(
-        call,
-        "record_return",
-        word.slot(),
-        () -> core(call).world().ledger().returned(word, report -> answer(call, word, report)));
+    Gateway core = core(call);
+    Runnable tell = () -> core.world().ledger().returned(word, report -> answer(call, word, report));
+    controls.recordThen(call, "record_return", word.slot(), () -> core.inquiries().afterAnyExecution(word.slot(), tell));
   }
 
   private void answer(Exchange call, Return word, Optional<PaymentReport> report) {

@@ -21,6 +21,9 @@ public record LedgerActs(List<Optional<List<ActList.Placed>>> byShard) implement
   /** The action of the first act after those that a rollback has taken from a shard. */
   public static final String RESUME_SHARD = "resume_shard";
 
+  /** The first lane's leader answers here once it has copied all that a shard had recorded. */
+  public static final String COPIED_PATH = "/v1/audit-events/copied";
+
   public static final LedgerWire.Format<List<ActList.Placed>> PAGE =
       new LedgerWire.Format<>((acts, out) -> out.list(acts), ActList.Placed::decodeAll);
 

@@ -1,5 +1,6 @@
 package org.tallyway.log;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,9 +51,26 @@ class OrdersTest {
     assertThat(commands).doesNotContain("private words");
   }
 
-  /** Expected to fail: a shard confirms an order before the log has copied it. */
   @Test
   void theFeedKeepsAnOrderFromJustBeforeAShardsRollback() {
+    Function<RigNode, Integer> copied =
+        node -> http.call(node, "GET", LedgerActs.COPIED_PATH + "?shard=0", "", "").status();
+    recordInShard(10, "record_return", "");
+    rig.gateway.ledgerDown = true;
+    assertThat(copied.apply(rig.node(0))).isEqualTo(503);
+    rig.gateway.ledgerDown = false;
+    assertThat(copied.apply(rig.node(1))).isEqualTo(503);
+    assertThat(copied.apply(rig.node(0))).isEqualTo(200);
+
+    rig.gateway.acts.removeLast();
+    recordInShard(20, "resume_shard", "");
+
+    assertThat(actionsIn(feed(""))).containsExactly("record_return", "resume_shard");
+  }
+
+  /** Expected to fail: a gateway that cannot reach the log obeys an order that has no copy. */
+  @Test
+  void theFeedKeepsAnOrderWhoseGatewayCouldNotReachTheLog() {
     recordInShard(10, "record_return", "");
     assertThat(actionsIn(feed(""))).containsExactly("record_return");
 

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.doubt;
 
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -44,6 +45,9 @@ import org.tallyway.spend.SlotState;
  * one loop.
  */
 public final class Inquiries {
+  /** A gateway's news of an execution reaches the ledger well within this. */
+  private static final Duration NEWS_ON_ITS_WAY = Duration.ofSeconds(1);
+
   private final World world;
   private final Settler settler;
 
@@ -77,6 +81,27 @@ public final class Inquiries {
                 done.accept(reply.map(state -> stateOf(slot, statusOf(state))));
               }
             });
+  }
+
+  /**
+   * Goes on once the ledger has an execution of which the caller may have heard first. A bank that
+   * is slow, or whose look-ups lag, holds it up only for a moment.
+   */
+  public void afterAnyExecution(SlotId slot, Runnable next) {
+    world.ledger().look(slot, reply -> {
+      if (!(reply.orElse(null) instanceof SlotState.Held(OpenClaim held))) {
+        next.run();
+        return;
+      }
+      var over = new CompletableFuture<Boolean>();
+      var _ = over.thenRun(() -> world.loop().execute(next));
+      world.loop().schedule(NEWS_ON_ITS_WAY, () -> over.complete(true));
+      askBank(held, false, answer -> {
+        if (answer == BankAnswer.EXECUTED) {
+          settler.now(new Settlement(slot, held.attempt(), Ending.EXECUTED), _ -> over.complete(true));
+        }
+      });
+    });
   }
 
   private void executedState(SlotId slot, Consumer<Optional<PaymentState>> done) {

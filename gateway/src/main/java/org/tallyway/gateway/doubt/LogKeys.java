@@ -1,5 +1,6 @@
 package org.tallyway.gateway.doubt;
 
+import org.tallyway.ledgerapi.LedgerActs;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 
 /**
- * Asks a lane's nodes for a decision's locked key, or its logged outcome. Any thread may call.
+ * Puts the payment side's questions to a lane's nodes. Any thread may call.
  *
  * @param token the gateways'
  */
@@ -35,19 +36,24 @@ public record LogKeys(HttpClient http, IntFunction<List<URI>> nodesOfLane, Suppl
 
   /** Empty if that is not known. One node may lag, so only all of them can say that it has none. */
   CompletableFuture<Optional<LockedKeys>> from(SlotId slot) {
-    return ask(slot, LockedKeys.path(slot), LockedKeys::read, given -> !given.keys().isEmpty());
+    return ask(slot.lane(), LockedKeys.path(slot), LockedKeys::read, given -> !given.keys().isEmpty());
   }
 
   /** Empty if no node is known to have its lane's whole history. */
   CompletableFuture<Optional<PaymentOutcome>> outcomeOf(SlotId slot) {
-    return ask(slot, LoggedOutcome.path(slot), json -> ReportJson.read(json).outcome(), _ -> true);
+    return ask(slot.lane(), LoggedOutcome.path(slot), json -> ReportJson.read(json).outcome(), _ -> true);
+  }
+
+  /** Completes once the first lane has copied a shard's orders, or has failed to say so in time. */
+  public CompletableFuture<?> whenCopied(int shard) {
+    return ask(0, LedgerActs.COPIED_PATH + "?shard=" + shard, _ -> true, _ -> true);
   }
 
   /** The first answer that is enough by itself, or else one of them if every node has answered. */
   private <T> CompletableFuture<Optional<T>> ask(
-      SlotId slot, String path, Function<JsonValue, T> reader, Predicate<T> enough) {
+      int lane, String path, Function<JsonValue, T> reader, Predicate<T> enough) {
     var found = new CompletableFuture<Optional<T>>();
-    List<URI> nodes = nodesOfLane.apply(slot.lane());
+    List<URI> nodes = nodesOfLane.apply(lane);
     List<T> heard = new ArrayList<>();
     Runnable answered =
         Countdown.of(

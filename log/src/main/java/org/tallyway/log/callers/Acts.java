@@ -174,6 +174,7 @@ public final class Acts {
   }
 
   void addTo(Routes routes) {
+    shards.addTo(routes);
     routes.taking("after").get(AuditPage.PATH, Routes.Access.READ, this::feed);
   }
 

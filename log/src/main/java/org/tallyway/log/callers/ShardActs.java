@@ -1,5 +1,9 @@
 package org.tallyway.log.callers;
 
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Routes;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -23,7 +27,8 @@ import org.tallyway.runtime.store.ActList;
 
 /**
  * The payment side's part of the audit feed. The first lane copies each shard's acts, and the feed
- * joins both lists, so a shard's rollback loses only what was not yet copied. Any thread may call.
+ * joins both lists, so a shard's rollback loses only what was not yet copied. A gateway waits for the
+ * copy before it obeys an order. Any thread may call.
  */
 final class ShardActs {
   private static final RpcMethod COPIES = RpcMethod.of("log.acts.copies", Role.LOG);
@@ -38,6 +43,11 @@ final class ShardActs {
 
   /** As the last answer of a gateway had it. */
   private volatile int shards = 1;
+
+  /** Those who wait for a round to begin. This and the next are used on the world's loop. */
+  private final List<CompletableFuture<Set<Long>>> waiting = new ArrayList<>();
+
+  private boolean copying;
 
   ShardActs(Controls.Parts parts, ActCipher cipher) {
     this.parts = parts;
@@ -112,19 +122,50 @@ final class ShardActs {
         .thenAccept(pages -> request.reply(pages.filter(_ -> lane.isWhole()).orElse(new byte[0])));
   }
 
-  private void review() {
-    CompletableFuture<Boolean> round = lane.leadsWhole() ? copyNews() : completedFuture(false);
-    var _ =
-        round.whenCompleteAsync(
-            (any, _) ->
-                world
-                    .loop()
-                    .schedule(Boolean.TRUE.equals(any) ? Duration.ZERO : PERIOD, this::review),
-            world.loop());
+  void addTo(Routes routes) {
+    routes.taking("shard").get(LedgerActs.COPIED_PATH, Routes.Access.GATEWAY, call -> {
+      long shard = call.number("shard");
+      Controls.answer(call, nextRound().thenApply(whole -> {
+        if (!whole.contains(shard)) {
+          throw Problem.unavailable("This node does not lead the first lane, or cannot hear that shard.");
+        }
+        return _ -> {};
+      }));
+    });
   }
 
-  /** Says whether it has copied any. */
-  private CompletableFuture<Boolean> copyNews() {
+  private void review() {
+    var _ = nextRound().thenRunAsync(() -> world.loop().schedule(PERIOD, this::review), world.loop());
+  }
+
+  /** Gives the shards that a round which begins after this call has copied to their ends. */
+  private CompletableFuture<Set<Long>> nextRound() {
+    var ended = new CompletableFuture<Set<Long>>();
+    world.loop().execute(() -> {
+      waiting.add(ended);
+      beginRound();
+    });
+    return ended;
+  }
+
+  private void beginRound() {
+    if (copying || waiting.isEmpty()) {
+      return;
+    }
+    copying = true;
+    List<CompletableFuture<Set<Long>>> served = List.copyOf(waiting);
+    waiting.clear();
+    var _ = copyNews().exceptionally(_ -> Set.of()).thenAcceptAsync(whole -> {
+      copying = false;
+      served.forEach(each -> each.complete(whole));
+      beginRound();
+    }, world.loop());
+  }
+
+  private CompletableFuture<Set<Long>> copyNews() {
+    if (lane.number() != FIRST_LANE || !lane.leadsWhole()) {
+      return completedFuture(Set.of());
+    }
     return lane.consult(
             book ->
                 IntStream.range(0, shards)
@@ -132,25 +173,34 @@ final class ShardActs {
                     .toList(),
             (_, places) -> places,
             world.readers())
-        .thenCompose(places -> places.map(this::copyAfter).orElse(completedFuture(false)));
+        .thenCompose(places -> places.map(this::copyAfter).orElse(completedFuture(Set.of())));
   }
 
-  private CompletableFuture<Boolean> copyAfter(List<Long> places) {
+  private CompletableFuture<Set<Long>> copyAfter(List<Long> places) {
     return ofShards(places)
         .thenComposeAsync(
             pages -> {
               shards = Math.max(shards, pages.size());
+              if (pages.size() > places.size()) {
+                return copyNews();
+              }
               List<byte[]> commands = new ArrayList<>();
-              for (int shard = 0; shard < Math.min(places.size(), pages.size()); shard++) {
+              Set<Long> heard = new HashSet<>();
+              for (int shard = 0; shard < pages.size(); shard++) {
                 List<ActList.Placed> page =
                     pages.get(shard).orElse(List.of()).stream()
                         .map(each -> each.with(cipher::encrypt))
                         .toList();
+                if (pages.get(shard).isPresent()) {
+                  heard.add((long) shard);
+                }
                 if (!page.isEmpty()) {
                   commands.add(new Command.CopyActs(shard, page).toBytes());
                 }
               }
-              return commands.isEmpty() ? completedFuture(false) : lane.submitInOrder(commands);
+              boolean more = pages.stream().flatMap(Optional::stream).anyMatch(page -> ActList.reachOf(page) < Long.MAX_VALUE);
+              return (commands.isEmpty() ? completedFuture(true) : lane.submitInOrder(commands))
+                  .thenCompose(copied -> copied && more ? copyNews() : completedFuture(copied ? heard : Set.<Long>of()));
             },
             parts.replicaLoop());
   }

@@ -1,5 +1,6 @@
 package org.tallyway.log;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.log.RefRig.decision;
@@ -402,6 +403,38 @@ class ChangedOutcomesTest {
     log.giveBack("first");
     assertThat(log.pay(successor("again", first))).isEqualTo("over_ref");
     log.undo("first");
+
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"wage, again", "again, wage"})
+  void theClawBackOfADoublePaymentIsListedIfTheOtherPaymentComesBack(String taken, String other) {
+    log.giveBack("wage");
+    log.pay(successor("again", WAGE));
+    log.undo("wage");
+    log.listed();
+    assertThat(log.pay("back", Kind.CLAWBACK, 100, taken)).isEqualTo("paid");
+    log.resume("wage", "again");
+    assertThat(log.listed()).isEmpty();
+
+    log.giveBack(other);
+
+    assertThat(log.listed()).containsExactly("back ref_returned");
+    log.resume("back");
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void aClawBackFromBeforeADoublePaymentIsNotListedWhenThatEnds() {
+    log.giveBack("wage");
+    log.pay(successor("again", WAGE));
+    assertThat(log.pay("back", Kind.CLAWBACK, 40, "again")).isEqualTo("paid");
+    log.listed();
+    log.undo("wage");
+    assertThat(log.listed()).hasSize(2);
+
+    log.giveBack("wage");
 
     assertThat(log.listed()).isEmpty();
   }

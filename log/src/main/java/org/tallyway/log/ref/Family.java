@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.protocol.decision.Kind;
@@ -27,7 +26,7 @@ public final class Family {
   private final Map<String, Named.Logged> members = new TreeMap<>();
   private final Function<String, Optional<Named.Logged>> named;
   private final Function<String, List<ReservedPart>> reserved;
-  private final ToLongFunction<String> settled;
+  private final Function<String, Past> pasts;
   private final Chain chain;
 
   /** By source, its executed takers. */
@@ -43,14 +42,14 @@ public final class Family {
   /**
    * @param named the member that an id leads to, in whichever Unicode form
    * @param reserved the parts of a member, in the order of their reservation
-   * @param settled the excess of a member that a person has seen to
+   * @param pasts what each member's lane knows of it
    */
   public Family(
       Collection<Named.Logged> all,
       Function<String, Optional<Named.Logged>> named,
       Function<String, List<ReservedPart>> reserved,
-      ToLongFunction<String> settled) {
-    this.settled = settled;
+      Function<String, Past> pasts) {
+    this.pasts = pasts;
     this.named = named;
     this.reserved = reserved;
     chain = new Chain(id -> named.apply(id).map(Named.Logged::decision));
@@ -68,14 +67,14 @@ public final class Family {
     String id = idOf(member);
     List<Named.Logged> successors = later.getOrDefault(id, List.of());
     List<Named.Logged> paidToo =
-        Stream.concat(earlier.getOrDefault(id, List.of()).stream(), successors.stream())
+        othersInLine(member)
             .filter(other -> other.outcome().isCarriedOut())
             .toList();
     return new Excess(
         beyond.getOrDefault(id, 0L),
         sum(
             sourcesOf(member).stream()
-                .mapToLong(source -> source.decision().amountMinor() - kept(source))),
+                .mapToLong(source -> source.decision().amountMinor() - kept(source) + backOfDoubles(member, source))),
         paidToo.stream().map(Family::idOf).toList(),
         paidToo.isEmpty()
             ? 0
@@ -103,6 +102,13 @@ public final class Family {
       share(source, taker -> !isHold(taker));
       share(source, Family::isHold);
     }
+    for (Named.Logged taker : takersOf(source).reversed()) {
+      long lost = backOfDoubles(taker, source);
+      if (lost > 0) {
+        long taken = sum(takersOf(source).stream().filter(each -> !isHold(each)).mapToLong(each -> stillTakenBy(each, source)));
+        beyond.merge(idOf(taker), Math.clamp(taken - (kept(source) - lost), 0, stillTakenBy(taker, source)), Long::sum);
+      }
+    }
   }
 
   /** Holds reserve nothing, so they come last. */
@@ -128,7 +134,7 @@ public final class Family {
       for (Named.Logged taker : inOrder.reversed()) {
         long most =
             onlySettled
-                ? settled.applyAsLong(idOf(taker)) - beyond.getOrDefault(idOf(taker), 0L)
+                ? pastOf(taker).settledMinor() - beyond.getOrDefault(idOf(taker), 0L)
                 : over;
         long own = Math.clamp(Math.min(most, over), 0, stillTakenBy(taker, source));
         beyond.merge(idOf(taker), own, Long::sum);
@@ -173,6 +179,37 @@ public final class Family {
       next = next.map(each -> link.in(each.decision())).flatMap(named);
     }
     return line.stream().skip(1).toList();
+  }
+
+  /** Whether the order of past events may give some member an excess. */
+  public boolean mayHaveTakenBackADouble() {
+    return members.values().stream()
+        .anyMatch(source -> !takersOf(source).isEmpty() && othersInLine(source).findAny().isPresent());
+  }
+
+  /** A claw-back of a double payment counted on the worker's keeping the others. This came back. */
+  private long backOfDoubles(Named.Logged taker, Named.Logged source) {
+    return sum(othersInLine(source).filter(other -> countedOn(other, taker, source))
+                .mapToLong(other -> other.decision().amountMinor() - kept(other)));
+  }
+
+  /** Whether both stood paid when the taker was executed, and the other has changed since. */
+  private boolean countedOn(Named.Logged other, Named.Logged taker, Named.Logged source) {
+    long takenAtMs = pastOf(taker).executedAtMs();
+    Past past = pastOf(other);
+    return taker.decision().kind() == Kind.CLAWBACK
+        && source.decision().kind().paysWorker()
+        && past.executedAtMs() > 0
+        && Math.max(past.stoodFromMs(), pastOf(source).stoodFromMs()) <= takenAtMs
+        && takenAtMs <= past.changedAtMs();
+  }
+
+  private Stream<Named.Logged> othersInLine(Named.Logged member) {
+    return Stream.of(earlier, later).flatMap(line -> line.getOrDefault(idOf(member), List.of()).stream());
+  }
+
+  private Past pastOf(Named.Logged member) {
+    return pasts.apply(idOf(member));
   }
 
   /** The part of its amount that has neither failed nor come back. */

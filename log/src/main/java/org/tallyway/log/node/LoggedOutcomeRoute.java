@@ -1,5 +1,6 @@
 package org.tallyway.log.node;
 
+import org.tallyway.protocol.decision.PaymentOutcome;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.tallyway.client.gateway.ReportJson;
@@ -25,7 +26,7 @@ public record LoggedOutcomeRoute(Lane lane, Executor readers) {
             current ->
                 lane.readBook(
                         book -> book.get(List.of(slot)).getFirst(),
-                        (_, had) -> had.map(Tracked::report).orElse(PaymentReport.UNKNOWN),
+                        (_, had) -> had.map(LoggedOutcomeRoute::reportOf).orElse(PaymentReport.UNKNOWN),
                         readers)
                     .thenApply(report -> report.filter(_ -> current)))
         .thenAccept(
@@ -38,5 +39,10 @@ public record LoggedOutcomeRoute(Lane lane, Executor readers) {
                                 Problem.unavailable(
                                         "This node may lack some of its lane's history.")
                                     .response())));
+  }
+
+  /** The ledger may have told of a cancellation, and lost it before its fact came here. */
+  private static PaymentReport reportOf(Tracked had) {
+    return had.cancelling() && !had.isFinished() ? PaymentReport.of(PaymentOutcome.CANCELLED) : had.report();
   }
 }

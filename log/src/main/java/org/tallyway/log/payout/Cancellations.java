@@ -1,5 +1,11 @@
 package org.tallyway.log.payout;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.spend.OutcomeRule;
+import java.util.function.Predicate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +33,7 @@ import org.tallyway.runtime.rpc.RpcMethod;
 record Cancellations(Questions questions, Courier courier, Gateways gateways) {
   private static final RpcMethod REMEMBER = RpcMethod.of("log.payouts.cancelling", Role.LOG);
   private static final long RETRY_MILLIS = 1000;
+  private static final Duration NOTING_PATIENCE = Duration.ofSeconds(1);
 
   /** Call it on the loop. */
   CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
@@ -38,11 +45,39 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
               if (ids.stream().anyMatch(found::lacks)) {
                 throw Questions.noLeader();
               }
-              return spend(loop, found)
+              return noteIfPrompt(loop, found, Cancellations::isNotedFirst)
+                  .thenComposeAsync(_ -> spend(loop, found), loop)
                   .thenCompose(spent -> remember(loop, found, spent))
+                  .thenComposeAsync(spent -> noteIfPrompt(loop, found,
+                      payout -> payout.outcome() == PaymentOutcome.UNKNOWN && result(payout, spent) instanceof PaymentResult.Cancelled).thenApply(_ -> spent), loop)
                   .thenApply(spent -> ids.stream().map(id -> result(id, found, spent)).toList());
             },
             loop);
+  }
+
+  /**
+   * The book has a cancellation before the ledger does, since a rollback may take it from that. If
+   * the ledger is silent the answer may be "retry", which must leave nothing done.
+   */
+  private static boolean isNotedFirst(Payout payout) {
+    return payout.outcome() != PaymentOutcome.UNKNOWN && !OutcomeRule.hasEnded(payout.outcome());
+  }
+
+  /** A lane that takes no notes, as while it catches up, must not hold up a cancellation. */
+  private CompletableFuture<?> noteIfPrompt(Loop loop, FoundIds found, Predicate<Payout> which) {
+    var over = new CompletableFuture<Boolean>();
+    Loop.Timer timer = loop.schedule(NOTING_PATIENCE, () -> over.complete(true));
+    var _ = Questions.all(byLane(found, which).entrySet().stream().map(each -> note(each.getKey(), each.getValue())).toList())
+        .whenCompleteAsync((_, _) -> { timer.cancel(); over.complete(true); }, loop);
+    return over;
+  }
+
+  private CompletableFuture<JsonValue> note(int lane, List<Payout> payouts) {
+    return questions.ask(lane, REMEMBER, out -> out.list(payouts, (to, each) -> to.number(each.slot())));
+  }
+
+  private static Map<Integer, List<Payout>> byLane(FoundIds found, Predicate<Payout> which) {
+    return found.payouts().values().stream().filter(which).collect(groupingBy(Payout::lane, TreeMap::new, toList()));
   }
 
   /**
@@ -51,15 +86,7 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
    */
   private CompletableFuture<Map<String, PaymentResult>> remember(
       Loop loop, FoundIds found, Map<String, PaymentResult> spent) {
-    Map<Integer, List<Payout>> byLane = new TreeMap<>();
-    found
-        .payouts()
-        .forEach(
-            (id, payout) -> {
-              if (result(id, found, spent) instanceof PaymentResult.InDoubt) {
-                byLane.computeIfAbsent(payout.lane(), _ -> new ArrayList<>()).add(payout);
-              }
-            });
+    Map<Integer, List<Payout>> byLane = byLane(found, payout -> result(payout, spent) instanceof PaymentResult.InDoubt);
     return Questions.all(
             byLane.entrySet().stream()
                 .map(each -> stop(loop, each.getKey(), each.getValue()))
@@ -90,8 +117,7 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
    */
   private CompletableFuture<List<Payout>> stop(Loop loop, int lane, List<Payout> payouts) {
     List<Long> slots = payouts.stream().map(Payout::slot).toList();
-    return questions
-        .ask(lane, REMEMBER, out -> out.list(slots, Encoder::number))
+    return note(lane, payouts)
         .thenComposeAsync(_ -> new Parking(gateways, loop, lane).recall(slots), loop)
         .thenApply(
             parked -> {
@@ -129,7 +155,14 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
     Payout payout = found.payouts().get(id);
     return payout == null
         ? new PaymentResult.Barred()
-        : spent.getOrDefault(payout.id(), new PaymentResult.InDoubt(payout.reference()));
+        : result(payout, spent);
+  }
+
+  private static PaymentResult result(Payout payout, Map<String, PaymentResult> spent) {
+    PaymentResult heard = spent.get(payout.id());
+    return heard == null || (heard instanceof PaymentResult.Retry && isNotedFirst(payout))
+        ? new PaymentResult.InDoubt(payout.reference())
+        : heard;
   }
 
   /** The gateways' results, by each payout's own id. It omits any whose keys the leader lacks. */

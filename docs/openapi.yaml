@@ -545,12 +545,24 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/audit-events/copied:
+    get:
+      operationId: getAuditEventsCopied
+      tags: [log]
+      summary: Answers once the log has copied every order that a shard had recorded
+      description: For a gateway that is about to obey an order.
+      security: [gateway: []]
+      parameters:
+        - {name: shard, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/logged-outcome:
     get:
       operationId: getLoggedOutcome
       tags: [log]
       summary: The last outcome that the log recorded for a slot, without asking the ledger
-      description: For a gateway that takes a ruling after a rollback. Ask a node of that lane, with the gateways' token. A slot with no decision reads `unknown`.
+      description: For a gateway that takes a ruling after a rollback. Ask a node of that lane, with the gateways' token. A slot with no decision reads `unknown`, and one that is being cancelled reads `cancelled`.
       security: [gateway: []]
       parameters:
         - {name: lane, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}

@@ -59,8 +59,7 @@ class OrdersTest {
     rig.gateway.ledgerDown = true;
     assertThat(copied.apply(rig.node(0))).isEqualTo(503);
     rig.gateway.ledgerDown = false;
-    assertThat(copied.apply(rig.node(1))).isEqualTo(503);
-    assertThat(copied.apply(rig.node(0))).isEqualTo(200);
+    assertThat(copied.apply(rig.node(1))).isEqualTo(200);
 
     rig.gateway.acts.removeLast();
     recordInShard(20, "resume_shard", "");

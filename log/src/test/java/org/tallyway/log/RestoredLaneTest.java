@@ -315,8 +315,8 @@ class RestoredLaneTest {
     assertThat(Command.ForBook.class.getPermittedSubclasses())
         .as("each new command for the book needs a step here")
         .filteredOn(kind -> !kinds.contains(kind))
-        // Two are for older releases' data, and the third needs a long queue.
-        .isSubsetOf(Command.TakeUndatedNotes.class, Command.TakeReturns.class, Command.TakeTurn.class);
+        // Three are for older releases' data, and the last needs a long queue.
+        .isSubsetOf(Command.TakeUndatedNotes.class, Command.TakeReturns.class, Command.MarkOlder.class, Command.TakeTurn.class);
 
     backups.restore(old);
 
@@ -335,7 +335,7 @@ class RestoredLaneTest {
     Decision overLimit = RefRig.successor("again", RefRig.decision("wage", Kind.PAY, 101, null));
     new Caller(rig).decide(rig.node(0), overLimit);
     rig.run(1);
-    rig.clock.await(engine.lookUps().resume(List.of("again")));
+    rig.clock.await(engine.lookUps().resumeOverLimit("approver", Rig.BANK));
     new Caller(rig).decide(rig.node(0), overLimit);
   }
 

@@ -32,6 +32,7 @@ import org.tallyway.runtime.store.ActList;
  */
 final class ShardActs {
   private static final RpcMethod COPIES = RpcMethod.of("log.acts.copies", Role.LOG);
+  private static final RpcMethod COPY = RpcMethod.of("log.acts.copy", Role.LOG);
   private static final int FIRST_LANE = 0;
   private static final Duration PERIOD = Duration.ofMillis(500);
   private static final List<Optional<List<ActList.Placed>>> UNHEARD = List.of(Optional.empty());
@@ -55,6 +56,7 @@ final class ShardActs {
     lane = parts.lane();
     world = parts.payouts();
     parts.leaders().serve(COPIES, this::listCopies);
+    parts.leaders().serve(COPY, this::copyNow);
     if (lane.number() == FIRST_LANE) {
       world.loop().execute(this::review);
     }
@@ -109,7 +111,7 @@ final class ShardActs {
 
   private void listCopies(RpcRequest request) {
     List<Long> places =
-        Decoder.parse(request.body(), in -> in.list(Short.MAX_VALUE, Decoder::number));
+        Decoder.parse(request.body(), ShardActs::numbers);
     Acts.readCurrent(
             parts,
             book ->
@@ -125,13 +127,24 @@ final class ShardActs {
   void addTo(Routes routes) {
     routes.taking("shard").get(LedgerActs.COPIED_PATH, Routes.Access.GATEWAY, call -> {
       long shard = call.number("shard");
-      Controls.answer(call, nextRound().thenApply(whole -> {
-        if (!whole.contains(shard)) {
-          throw Problem.unavailable("This node does not lead the first lane, or cannot hear that shard.");
+      Controls.answer(call, Controls.ask(parts.leaders(), FIRST_LANE, COPY, new byte[0], ShardActs::numbers).thenApply(whole -> {
+        if (!whole.orElse(List.of()).contains(shard)) {
+          throw Problem.unavailable("The first lane has no leader, or cannot hear that shard.");
         }
         return _ -> {};
       }));
     });
+  }
+
+  private void copyNow(RpcRequest request) {
+    nextRound().thenAccept(whole -> {
+      Wire answer = out -> out.list(whole.stream().sorted().toList(), Encoder::number);
+      request.reply(answer.toBytes());
+    });
+  }
+
+  private static List<Long> numbers(Decoder in) {
+    return in.list(Short.MAX_VALUE, Decoder::number);
   }
 
   private void review() {

@@ -1,6 +1,5 @@
 package org.tallyway.gateway;
 
-import org.tallyway.gateway.doubt.LogKeys;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.client.gateway.Presented;
+import org.tallyway.gateway.doubt.LogKeys;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.LedgerActs;
@@ -70,7 +70,8 @@ record ControlRoutes(Function<Exchange, Gateway> cores, LogKeys log) {
                       if (!recorded) {
                         throw Problem.unavailable("This gateway cannot reach the ledger's quorum.");
                       }
-                      log.whenCopied(world.ledger().shardOf(slot)).thenRunAsync(() -> call.guard(obey), world.loop());
+                      log.whenCopied(world.ledger().shardOf(slot))
+                          .thenRunAsync(() -> call.guard(obey), world.loop());
                     }));
   }
 

@@ -460,8 +460,13 @@ public final class GatewayRoutes {
 
   private void record(Exchange call, Return word) {
     Gateway core = core(call);
-    Runnable tell = () -> core.world().ledger().returned(word, report -> answer(call, word, report));
-    controls.recordThen(call, "record_return", word.slot(), () -> core.inquiries().afterAnyExecution(word.slot(), tell));
+    Runnable tell =
+        () -> core.world().ledger().returned(word, report -> answer(call, word, report));
+    controls.recordThen(
+        call,
+        "record_return",
+        word.slot(),
+        () -> core.inquiries().afterAnyExecution(word.slot(), tell));
   }
 
   private void answer(Exchange call, Return word, Optional<PaymentReport> report) {

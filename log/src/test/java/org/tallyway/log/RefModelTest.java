@@ -189,7 +189,10 @@ class RefModelTest {
     for (Item item : waited) {
       if (log.executed.contains(item.id())) {
         assertThat(fits(item, _ -> false)).as("%s was executed: %s", item.id(), story).isTrue();
-        item.stood = items.stream().filter(other -> other.kept() > 0 && other.decision.kind().paysWorker()).toList();
+        item.stood =
+            items.stream()
+                .filter(other -> other.kept() > 0 && other.decision.kind().paysWorker())
+                .toList();
         item.executed = true;
       } else if (log.outcome(item.id()).equals("cancelled")) {
         assertThat(fits(item, other -> other.waits() && items.indexOf(other) < items.indexOf(item)))
@@ -242,7 +245,8 @@ class RefModelTest {
             .anyMatch(
                 source ->
                     (moved(item, source) > 0
-                            && sum(source, taker -> moved(taker, source)) > source.kept() - backOfDoubles(item, source))
+                            && sum(source, taker -> moved(taker, source))
+                                > source.kept() - backOfDoubles(item, source))
                         || (held(item) > 0 && sum(source, this::held) > source.kept()));
       }
     }
@@ -250,7 +254,9 @@ class RefModelTest {
 
   private static long backOfDoubles(Item taker, Item source) {
     return taker.stood.stream()
-        .filter(other -> taker.is(Kind.CLAWBACK) && !other.equals(source) && other.line.equals(source.line))
+        .filter(
+            other ->
+                taker.is(Kind.CLAWBACK) && !other.equals(source) && other.line.equals(source.line))
         .mapToLong(other -> other.back)
         .sum();
   }

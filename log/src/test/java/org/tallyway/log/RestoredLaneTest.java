@@ -1,35 +1,35 @@
 package org.tallyway.log;
 
-import org.tallyway.protocol.decision.PaymentOutcome;
-import org.tallyway.protocol.decision.PaymentReport;
-import org.tallyway.protocol.decision.Kind;
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.runtime.store.ActList;
-import org.tallyway.runtime.store.Act;
-import org.tallyway.ledgerapi.LedgerActs;
-import org.tallyway.log.state.Command;
-import org.tallyway.protocol.wire.Decoder;
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallyway.log.RigHttp.OPERATOR;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.node.ObjectStoreRoutes;
+import org.tallyway.log.state.Command;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
 import org.tallyway.testkit.MemoryFolders;
 
 /** What a lane has told its callers holds while it is on old disks, and once it has caught up. */
@@ -316,7 +316,11 @@ class RestoredLaneTest {
         .as("each new command for the book needs a step here")
         .filteredOn(kind -> !kinds.contains(kind))
         // Three are for older releases' data, and the last needs a long queue.
-        .isSubsetOf(Command.TakeUndatedNotes.class, Command.TakeReturns.class, Command.MarkOlder.class, Command.TakeTurn.class);
+        .isSubsetOf(
+            Command.TakeUndatedNotes.class,
+            Command.TakeReturns.class,
+            Command.MarkOlder.class,
+            Command.TakeTurn.class);
 
     backups.restore(old);
 
@@ -329,8 +333,10 @@ class RestoredLaneTest {
     engine.pay(wage);
     engine.pay(RefRig.decision("back", Kind.CLAWBACK, 40, "wage"));
     rig.run(1);
-    rig.gateway.acts.add(new ActList.Placed(1, Act.of(1, LedgerActs.ADMIN, "record_return", "", _ -> {})));
-    rig.gateway.recordReturn(engine.lookUp("wage").slot(), PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.gateway.acts.add(
+        new ActList.Placed(1, Act.of(1, LedgerActs.ADMIN, "record_return", "", _ -> {})));
+    rig.gateway.recordReturn(
+        engine.lookUp("wage").slot(), PaymentReport.of(PaymentOutcome.RETURNED));
     rig.run(4);
     Decision overLimit = RefRig.successor("again", RefRig.decision("wage", Kind.PAY, 101, null));
     new Caller(rig).decide(rig.node(0), overLimit);
@@ -353,7 +359,7 @@ class RestoredLaneTest {
             "/v1/payouts?id=slow",
             "/v1/payouts?id=large",
             "/v1/payouts?id=cancelled")) {
-      answers.add(text("GET", path, "").replaceAll("\"(now|as_of)_ms\":\\d+", ""));
+      answers.add(text("GET", path, "").replaceAll("\"(now_ms|as_of_ms|age_s)\":\\d+", ""));
     }
     answers.add(
         rig.clock.await(rig.node(1).core.payouts().pages().page(0, 0, false)).orElseThrow());

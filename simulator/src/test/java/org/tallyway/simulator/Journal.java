@@ -77,7 +77,10 @@ public final class Journal {
   /** Runs until nothing is owed. What is still owed after a while is a breach. */
   public void collect() {
     clock.runUntil(owed::isEmpty, breaches.isEmpty() ? PATIENCE : PATIENCE_AFTER_BREACH);
-    while (breaches.isEmpty() && !owed.isEmpty() && owed.values().stream().allMatch(debt -> clock.nanoTime() < listingsDueAt.getOrDefault(debt.detail(), 0L))) {
+    while (breaches.isEmpty()
+        && !owed.isEmpty()
+        && owed.values().stream()
+            .allMatch(debt -> clock.nanoTime() < listingsDueAt.getOrDefault(debt.detail(), 0L))) {
       clock.runFor(Duration.ofMillis(100));
     }
     owed.values().forEach(debt -> breach(debt.promise(), debt.detail()));

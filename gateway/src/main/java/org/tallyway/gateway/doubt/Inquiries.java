@@ -1,6 +1,5 @@
 package org.tallyway.gateway.doubt;
 
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.tallyway.client.gateway.PaymentState;
@@ -88,20 +88,29 @@ public final class Inquiries {
    * is slow, or whose look-ups lag, holds it up only for a moment.
    */
   public void afterAnyExecution(SlotId slot, Runnable next) {
-    world.ledger().look(slot, reply -> {
-      if (!(reply.orElse(null) instanceof SlotState.Held(OpenClaim held))) {
-        next.run();
-        return;
-      }
-      var over = new CompletableFuture<Boolean>();
-      var _ = over.thenRun(() -> world.loop().execute(next));
-      world.loop().schedule(NEWS_ON_ITS_WAY, () -> over.complete(true));
-      askBank(held, false, answer -> {
-        if (answer == BankAnswer.EXECUTED) {
-          settler.now(new Settlement(slot, held.attempt(), Ending.EXECUTED), _ -> over.complete(true));
-        }
-      });
-    });
+    world
+        .ledger()
+        .look(
+            slot,
+            reply -> {
+              if (!(reply.orElse(null) instanceof SlotState.Held(OpenClaim held))) {
+                next.run();
+                return;
+              }
+              var over = new CompletableFuture<Boolean>();
+              var _ = over.thenRun(() -> world.loop().execute(next));
+              world.loop().schedule(NEWS_ON_ITS_WAY, () -> over.complete(true));
+              askBank(
+                  held,
+                  false,
+                  answer -> {
+                    if (answer == BankAnswer.EXECUTED) {
+                      settler.now(
+                          new Settlement(slot, held.attempt(), Ending.EXECUTED),
+                          _ -> over.complete(true));
+                    }
+                  });
+            });
   }
 
   private void executedState(SlotId slot, Consumer<Optional<PaymentState>> done) {

@@ -1,6 +1,5 @@
 package org.tallyway.gateway.doubt;
 
-import org.tallyway.ledgerapi.LedgerActs;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.log.LockedKeys;
 import org.tallyway.client.log.LoggedOutcome;
+import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.InvalidException;
@@ -36,12 +36,14 @@ public record LogKeys(HttpClient http, IntFunction<List<URI>> nodesOfLane, Suppl
 
   /** Empty if that is not known. One node may lag, so only all of them can say that it has none. */
   CompletableFuture<Optional<LockedKeys>> from(SlotId slot) {
-    return ask(slot.lane(), LockedKeys.path(slot), LockedKeys::read, given -> !given.keys().isEmpty());
+    return ask(
+        slot.lane(), LockedKeys.path(slot), LockedKeys::read, given -> !given.keys().isEmpty());
   }
 
   /** Empty if no node is known to have its lane's whole history. */
   CompletableFuture<Optional<PaymentOutcome>> outcomeOf(SlotId slot) {
-    return ask(slot.lane(), LoggedOutcome.path(slot), json -> ReportJson.read(json).outcome(), _ -> true);
+    return ask(
+        slot.lane(), LoggedOutcome.path(slot), json -> ReportJson.read(json).outcome(), _ -> true);
   }
 
   /** Completes once the first lane has copied a shard's orders, or has failed to say so in time. */

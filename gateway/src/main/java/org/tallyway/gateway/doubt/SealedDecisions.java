@@ -56,7 +56,8 @@ public record SealedDecisions(World world, LogKeys keys) {
                 } else {
                   keys.outcomeOf(ruling.slot())
                       .thenAcceptAsync(
-                          shown -> asUnpaid(ruling, state, shown, insists, done, declined), world.loop());
+                          shown -> asUnpaid(ruling, state, shown, insists, done, declined),
+                          world.loop());
                 }
               });
     }
@@ -67,7 +68,8 @@ public record SealedDecisions(World world, LogKeys keys) {
    */
   private static void asUnpaid(
       Settlement ruling,
-      Optional<SlotState> state, Optional<PaymentOutcome> shown,
+      Optional<SlotState> state,
+      Optional<PaymentOutcome> shown,
       boolean insists,
       Consumer<Settlement> done,
       Consumer<String> declined) {
@@ -76,7 +78,10 @@ public record SealedDecisions(World world, LogKeys keys) {
     boolean mayBeHeld = state.map(SlotState.Held.class::isInstance).orElse(true);
     if (closed && insists && mayBeHeld && ruling.ending() == Settlement.Ending.RELEASED) {
       // As a rejection it would overrule a bank that has the transfer, which nobody has asked for.
-      declined.accept("The log has that payment as " + outcome.code() + ", so it cannot be freed. Rule that it was rejected.");
+      declined.accept(
+          "The log has that payment as "
+              + outcome.code()
+              + ", so it cannot be freed. Rule that it was rejected.");
     } else if (closed) {
       done.accept(new Settlement(ruling.slot(), ruling.attempt(), Settlement.Ending.REJECTED));
     } else if (!insists && OutcomeRule.hasEnded(outcome)) {

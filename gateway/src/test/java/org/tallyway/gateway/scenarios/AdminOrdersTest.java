@@ -31,7 +31,11 @@ class AdminOrdersTest {
   private final Receipt receipt = side.issue(Kind.PAY, "bank-0");
 
   AdminOrdersTest() {
-    var log = new LogKeys(http.client("gateway", side.loopOf(0)), _ -> List.of(URI.create("http://log")), () -> "");
+    var log =
+        new LogKeys(
+            http.client("gateway", side.loopOf(0)),
+            _ -> List.of(URI.create("http://log")),
+            () -> "");
     new GatewayRoutes(Map.of(side.loopOf(0), side.gateway(0)), List.of(), log, new Metrics())
         .addTo(http.listen("routes", side.loopOf(0)));
     assertThat(side.pay(0, receipt)).isEqualTo("executed");
@@ -45,7 +49,9 @@ class AdminOrdersTest {
   @Test
   void anOrderWaitsForTheLogsCopyOfItsRecord() {
     List<Exchange> asked = new ArrayList<>();
-    http.listen("log", side.outside).taking("shard").get(LedgerActs.COPIED_PATH, Routes.Access.GATEWAY, asked::add);
+    http.listen("log", side.outside)
+        .taking("shard")
+        .get(LedgerActs.COPIED_PATH, Routes.Access.GATEWAY, asked::add);
     side.runFor(Duration.ofSeconds(1));
 
     CompletableFuture<String> outcome = postReturn();
@@ -63,6 +69,7 @@ class AdminOrdersTest {
     byte[] body = Json.object(out -> out.writeBooleanField("returned", true));
     return http.client("person", side.outside)
         .send(Request.post(URI.create("http://routes"), path, body, Duration.ofSeconds(10)))
-        .thenApply(result -> Json.parse(((HttpResult.Answered) result).response().body()).text("outcome"));
+        .thenApply(
+            result -> Json.parse(((HttpResult.Answered) result).response().body()).text("outcome"));
   }
 }

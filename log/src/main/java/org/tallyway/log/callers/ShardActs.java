@@ -1,15 +1,13 @@
 package org.tallyway.log.callers;
 
-import org.tallyway.runtime.http.Problem;
-import org.tallyway.runtime.http.Routes;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -21,14 +19,16 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.runtime.store.ActList;
 
 /**
  * The payment side's part of the audit feed. The first lane copies each shard's acts, and the feed
- * joins both lists, so a shard's rollback loses only what was not yet copied. A gateway waits for the
- * copy before it obeys an order. Any thread may call.
+ * joins both lists, so a shard's rollback loses only what was not yet copied. A gateway waits for
+ * the copy before it obeys an order. Any thread may call.
  */
 final class ShardActs {
   private static final RpcMethod COPIES = RpcMethod.of("log.acts.copies", Role.LOG);
@@ -110,8 +110,7 @@ final class ShardActs {
   }
 
   private void listCopies(RpcRequest request) {
-    List<Long> places =
-        Decoder.parse(request.body(), ShardActs::numbers);
+    List<Long> places = Decoder.parse(request.body(), ShardActs::numbers);
     Acts.readCurrent(
             parts,
             book ->
@@ -125,22 +124,34 @@ final class ShardActs {
   }
 
   void addTo(Routes routes) {
-    routes.taking("shard").get(LedgerActs.COPIED_PATH, Routes.Access.GATEWAY, call -> {
-      long shard = call.number("shard");
-      Controls.answer(call, Controls.ask(parts.leaders(), FIRST_LANE, COPY, new byte[0], ShardActs::numbers).thenApply(whole -> {
-        if (!whole.orElse(List.of()).contains(shard)) {
-          throw Problem.unavailable("The first lane has no leader, or cannot hear that shard.");
-        }
-        return _ -> {};
-      }));
-    });
+    routes
+        .taking("shard")
+        .get(
+            LedgerActs.COPIED_PATH,
+            Routes.Access.GATEWAY,
+            call -> {
+              long shard = call.number("shard");
+              Controls.answer(
+                  call,
+                  Controls.ask(parts.leaders(), FIRST_LANE, COPY, new byte[0], ShardActs::numbers)
+                      .thenApply(
+                          whole -> {
+                            if (!whole.orElse(List.of()).contains(shard)) {
+                              throw Problem.unavailable(
+                                  "The first lane has no leader, or cannot hear that shard.");
+                            }
+                            return _ -> {};
+                          }));
+            });
   }
 
   private void copyNow(RpcRequest request) {
-    nextRound().thenAccept(whole -> {
-      Wire answer = out -> out.list(whole.stream().sorted().toList(), Encoder::number);
-      request.reply(answer.toBytes());
-    });
+    nextRound()
+        .thenAccept(
+            whole -> {
+              Wire answer = out -> out.list(whole.stream().sorted().toList(), Encoder::number);
+              request.reply(answer.toBytes());
+            });
   }
 
   private static List<Long> numbers(Decoder in) {
@@ -148,16 +159,20 @@ final class ShardActs {
   }
 
   private void review() {
-    var _ = nextRound().thenRunAsync(() -> world.loop().schedule(PERIOD, this::review), world.loop());
+    var _ =
+        nextRound().thenRunAsync(() -> world.loop().schedule(PERIOD, this::review), world.loop());
   }
 
   /** Gives the shards that a round which begins after this call has copied to their ends. */
   private CompletableFuture<Set<Long>> nextRound() {
     var ended = new CompletableFuture<Set<Long>>();
-    world.loop().execute(() -> {
-      waiting.add(ended);
-      beginRound();
-    });
+    world
+        .loop()
+        .execute(
+            () -> {
+              waiting.add(ended);
+              beginRound();
+            });
     return ended;
   }
 
@@ -168,11 +183,16 @@ final class ShardActs {
     copying = true;
     List<CompletableFuture<Set<Long>>> served = List.copyOf(waiting);
     waiting.clear();
-    var _ = copyNews().exceptionally(_ -> Set.of()).thenAcceptAsync(whole -> {
-      copying = false;
-      served.forEach(each -> each.complete(whole));
-      beginRound();
-    }, world.loop());
+    var _ =
+        copyNews()
+            .exceptionally(_ -> Set.of())
+            .thenAcceptAsync(
+                whole -> {
+                  copying = false;
+                  served.forEach(each -> each.complete(whole));
+                  beginRound();
+                },
+                world.loop());
   }
 
   private CompletableFuture<Set<Long>> copyNews() {
@@ -211,9 +231,16 @@ final class ShardActs {
                   commands.add(new Command.CopyActs(shard, page).toBytes());
                 }
               }
-              boolean more = pages.stream().flatMap(Optional::stream).anyMatch(page -> ActList.reachOf(page) < Long.MAX_VALUE);
+              boolean more =
+                  pages.stream()
+                      .flatMap(Optional::stream)
+                      .anyMatch(page -> ActList.reachOf(page) < Long.MAX_VALUE);
               return (commands.isEmpty() ? completedFuture(true) : lane.submitInOrder(commands))
-                  .thenCompose(copied -> copied && more ? copyNews() : completedFuture(copied ? heard : Set.<Long>of()));
+                  .thenCompose(
+                      copied ->
+                          copied && more
+                              ? copyNews()
+                              : completedFuture(copied ? heard : Set.<Long>of()));
             },
             parts.replicaLoop());
   }

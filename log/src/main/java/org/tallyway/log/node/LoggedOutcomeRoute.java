@@ -1,12 +1,12 @@
 package org.tallyway.log.node;
 
-import org.tallyway.protocol.decision.PaymentOutcome;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.log.LoggedOutcome;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Problem;
@@ -26,7 +26,8 @@ public record LoggedOutcomeRoute(Lane lane, Executor readers) {
             current ->
                 lane.readBook(
                         book -> book.get(List.of(slot)).getFirst(),
-                        (_, had) -> had.map(LoggedOutcomeRoute::reportOf).orElse(PaymentReport.UNKNOWN),
+                        (_, had) ->
+                            had.map(LoggedOutcomeRoute::reportOf).orElse(PaymentReport.UNKNOWN),
                         readers)
                     .thenApply(report -> report.filter(_ -> current)))
         .thenAccept(
@@ -43,6 +44,8 @@ public record LoggedOutcomeRoute(Lane lane, Executor readers) {
 
   /** The ledger may have told of a cancellation, and lost it before its fact came here. */
   private static PaymentReport reportOf(Tracked had) {
-    return had.cancelling() && !had.isFinished() ? PaymentReport.of(PaymentOutcome.CANCELLED) : had.report();
+    return had.cancelling() && !had.isFinished()
+        ? PaymentReport.of(PaymentOutcome.CANCELLED)
+        : had.report();
   }
 }

@@ -1,18 +1,16 @@
 package org.tallyway.log.payout;
 
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.groupingBy;
-import org.tallyway.runtime.json.JsonValue;
-import org.tallyway.spend.OutcomeRule;
-import java.util.function.Predicate;
+import static java.util.stream.Collectors.toList;
+
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.gateway.PaymentResult;
@@ -23,11 +21,12 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.spend.OutcomeRule;
 
 /** Cancels by id: it spends the id's receipt without paying it, or bars an id that has none. */
 record Cancellations(Questions questions, Courier courier, Gateways gateways) {
@@ -48,8 +47,17 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
               return noteIfPrompt(loop, found, Cancellations::isNotedFirst)
                   .thenComposeAsync(_ -> spend(loop, found), loop)
                   .thenCompose(spent -> remember(loop, found, spent))
-                  .thenComposeAsync(spent -> noteIfPrompt(loop, found,
-                      payout -> payout.outcome() == PaymentOutcome.UNKNOWN && result(payout, spent) instanceof PaymentResult.Cancelled).thenApply(_ -> spent), loop)
+                  .thenComposeAsync(
+                      spent ->
+                          noteIfPrompt(
+                                  loop,
+                                  found,
+                                  payout ->
+                                      payout.outcome() == PaymentOutcome.UNKNOWN
+                                          && result(payout, spent)
+                                              instanceof PaymentResult.Cancelled)
+                              .thenApply(_ -> spent),
+                      loop)
                   .thenApply(spent -> ids.stream().map(id -> result(id, found, spent)).toList());
             },
             loop);
@@ -67,17 +75,29 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
   private CompletableFuture<?> noteIfPrompt(Loop loop, FoundIds found, Predicate<Payout> which) {
     var over = new CompletableFuture<Boolean>();
     Loop.Timer timer = loop.schedule(NOTING_PATIENCE, () -> over.complete(true));
-    var _ = Questions.all(byLane(found, which).entrySet().stream().map(each -> note(each.getKey(), each.getValue())).toList())
-        .whenCompleteAsync((_, _) -> { timer.cancel(); over.complete(true); }, loop);
+    var _ =
+        Questions.all(
+                byLane(found, which).entrySet().stream()
+                    .map(each -> note(each.getKey(), each.getValue()))
+                    .toList())
+            .whenCompleteAsync(
+                (_, _) -> {
+                  timer.cancel();
+                  over.complete(true);
+                },
+                loop);
     return over;
   }
 
   private CompletableFuture<JsonValue> note(int lane, List<Payout> payouts) {
-    return questions.ask(lane, REMEMBER, out -> out.list(payouts, (to, each) -> to.number(each.slot())));
+    return questions.ask(
+        lane, REMEMBER, out -> out.list(payouts, (to, each) -> to.number(each.slot())));
   }
 
   private static Map<Integer, List<Payout>> byLane(FoundIds found, Predicate<Payout> which) {
-    return found.payouts().values().stream().filter(which).collect(groupingBy(Payout::lane, TreeMap::new, toList()));
+    return found.payouts().values().stream()
+        .filter(which)
+        .collect(groupingBy(Payout::lane, TreeMap::new, toList()));
   }
 
   /**
@@ -86,7 +106,8 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
    */
   private CompletableFuture<Map<String, PaymentResult>> remember(
       Loop loop, FoundIds found, Map<String, PaymentResult> spent) {
-    Map<Integer, List<Payout>> byLane = byLane(found, payout -> result(payout, spent) instanceof PaymentResult.InDoubt);
+    Map<Integer, List<Payout>> byLane =
+        byLane(found, payout -> result(payout, spent) instanceof PaymentResult.InDoubt);
     return Questions.all(
             byLane.entrySet().stream()
                 .map(each -> stop(loop, each.getKey(), each.getValue()))
@@ -153,9 +174,7 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
 
   private static PaymentResult result(String id, FoundIds found, Map<String, PaymentResult> spent) {
     Payout payout = found.payouts().get(id);
-    return payout == null
-        ? new PaymentResult.Barred()
-        : result(payout, spent);
+    return payout == null ? new PaymentResult.Barred() : result(payout, spent);
   }
 
   private static PaymentResult result(Payout payout, Map<String, PaymentResult> spent) {

@@ -79,7 +79,8 @@ final class Relatives {
     List<Named.Logged> members = ids.stream().flatMap(id -> named(id).stream()).toList();
     Map<Integer, List<ListingDesk.Finding>> first = findings(members, Map.of());
     if (!anyOlder
-        && !new Family(members, this::named, this::partsOf, _ -> Past.NONE).mayHaveTakenBackADouble()
+        && !new Family(members, this::named, this::partsOf, _ -> Past.NONE)
+            .mayHaveTakenBackADouble()
         && first.values().stream().flatMap(List::stream).noneMatch(each -> each.excess().isAny())) {
       return CompletableFuture.completedFuture(first);
     }
@@ -91,8 +92,7 @@ final class Relatives {
       List<Named.Logged> members, Map<SlotId, Past> pasts) {
     Function<String, Past> past =
         id -> pasts.getOrDefault(new SlotId(payoutOf(id).lane(), payoutOf(id).slot()), Past.NONE);
-    var family =
-        new Family(members, this::named, this::partsOf, past);
+    var family = new Family(members, this::named, this::partsOf, past);
     Map<Integer, List<ListingDesk.Finding>> byLane = new TreeMap<>();
     for (Named.Logged member : members) {
       if (member.outcome().isCarriedOut()) {

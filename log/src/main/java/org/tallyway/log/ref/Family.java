@@ -67,14 +67,16 @@ public final class Family {
     String id = idOf(member);
     List<Named.Logged> successors = later.getOrDefault(id, List.of());
     List<Named.Logged> paidToo =
-        othersInLine(member)
-            .filter(other -> other.outcome().isCarriedOut())
-            .toList();
+        othersInLine(member).filter(other -> other.outcome().isCarriedOut()).toList();
     return new Excess(
         beyond.getOrDefault(id, 0L),
         sum(
             sourcesOf(member).stream()
-                .mapToLong(source -> source.decision().amountMinor() - kept(source) + backOfDoubles(member, source))),
+                .mapToLong(
+                    source ->
+                        source.decision().amountMinor()
+                            - kept(source)
+                            + backOfDoubles(member, source))),
         paidToo.stream().map(Family::idOf).toList(),
         paidToo.isEmpty()
             ? 0
@@ -105,8 +107,15 @@ public final class Family {
     for (Named.Logged taker : takersOf(source).reversed()) {
       long lost = backOfDoubles(taker, source);
       if (lost > 0) {
-        long taken = sum(takersOf(source).stream().filter(each -> !isHold(each)).mapToLong(each -> stillTakenBy(each, source)));
-        beyond.merge(idOf(taker), Math.clamp(taken - (kept(source) - lost), 0, stillTakenBy(taker, source)), Long::sum);
+        long taken =
+            sum(
+                takersOf(source).stream()
+                    .filter(each -> !isHold(each))
+                    .mapToLong(each -> stillTakenBy(each, source)));
+        beyond.merge(
+            idOf(taker),
+            Math.clamp(taken - (kept(source) - lost), 0, stillTakenBy(taker, source)),
+            Long::sum);
       }
     }
   }
@@ -184,13 +193,16 @@ public final class Family {
   /** Whether the order of past events may give some member an excess. */
   public boolean mayHaveTakenBackADouble() {
     return members.values().stream()
-        .anyMatch(source -> !takersOf(source).isEmpty() && othersInLine(source).findAny().isPresent());
+        .anyMatch(
+            source -> !takersOf(source).isEmpty() && othersInLine(source).findAny().isPresent());
   }
 
   /** A claw-back of a double payment counted on the worker's keeping the others. This came back. */
   private long backOfDoubles(Named.Logged taker, Named.Logged source) {
-    return sum(othersInLine(source).filter(other -> countedOn(other, taker, source))
-                .mapToLong(other -> other.decision().amountMinor() - kept(other)));
+    return sum(
+        othersInLine(source)
+            .filter(other -> countedOn(other, taker, source))
+            .mapToLong(other -> other.decision().amountMinor() - kept(other)));
   }
 
   /** Whether both stood paid when the taker was executed, and the other has changed since. */
@@ -205,7 +217,8 @@ public final class Family {
   }
 
   private Stream<Named.Logged> othersInLine(Named.Logged member) {
-    return Stream.of(earlier, later).flatMap(line -> line.getOrDefault(idOf(member), List.of()).stream());
+    return Stream.of(earlier, later)
+        .flatMap(line -> line.getOrDefault(idOf(member), List.of()).stream());
   }
 
   private Past pastOf(Named.Logged member) {

@@ -18,7 +18,9 @@ import org.tallyway.protocol.wire.Wire;
  * @param executedAtMs when it was executed
  * @param stoodFromMs the same, or when a return of all of it was last undone
  */
-public record Past(long settledMinor, long changedAtMs, long resumedAtMs, long executedAtMs, long stoodFromMs) implements Wire {
+public record Past(
+    long settledMinor, long changedAtMs, long resumedAtMs, long executedAtMs, long stoodFromMs)
+    implements Wire {
   public static final Past NONE = new Past(0, 0, 0, 0, 0);
 
   public static Past of(long settledMinor, List<DatedChange> events) {
@@ -52,6 +54,10 @@ public record Past(long settledMinor, long changedAtMs, long resumedAtMs, long e
 
   @Override
   public void encode(Encoder out) {
-    out.number(settledMinor).number(changedAtMs).number(resumedAtMs).number(executedAtMs).number(stoodFromMs);
+    out.number(settledMinor)
+        .number(changedAtMs)
+        .number(resumedAtMs)
+        .number(executedAtMs)
+        .number(stoodFromMs);
   }
 }

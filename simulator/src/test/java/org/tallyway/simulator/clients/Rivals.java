@@ -1,11 +1,10 @@
 package org.tallyway.simulator.clients;
 
-import org.tallyway.client.payout.Payout;
-import org.tallyway.protocol.decision.PaymentOutcome;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.net.URLEncoder;
-import java.net.URI;
+
 import com.fasterxml.jackson.core.JsonGenerator;
+import java.net.URI;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,9 +13,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionJson;
+import org.tallyway.client.payout.Payout;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Details;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
@@ -147,11 +148,14 @@ public final class Rivals {
       return held ? rival : rival.with(new Details(toReplace, null, null, null));
     }
 
-    /** Only sending it again could end a doubt at a bank with keys, and a cancellation bars that. */
+    /**
+     * Only sending it again could end a doubt at a bank with keys, and a cancellation bars that.
+     */
     private void leaveIfListed(Decision cancelled) {
       journal.awaitListing("the payment of " + wage);
       send(
-          Request.get(anyLog(), "/v1/payouts?id=" + URLEncoder.encode(cancelled.id(), UTF_8), TIMEOUT),
+          Request.get(
+              anyLog(), "/v1/payouts?id=" + URLEncoder.encode(cancelled.id(), UTF_8), TIMEOUT),
           found -> {
             Payout payout = Payout.read(found);
             if (payout.needsPerson() && payout.outcome() == PaymentOutcome.IN_DOUBT) {

@@ -12,7 +12,9 @@ import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Retirements;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.RequestQueue;
 import org.tallyway.runtime.http.Response;
@@ -21,6 +23,9 @@ import org.tallyway.runtime.http.SharedAnswer;
 
 /** Joins a {@link TrustFeed} to a running node. */
 public final class AmendmentFollower {
+  /** At least 5 s, in which a roll call can end with the seats as they are known. */
+  private static final int FAILURES_PER_RECALL = 10;
+
   private AmendmentFollower() {}
 
   /**
@@ -29,7 +34,11 @@ public final class AmendmentFollower {
    */
   public static void keepInformed(NodeContext node) {
     Loop loop = node.newLoop("amendments");
-    var feed = new TrustFeed(node.trust(), loop, node::trust, node.httpClient(loop));
+    HttpClient http = node.httpClient(loop);
+    var feed = new TrustFeed(node.trust(), loop, node::trust, http);
+    if (node.config().role() == Role.BOARD) {
+      recallSeats(feed, node::trust, http, reseated -> node.learn(reseated.charter()));
+    }
     feed.onChange(amended -> node.learn(amended.charter()));
     feed.onRetirement(
         heard -> {
@@ -53,6 +62,22 @@ public final class AmendmentFollower {
       serveSaved(node);
       serveRetirements(node);
     }
+  }
+
+  /**
+   * A board node that missed a change of seats cannot check what the new node has signed. After a
+   * power cut the others wait for it, so no certificate would ever tell it.
+   */
+  public static void recallSeats(
+      TrustFeed feed, Supplier<Trust> known, HttpClient http, Consumer<Trust> learn) {
+    feed.onFailure(
+        failures -> {
+          if (failures % FAILURES_PER_RECALL == 0) {
+            var _ =
+                Recollection.upToSeatChange(known.get(), http)
+                    .thenAccept(found -> found.ifPresent(learn));
+          }
+        });
   }
 
   private static void serveSaved(NodeContext node) {

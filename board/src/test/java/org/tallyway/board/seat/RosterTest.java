@@ -4,6 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.board.follow.AmendmentFollower;
+import org.tallyway.client.amend.Recollection;
+import org.tallyway.client.board.TrustFeed;
+import org.tallyway.protocol.amendment.Enacted;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.testkit.SimulatedClock;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallyway.board.BoardRig;
@@ -76,6 +91,42 @@ class RosterTest {
         .isEqualTo(chain.status().height() + 12);
     review(0);
     assertThat(roster.backsAbove(12)).isNegative();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void withNoCertificateANodeLearnsOfTheChangeFromTwoThatSavedIt(int saved, boolean learns) {
+    List<Enacted> enacted = after.charter().amendments();
+    List<Node> witnesses = before.nodes(Role.BOARD).subList(1, 1 + saved);
+    var time = new SimulatedClock();
+    Loop loop = time.newLoop();
+    var http =
+        new HttpClient() {
+          @Override
+          public void send(Request request, Consumer<HttpResult> done) {
+            boolean tells =
+                request.path().equals(Recollection.PATH + "?place=0")
+                    && witnesses.stream().anyMatch(node -> node.url().equals(request.server()));
+            Response reply =
+                Response.json(tells ? 200 : 503, Recollection.toJson(enacted.stream().findFirst()));
+            loop.execute(() -> done.accept(new HttpResult.Answered(reply)));
+          }
+
+          @Override
+          public Loop loop() {
+            return loop;
+          }
+
+          @Override
+          public void close() {}
+        };
+    var feed = new TrustFeed(before, loop, () -> listed, http);
+    AmendmentFollower.recallSeats(feed, () -> listed, http, reseated -> listed = reseated);
+
+    feed.poll();
+    time.runFor(Duration.ofMinutes(1));
+
+    assertThat(listed).isEqualTo(learns ? after : before);
   }
 
   private void review(int blocksLater) {

@@ -84,7 +84,7 @@ public final class AmendmentSubmitter {
    * seats that {@code known} lacks. After a power cut the board waits for that seat's new node.
    */
   public Optional<Trust> recallSeatChange(Trust known) {
-    return Recollection.upToSeatChange(known, http);
+    return Recollection.upToSeatChange(known, http).join();
   }
 
   /** Tries until the amendment is in force or cannot be, or else gives the last try's result. */

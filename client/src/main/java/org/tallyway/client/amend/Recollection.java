@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.wire.Decoder;
@@ -39,20 +40,20 @@ public final class Recollection {
         });
   }
 
-  static Optional<Trust> upToSeatChange(Trust known, HttpClient http) {
-    Optional<Trust> found = Optional.empty();
-    Trust trust = known;
-    while (true) {
-      Optional<Enacted> agreed = agreed(askForNext(trust, http));
-      Trust after = trust.amendedBy(agreed.stream().toList());
-      if (after.equals(trust)) {
-        return found;
-      }
-      trust = after;
-      if (agreed.orElseThrow().change() instanceof Change.ReplaceParty) {
-        found = Optional.of(trust);
-      }
-    }
+  /** The trust after the last change of seats that {@code known} lacks, if there is one. */
+  public static CompletableFuture<Optional<Trust>> upToSeatChange(Trust known, HttpClient http) {
+    return askForNext(known, http)
+        .thenCompose(
+            said -> {
+              Optional<Enacted> agreed = agreed(said);
+              Trust after = known.amendedBy(agreed.stream().toList());
+              if (after.equals(known)) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              Optional<Trust> reseated =
+                  agreed.filter(its -> its.change() instanceof Change.ReplaceParty).map(_ -> after);
+              return upToSeatChange(after, http).thenApply(later -> later.or(() -> reseated));
+            });
   }
 
   private static Optional<Enacted> agreed(List<Enacted> said) {
@@ -62,14 +63,14 @@ public final class Recollection {
         .findFirst();
   }
 
-  private static List<Enacted> askForNext(Trust trust, HttpClient http) {
+  private static CompletableFuture<List<Enacted>> askForNext(Trust trust, HttpClient http) {
     String path = PATH + "?place=" + trust.charter().amendments().size();
-    return trust.nodes(Role.BOARD).stream()
-        .map(node -> http.send(Request.get(node.url(), path, TIMEOUT)))
-        .toList()
-        .stream()
-        .flatMap(asked -> read(asked.join()).stream())
-        .toList();
+    List<CompletableFuture<HttpResult>> asked =
+        trust.nodes(Role.BOARD).stream()
+            .map(node -> http.send(Request.get(node.url(), path, TIMEOUT)))
+            .toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> asked.stream().flatMap(each -> read(each.join()).stream()).toList());
   }
 
   private static Optional<Enacted> read(HttpResult result) {

@@ -8,7 +8,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.merkle.Proven;
@@ -37,6 +39,8 @@ public final class TrustFeed implements Supplier<Trust> {
   private final Supplier<Trust> addresses;
   private Consumer<Retirements> onRetirement = _ -> {};
   private Retirements retirements = Retirements.NONE;
+  private IntConsumer onFailure = _ -> {};
+  private final AtomicInteger failures = new AtomicInteger();
   private int polls;
   private volatile Trust trust;
   private boolean complained;
@@ -80,6 +84,11 @@ public final class TrustFeed implements Supplier<Trust> {
     onRetirement = listener;
   }
 
+  /** The listener is told how many polls in a row have failed. Set it before the first poll. */
+  public void onFailure(IntConsumer listener) {
+    onFailure = listener;
+  }
+
   /** Asks the board twice a second from half a second on, until the loop stops. */
   public void follow() {
     loop.dispatch(() -> loop.schedule(PAUSE, this::poll));
@@ -90,10 +99,13 @@ public final class TrustFeed implements Supplier<Trust> {
     catchUp()
         .whenComplete(
             (_, failure) -> {
-              if (failure != null) {
-                complainOnce(failure);
-              }
               follow();
+              if (failure == null) {
+                failures.set(0);
+              } else {
+                complainOnce(failure);
+                onFailure.accept(failures.incrementAndGet());
+              }
             });
   }
 

@@ -146,15 +146,33 @@ public final class Amender {
                 loop);
   }
 
-  /** Like a real node, it learns only from a board node that it reaches. */
+  /**
+   * Like a real node, it learns only from a board node that serves. A board node also learns of a
+   * seat from two that have saved its change.
+   */
+  private boolean hasSource(Host host, Change change, Trust amended) {
+    List<Host> reached =
+        cluster.group(Role.BOARD, 0).stream()
+            .filter(source -> source.awake() && cluster.links().linked(host, source))
+            .toList();
+    int count = amended.charter().amendments().size();
+    return reached.stream().anyMatch(Host::serves)
+        || (host.node().role() == Role.BOARD
+            && change instanceof Change.ReplaceParty
+            && reached.stream()
+                    .filter(source -> host.heard().node(source.name()).isPresent())
+                    .filter(source -> source.heard().charter().amendments().size() >= count)
+                    .count()
+                >= 2);
+  }
+
   private void tell(Host host, Change change, Trust amended) {
     loop.schedule(
         dice.millis(0, dice.oneIn(8) ? 4000 : 500),
         () -> {
           if (host.awake()
               && hears.test(host, change)
-              && cluster.group(Role.BOARD, 0).stream()
-                  .anyMatch(source -> source.serves() && cluster.links().linked(host, source))) {
+              && hasSource(host, change, amended)) {
             host.hear(amended);
           } else {
             tell(host, change, amended);

@@ -54,7 +54,7 @@ final class Discrepancy {
               : Finding.Type.POSSIBLE_REPEAT);
     }
     if (count(isOdd) == 0) {
-      return Optional.of(Finding.Type.UNCONFIRMED_RETURN).filter(_ -> sent > 1);
+      return Optional.of(Finding.Type.UNCONFIRMED_RETURN).filter(_ -> sent > 0);
     }
     boolean mayBeFees =
         count(this::isRight) > 0

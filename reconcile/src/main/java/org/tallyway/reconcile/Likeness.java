@@ -24,7 +24,8 @@ enum Likeness {
       boolean mayBeRepeated =
           its.isAdvice()
               && its.span().own().is(others.span().own())
-              && one.origin().hasNameOf(other.origin());
+              && (one.origin().hasNameOf(other.origin())
+                  || (one.isCredit() && others.isAdvice() && one.day().equals(other.day())));
       return mayBeRepeated ? UNSURE : DIFFERENT;
     }
     if (one.day().isEmpty() || other.day().isEmpty()) {
@@ -205,7 +206,8 @@ enum Likeness {
             .allMatch(
                 day ->
                     statements.covering(day).stream()
-                        .anyMatch(its -> its.span().own().is(account)));
+                        .anyMatch(its -> its.span().own().is(account))
+                    || statements.joinAcross(day, listed.statement));
     return noOtherPlace ? BOOKED_LATER : UNSURE;
   }
 }

@@ -98,12 +98,12 @@ final class PaymentLines {
     return history.tally(lines, slot);
   }
 
-  /** Whether no statement shows more of it than its one transfer. */
+  /** Whether no statement, nor the ledger, shows more of it than its one transfer. */
   boolean isPlain() {
     return lines.isEmpty()
         || (bookingCount <= 1
             && debits.size() + unopened.size() + fees == lines.size()
-            && !wentElsewhere);
+            && !wentElsewhere && !hasCreditsToWeigh());
   }
 
   /** A repeat is named beside whatever else is wrong. */

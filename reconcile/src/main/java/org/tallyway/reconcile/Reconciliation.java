@@ -71,8 +71,9 @@ public final class Reconciliation {
   private long creditsKept;
   private boolean someLineIsUnreadable;
   private boolean someLineIsUndated;
-  private boolean namesPayments;
+  private boolean namesOtherBanksPayments;
   private boolean namesThisBanksPayments;
+  private boolean isOfKnownAccount;
 
   public Reconciliation(
       Genesis genesis,
@@ -151,6 +152,11 @@ public final class Reconciliation {
             .stream().map(its -> its.found(listsAll, strays.haveADebit())).toList();
     List<Span> earlier = memory.spans();
     List<Statement> known = memory.statements();
+    isOfKnownAccount =
+        spans.stream()
+            .map(Span::own)
+            .filter(own -> !own.name().isEmpty())
+            .anyMatch(own -> known.stream().anyMatch(its -> !its.samples().isEmpty() && its.span().whole() && its.span().own().is(own)));
     Set<String> withOrigins =
         known.stream().map(its -> its.span().identity()).collect(Collectors.toSet());
     var statements = new Statements(known, coverage.statements(), listsAll);
@@ -191,7 +197,7 @@ public final class Reconciliation {
             slot -> bookings.has(slot) && !namedAndNotShown.contains(slot),
             findings)
         .check(period);
-    keepStatements(statements, _ -> true, namesPayments == namesThisBanksPayments);
+    keepStatements(statements, _ -> true, !isOtherBanks());
     memory.commit(spans.stream().filter(span -> isWorthKeeping(span, coverage)).toList());
     return period;
   }
@@ -239,8 +245,13 @@ public final class Reconciliation {
     return span.isDated()
         && !someLineIsUnreadable
         && !someLineIsUndated
-        && namesPayments == namesThisBanksPayments
+        && !isOtherBanks()
         && !(onlyNamed && span.first().plusDays(Coverage.MOST_QUIET_DAYS).isBefore(span.last()));
+  }
+
+  /** A file that was given for the wrong bank must leave no trace. */
+  private boolean isOtherBanks() {
+    return namesOtherBanksPayments && !namesThisBanksPayments && !isOfKnownAccount;
   }
 
   private void addTo(SortedBookings sorted, SlotId slot, Booking booking) {
@@ -370,7 +381,7 @@ public final class Reconciliation {
     } else {
       matched += payment.matched();
     }
-    namesPayments = true;
+    namesOtherBanksPayments = namesOtherBanksPayments || (!payment.wentToThisBank() && books.executedAtAnyBank(payment.slot()).isPresent());
     namesThisBanksPayments |= payment.wentToThisBank();
     if (payment.showsNothing()) {
       namedAndNotShown.add(payment.slot());

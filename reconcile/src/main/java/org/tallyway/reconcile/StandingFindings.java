@@ -86,6 +86,14 @@ final class StandingFindings {
     return returns;
   }
 
+  /** Takes an earlier statement's payment, of which the ledger may have changed its mind. */
+  void review(SlotId slot, History history) {
+    if (watched.add(slot)) {
+      memory.watch(slot);
+      var _ = checkPayment(slot, history);
+    }
+  }
+
   private Optional<Return> checkPayment(SlotId slot, History history) {
     Books books = opener.books();
     Optional<PaymentLines> named = Optional.ofNullable(inHand.get(slot));

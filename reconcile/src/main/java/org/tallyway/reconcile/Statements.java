@@ -63,6 +63,11 @@ final class Statements {
 
   /** Whether a listing opens where one of an earlier day closes. */
   boolean joinTheEveOf(Statement listing) {
+    return joinAcross(listing.span().first(), listing);
+  }
+
+  /** Whether a listing opens where one closes that ends before a day, so that none is between. */
+  boolean joinAcross(LocalDate day, Statement listing) {
     Span span = listing.span();
     return span.first()
         .minusDays(Coverage.MOST_QUIET_DAYS)
@@ -71,7 +76,7 @@ final class Statements {
         .map(Statement::span)
         .anyMatch(
             eve ->
-                eve.last().isBefore(span.first()) && eve.own().is(span.own()) && eve.leadsTo(span));
+                eve.last().isBefore(day) && !day.isAfter(span.first()) && eve.own().is(span.own()) && eve.leadsTo(span));
   }
 
   /** Those that list a day's bookings one by one. */

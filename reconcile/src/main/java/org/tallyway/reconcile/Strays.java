@@ -152,10 +152,6 @@ final class Strays {
         Stream.of(endOf(payment.account()), "")
             .flatMap(end -> byAccount.getOrDefault(end, List.of()).stream()),
         byAccount.getOrDefault(SUSPENSE, List.of()).stream()
-            .filter(
-                line ->
-                    line.amountMinor() - line.feeMinor() <= payment.amountMinor()
-                        || namesFileOf(payment, line))
             .map(line -> line.withAccount("")));
   }
 

@@ -121,6 +121,32 @@ final class Tally {
     return all.stream().filter(booked -> !booked.isReplaced());
   }
 
+  /**
+   * The advices that pass for a listed line of another name, though the next statement could still
+   * book them.
+   */
+  Stream<Booking> mayYetBeBooked() {
+    return all.stream()
+        .flatMap(
+            booked -> booked.lines.stream().filter(its -> mayFollow(booked.lines.getFirst(), its)));
+  }
+
+  private boolean mayFollow(Booking listed, Booking advice) {
+    return statements.of(advice).isAdvice()
+        && statements.of(listed).form() == Statement.Form.STATEMENT
+        && !advice.origin().hasNameOf(listed.origin())
+        && advice.day().filter(day -> !statements.runOnPast(statements.of(listed), day)).isPresent();
+  }
+
+  /** Whether no listing of a whole day has any of its lines. */
+  boolean isOnlyAdvised() {
+    return !all.isEmpty()
+        && all.stream()
+            .flatMap(booked -> booked.lines.stream())
+            .map(statements::of)
+            .allMatch(its -> its.isAdvice() && !its.span().whole());
+  }
+
   private void addStatement(List<Booking> lines) {
     var left = new ArrayList<>(lines);
     for (Likeness wanted : List.of(Likeness.SAME_NAME, Likeness.SAME_DAY, Likeness.BOOKED_LATER)) {

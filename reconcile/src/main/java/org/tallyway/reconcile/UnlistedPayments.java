@@ -78,8 +78,22 @@ final class UnlistedPayments {
   }
 
   private void checkLate(SlotId slot, HandOvers.Item item) {
-    if (!item.returned() && cameLate(slot)) {
+    List<Booking> lines = transfers(slot);
+    if (lines.isEmpty() ? !item.returned() && cameLate(slot) : lines.stream().allMatch(its -> history.statements().of(its).isAdvice())) {
       check(slot, item);
+    } else {
+      review(slot, item, lines);
+    }
+  }
+
+  /** A return, a rejection or an undo may reach the ledger after the statements were read. */
+  private void review(SlotId slot, HandOvers.Item item, List<Booking> lines) {
+    if (!lines.isEmpty()
+        && (item.returned()
+            || item.returnedMinor() > 0
+            || item.fate().equals(Optional.of(Fate.REJECTED))
+            || lines.stream().anyMatch(Booking::cameBack))) {
+      history.standing().review(slot, history);
     }
   }
 
@@ -108,14 +122,16 @@ final class UnlistedPayments {
       return;
     }
     boolean paid = item.fate().isPresent();
-    List<Tally.Booked> remembered = history.tally(List.of(), slot).all();
+    Tally tally = history.tally(List.of(), slot);
+    List<Tally.Booked> remembered = tally.all();
     List<Tally.Booked> debits =
         remembered.stream().filter(its -> !its.booking().cameBack()).toList();
     Optional<LocalDate> leftOut =
         debits.stream()
             .flatMap(its -> its.booking().day().stream())
             .findFirst()
-            .filter(_ -> debits.stream().allMatch(Tally.Booked::isWithdrawn));
+            .filter(day -> debits.stream().allMatch(Tally.Booked::isWithdrawn) || (tally.isOnlyAdvised() && !item.returned() && history.days().firstLacking(day, history.profile().lastBookingDay(day)).isEmpty()));
+    review(slot, item, remembered.stream().map(Tally.Booked::booking).toList());
     if (item.fate().equals(Optional.of(Fate.REJECTED))
         || (!remembered.isEmpty() && leftOut.isEmpty())) {
       history.memory().close(slot);

@@ -115,7 +115,8 @@ final class Verdict {
 
   /** That is a new transfer, whatever the credit's reason was. */
   private boolean isFollowedByADebit(Booking credit) {
-    return bookings().anyMatch(its -> !its.cameBack() && credit.isBefore(its));
+    return bookings().anyMatch(its -> !its.cameBack() && credit.isBefore(its))
+        || tally.mayYetBeBooked().anyMatch(its -> !its.cameBack() && !its.isBefore(credit));
   }
 
   private Stream<Booking> bookings() {

@@ -159,7 +159,7 @@ abstract class InShorthand extends OnPaper {
       xml.append(
           tag(
               "FrToDt",
-              tag("FrDtTm", first + "T00:00:00Z")
+              tag("FrDtTm", first + "T" + head.get("from", "00:00:00") + "Z")
                   + tag("ToDtTm", last + "T" + head.get("until", "23:59:59") + "Z")));
     }
     xml.append(tag("Acct/Id/IBAN", head.own()));

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.testkit.MemoryKeyValue;
@@ -86,6 +87,58 @@ class LastingFindingsTest extends InShorthand {
     closing = List.of("1970-01-01");
     read("053; debit 2; debit 9 noref");
     closing = List.of();
+    play(story, findings);
+  }
+
+  @Test
+  void aReturnThatIsRecordedAfterItsDebitWasReadIsNamedUntilItIsBooked() throws IOException {
+    play("053; debit 2", "");
+    cameBack.put(2L, 200L);
+    play("053 day=2", "unconfirmed_return @2");
+    play("053 day=3 to=30 / 053 day=31", "unconfirmed_return @2");
+    play("053 day=32; credit 2 reason=AC04", "");
+  }
+
+  @Test
+  void aDebitThatIsRejectedAfterItWasReadIsNamed() throws IOException {
+    ledger.put(2L, Optional.empty());
+    play("053; debit 2", "in_doubt @2");
+    ledger.put(2L, Optional.of(Fate.REJECTED));
+    play("053 day=2", "unbacked @2");
+  }
+
+  @Test
+  void aTrueReturnThatIsUndoneIsNamed() throws IOException {
+    cameBack.put(2L, 200L);
+    play("053; debit 2; credit 2 reason=AC04", "");
+    cameBack.clear();
+    play("053 day=2", "altered @2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2 / 053 day=2; debit 77 / 053 day=3 | unbacked
+          table; debit 2 / table day=2; debit 77; debit 9 noref / table day=3; credit 1 noref | credit, unbacked, unbacked
+          """)
+  void aDayWithOnlyUnbackedDebitsIsRemembered(String story, String findings) throws IOException {
+    play(story, findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053 to=2 / 054 day=3; debit 2 / 053 day=5 | ''
+          053 to=2 / 054 day=3; debit 2 / 053 day=5 to=12 | missing @2
+          053 to=2 / 054 day=3; debit 2 / 053 day=5 to=30 / 053 day=31 | missing @2
+          053 to=2 / 054 day=3; debit 2 / 053 day=5; debit 2 / 053 day=6 to=12 | ''
+          054; debit 2 / table; credit 1 noref; credit 1 noref day=12 | credit, credit, missing @2
+          """)
+  void aDebitThatIsOnlyAdvisedMustBeBooked(String story, String findings) throws IOException {
     play(story, findings);
   }
 

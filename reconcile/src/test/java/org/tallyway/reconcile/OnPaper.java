@@ -55,6 +55,7 @@ abstract class OnPaper {
 
   final TreeMap<Long, Optional<Fate>> ledger = new TreeMap<>();
   final Set<Long> ruledExecuted = new HashSet<>();
+  private final Set<Long> executedElsewhere = new HashSet<>();
   final Map<Long, Long> cameBack = new TreeMap<>();
   final Set<Long> holds = new HashSet<>();
   final Map<Long, Instant> seals = new HashMap<>();
@@ -90,6 +91,12 @@ abstract class OnPaper {
 
   void execute(long... slots) {
     Arrays.stream(slots).forEach(slot -> ledger.put(slot, Optional.of(Fate.EXECUTED)));
+  }
+
+  /** No line of this bank's opens its decision. */
+  void executeAtAnotherBank(long slot) {
+    executedElsewhere.add(slot);
+    accounts.put(slot, "999");
   }
 
   static String entry(String amount, String status, String details) {
@@ -249,7 +256,7 @@ abstract class OnPaper {
     @Override
     public Optional<HandOvers.Item> executedAtAnyBank(SlotId slot) {
       return Optional.of(new HandOvers.Item(slot.slot(), Optional.of(Fate.EXECUTED)))
-          .filter(item -> ruledExecuted.contains(item.slot()));
+          .filter(item -> ruledExecuted.contains(item.slot()) || executedElsewhere.contains(item.slot()));
     }
 
     @Override

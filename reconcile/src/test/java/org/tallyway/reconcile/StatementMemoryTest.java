@@ -329,6 +329,7 @@ class StatementMemoryTest extends OnPaper {
   @Test
   void anotherBanksStatementCoversNoDays() throws IOException {
     execute(2);
+    executeAtAnotherBank(7);
     bookWithin(1);
     camt(day(1, 9, 9));
     camt(day(2, 9, 2, debit(7)));

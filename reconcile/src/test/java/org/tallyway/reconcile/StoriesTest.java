@@ -244,7 +244,7 @@ class StoriesTest extends InShorthand {
           053; debit 2; credit 2 amount=1.80 noref reason=NARR account=777 | returned, in_doubt @2 |
           054 day=2; credit 2 noref reason=AC04 account=777 / 053; debit 2 | returned, in_doubt @2 |
           053; debit 2 batch=A; credit 9 noref batch=A account=777 | returned, in_doubt @2 |
-          053; debit 2; credit 9 noref reason=AC04 account=777 | returned, in_doubt @2 | 2 paid
+          053; debit 2; credit 9 noref reason=AC04 account=777 | returned, in_doubt @2 |
           """)
   void aReturnFromTheBanksOwnAccountStopsARuling(
       String story, @Nullable String findings, @Nullable String writes) throws IOException {
@@ -260,7 +260,7 @@ class StoriesTest extends InShorthand {
           053; debit 2; credit 2 reason=AC04; debit 2 reversal noref account=777 | returned, altered @2 |
           053; debit 2; credit 2 amount=1 reason=AC04; debit 1 reversal noref account=777 | returned, altered @2 |
           053; debit 2; credit 2 reason=AC04; debit 2 noref account=777 text=Reversal | unbacked, altered @2 |
-          053; debit 2; credit 2 reason=AC04; debit 9 reversal noref account=777 | returned, altered @2 | 2 whole
+          053; debit 2; credit 2 reason=AC04; debit 9 reversal noref account=777 | returned, altered @2 |
           """)
   void aReversalToTheBanksOwnAccountStopsAReturn(
       String story, @Nullable String findings, @Nullable String writes) throws IOException {
@@ -396,6 +396,51 @@ class StoriesTest extends InShorthand {
         "altered @2, possible_repeat @3",
         null);
     play("053 opening=9; debit 2; debit 3", "altered @2, repeated @3", "2 whole");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2; credit 5 noref account=777 reversal | in_doubt @2, returned |
+          053; debit 2; credit 5 noref account=777 reason=AC04 | in_doubt @2, returned |
+          053; debit 2; credit 5 noref account=777 | in_doubt @2, credit | 2 paid
+          """)
+  void nothingIsSettledBesideOneReversalOfSeveralPayments(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    ledger.put(2L, Optional.empty());
+play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2; credit 2 reason=AC04; debit 5 noref account=777 reversal | altered @2, returned |
+          054; debit 2 id=B at=19:00 / 053; debit 2 id=A at=09:00; credit 2 reason=AC04 at=12:00 | altered @2 |
+          054; debit 2 id=B / 053 until=18:00:00; debit 2 id=A; credit 2 reason=AC04 | altered @2 |
+          054; debit 2 id=B at=19:00 / 053; debit 2 id=A at=09:00; credit 2 reason=AC04 at=12:00 / 053 day=2; debit 2 id=B | repeated @2 |
+          054; debit 2 id=B at=19:00 / 053; debit 2 id=A at=09:00; credit 2 reason=AC04 at=12:00 / 053 day=2 | altered @2 | 2 whole
+          054; debit 2 id=A / 053; debit 2 id=A; credit 2 reason=AC04 | altered @2 | 2 whole
+          """)
+  void noReturnIsRecordedThatALaterDebitMayHaveUndone(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2 / 052 day=2 until=09:59:59; credit 2 amount=1 reason=AC04 id=NONREF at=09:12 / 052 day=2 from=10:00:00 until=14:00:00; credit 2 amount=1 reason=AC04 id=NONREF at=09:12 | altered @2 | 2 part 100
+          053; debit 2 / 052 day=2 until=09:59:59; credit 2 amount=1 reason=AC04 id=NONREF / 052 day=2 from=10:00:00 until=14:00:00; credit 2 amount=1 reason=AC04 id=NONREF | altered @2 | 2 part 100
+          """)
+  void halfAReturnInTwoReportsOfADayCountsOnce(
+      String story, @Nullable String findings, @Nullable String writes) throws IOException {
+    play(story, findings, writes);
   }
 
   @Test

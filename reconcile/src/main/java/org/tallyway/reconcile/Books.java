@@ -33,6 +33,12 @@ public interface Books {
   /** The ledger's record of the slot, if it is executed, whether or not it knows at which bank. */
   Optional<HandOvers.Item> executedAtAnyBank(SlotId slot);
 
+  /**
+   * Visits the payments of any bank whose returns have changed after a cursor, and gives the next.
+   * The empty cursor is before all changes.
+   */
+  String forEachChangeOfReturns(int lane, String after, Consumer<SlotId> visitor);
+
   /** The references in a gateway's file to this bank, or none if no gateway lists them. */
   List<String> referencesIn(String file);
 

@@ -205,9 +205,8 @@ enum Likeness {
                     day.getDayOfWeek().compareTo(DayOfWeek.FRIDAY) <= 0 || day.equals(advice.day))
             .allMatch(
                 day ->
-                    statements.covering(day).stream()
-                        .anyMatch(its -> its.span().own().is(account))
-                    || statements.joinAcross(day, listed.statement));
+                    statements.covering(day).stream().anyMatch(its -> its.span().own().is(account))
+                        || statements.joinAcross(day, listed.statement));
     return noOtherPlace ? BOOKED_LATER : UNSURE;
   }
 }

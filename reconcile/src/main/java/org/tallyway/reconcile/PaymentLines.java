@@ -103,7 +103,8 @@ final class PaymentLines {
     return lines.isEmpty()
         || (bookingCount <= 1
             && debits.size() + unopened.size() + fees == lines.size()
-            && !wentElsewhere && !hasCreditsToWeigh());
+            && !wentElsewhere
+            && !hasCreditsToWeigh());
   }
 
   /** A repeat is named beside whatever else is wrong. */
@@ -118,6 +119,10 @@ final class PaymentLines {
     return decision == null || !decision.kind().paysWorker()
         ? List.of()
         : Opener.spellingsOf(decision).stream().map(opener::tagOf).toList();
+  }
+
+  boolean mayYetBeRejected() {
+    return claim().filter(its -> its.fate().isEmpty()).isPresent();
   }
 
   boolean wentToThisBank() {

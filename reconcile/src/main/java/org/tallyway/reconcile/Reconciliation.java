@@ -156,7 +156,14 @@ public final class Reconciliation {
         spans.stream()
             .map(Span::own)
             .filter(own -> !own.name().isEmpty())
-            .anyMatch(own -> known.stream().anyMatch(its -> !its.samples().isEmpty() && its.span().whole() && its.span().own().is(own)));
+            .anyMatch(
+                own ->
+                    known.stream()
+                        .anyMatch(
+                            its ->
+                                !its.samples().isEmpty()
+                                    && its.span().whole()
+                                    && its.span().own().is(own)));
     Set<String> withOrigins =
         known.stream().map(its -> its.span().identity()).collect(Collectors.toSet());
     var statements = new Statements(known, coverage.statements(), listsAll);
@@ -381,7 +388,9 @@ public final class Reconciliation {
     } else {
       matched += payment.matched();
     }
-    namesOtherBanksPayments = namesOtherBanksPayments || (!payment.wentToThisBank() && books.executedAtAnyBank(payment.slot()).isPresent());
+    namesOtherBanksPayments =
+        namesOtherBanksPayments
+            || (!payment.wentToThisBank() && books.executedAtAnyBank(payment.slot()).isPresent());
     namesThisBanksPayments |= payment.wentToThisBank();
     if (payment.showsNothing()) {
       namedAndNotShown.add(payment.slot());

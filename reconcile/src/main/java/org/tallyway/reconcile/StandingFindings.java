@@ -59,7 +59,7 @@ final class StandingFindings {
 
   /** Takes each payment in hand before its lines are kept, so that no crash parts the two. */
   void add(PaymentLines payment) {
-    if (!payment.isPlain() && watched.add(payment.slot())) {
+    if ((!payment.isPlain() && watched.add(payment.slot())) || payment.mayYetBeRejected()) {
       memory.watch(payment.slot());
     }
     if (watched.contains(payment.slot())) {
@@ -69,6 +69,11 @@ final class StandingFindings {
 
   /** Call it after all other checks of lines. Gives the returns that are only now proved. */
   List<Return> check(History history) {
+    for (int lane = 0; lane < opener.books().lanes(); lane++) {
+      memory.keepCursor(
+          lane,
+          opener.books().forEachChangeOfReturns(lane, memory.cursorOf(lane), this::watchIfListed));
+    }
     var returns = new ArrayList<Return>();
     watched.forEach(slot -> checkPayment(slot, history).ifPresent(returns::add));
     for (UnexplainedLines.Line line : history.unexplained().standing(history.statements())) {
@@ -91,6 +96,12 @@ final class StandingFindings {
     if (watched.add(slot)) {
       memory.watch(slot);
       var _ = checkPayment(slot, history);
+    }
+  }
+
+  private void watchIfListed(SlotId slot) {
+    if (!memory.bookingsOf(slot).isEmpty() && watched.add(slot)) {
+      memory.watch(slot);
     }
   }
 
@@ -125,7 +136,10 @@ final class StandingFindings {
       report(fault.get(), reference, reference, decision.id(), shown);
     }
     // A later listing may yet take back the credit that undid a repeat.
-    if (fault.isEmpty() && history.isKept() && verdict.transfers().size() <= 1) {
+    if (fault.isEmpty()
+        && claim.fate().isPresent()
+        && history.isKept()
+        && verdict.transfers().size() <= 1) {
       memory.unwatch(slot);
     }
     return named.isPresent() || !stands || claim.fate().equals(Optional.of(Fate.REJECTED))

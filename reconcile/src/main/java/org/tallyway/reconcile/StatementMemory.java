@@ -48,6 +48,7 @@ public final class StatementMemory {
   private static final byte WATCHED = 'w';
   private static final byte UNEXPLAINED = 'x';
   private static final byte CLOSED = 'c';
+  private static final byte CURSORS = 'r';
   private static final int CHANGES_IN_WRITE = 4096;
 
   private final KeyValue store;
@@ -104,6 +105,16 @@ public final class StatementMemory {
 
   void forEachWatched(Consumer<SlotId> visitor) {
     forEachSlot(WATCHED, visitor);
+  }
+
+  /** See {@link Books#forEachChangeOfReturns}. */
+  String cursorOf(int lane) {
+    byte[] kept = store.get(key(CURSORS, Integer.toString(lane).getBytes(UTF_8)));
+    return kept == null ? "" : new String(kept, UTF_8);
+  }
+
+  void keepCursor(int lane, String cursor) {
+    put(key(CURSORS, Integer.toString(lane).getBytes(UTF_8)), cursor.getBytes(UTF_8));
   }
 
   /** Notes a person's word that these facts are dealt with. */

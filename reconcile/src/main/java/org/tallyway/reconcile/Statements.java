@@ -76,7 +76,10 @@ final class Statements {
         .map(Statement::span)
         .anyMatch(
             eve ->
-                eve.last().isBefore(day) && !day.isAfter(span.first()) && eve.own().is(span.own()) && eve.leadsTo(span));
+                eve.last().isBefore(day)
+                    && !day.isAfter(span.first())
+                    && eve.own().is(span.own())
+                    && eve.leadsTo(span));
   }
 
   /** Those that list a day's bookings one by one. */

@@ -151,8 +151,7 @@ final class Strays {
     return Stream.concat(
         Stream.of(endOf(payment.account()), "")
             .flatMap(end -> byAccount.getOrDefault(end, List.of()).stream()),
-        byAccount.getOrDefault(SUSPENSE, List.of()).stream()
-            .map(line -> line.withAccount("")));
+        byAccount.getOrDefault(SUSPENSE, List.of()).stream().map(line -> line.withAccount("")));
   }
 
   private static Stream<Booking> underEachAccount(Booking line) {

@@ -135,7 +135,10 @@ final class Tally {
     return statements.of(advice).isAdvice()
         && statements.of(listed).form() == Statement.Form.STATEMENT
         && !advice.origin().hasNameOf(listed.origin())
-        && advice.day().filter(day -> !statements.runOnPast(statements.of(listed), day)).isPresent();
+        && advice
+            .day()
+            .filter(day -> !statements.runOnPast(statements.of(listed), day))
+            .isPresent();
   }
 
   /** Whether no listing of a whole day has any of its lines. */

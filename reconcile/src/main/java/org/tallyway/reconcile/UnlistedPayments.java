@@ -79,7 +79,9 @@ final class UnlistedPayments {
 
   private void checkLate(SlotId slot, HandOvers.Item item) {
     List<Booking> lines = transfers(slot);
-    if (lines.isEmpty() ? !item.returned() && cameLate(slot) : lines.stream().allMatch(its -> history.statements().of(its).isAdvice())) {
+    if (lines.isEmpty()
+        ? !item.returned() && cameLate(slot)
+        : lines.stream().allMatch(its -> history.statements().of(its).isAdvice())) {
       check(slot, item);
     } else {
       review(slot, item, lines);
@@ -130,7 +132,15 @@ final class UnlistedPayments {
         debits.stream()
             .flatMap(its -> its.booking().day().stream())
             .findFirst()
-            .filter(day -> debits.stream().allMatch(Tally.Booked::isWithdrawn) || (tally.isOnlyAdvised() && !item.returned() && history.days().firstLacking(day, history.profile().lastBookingDay(day)).isEmpty()));
+            .filter(
+                day ->
+                    debits.stream().allMatch(Tally.Booked::isWithdrawn)
+                        || (tally.isOnlyAdvised()
+                            && !item.returned()
+                            && history
+                                .days()
+                                .firstLacking(day, history.profile().lastBookingDay(day))
+                                .isEmpty()));
     review(slot, item, remembered.stream().map(Tally.Booked::booking).toList());
     if (item.fate().equals(Optional.of(Fate.REJECTED))
         || (!remembered.isEmpty() && leftOut.isEmpty())) {

@@ -100,11 +100,21 @@ class LastingFindingsTest extends InShorthand {
   }
 
   @Test
+  void aReturnThatIsRecordedWeeksLaterIsNamedToo() throws IOException {
+    play("053; debit 2 / 053 day=2 to=40", "");
+    cameBack.put(2L, 200L);
+    changes.add(2L);
+    play("053 day=41", "unconfirmed_return @2");
+    play("053 day=42", "unconfirmed_return @2");
+  }
+
+  @Test
   void aDebitThatIsRejectedAfterItWasReadIsNamed() throws IOException {
     ledger.put(2L, Optional.empty());
     play("053; debit 2", "in_doubt @2");
+    play("053 day=2 to=40", "");
     ledger.put(2L, Optional.of(Fate.REJECTED));
-    play("053 day=2", "unbacked @2");
+    play("053 day=41", "unbacked @2");
   }
 
   @Test

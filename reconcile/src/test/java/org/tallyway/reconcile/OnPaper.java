@@ -57,6 +57,7 @@ abstract class OnPaper {
   final Set<Long> ruledExecuted = new HashSet<>();
   private final Set<Long> executedElsewhere = new HashSet<>();
   final Map<Long, Long> cameBack = new TreeMap<>();
+  final List<Long> changes = new ArrayList<>();
   final Set<Long> holds = new HashSet<>();
   final Map<Long, Instant> seals = new HashMap<>();
   final Map<String, List<Long>> files = new HashMap<>();
@@ -234,6 +235,12 @@ abstract class OnPaper {
     }
 
     @Override
+    public String forEachChangeOfReturns(int lane, String after, Consumer<SlotId> visitor) {
+      changes.stream().skip(after.length()).forEach(slot -> visitor.accept(new SlotId(lane, slot)));
+      return "+".repeat(changes.size());
+    }
+
+    @Override
     public List<String> referencesIn(String file) {
       return files.getOrDefault(file, List.of()).stream().map(slot -> PREFIX + slot).toList();
     }
@@ -256,7 +263,9 @@ abstract class OnPaper {
     @Override
     public Optional<HandOvers.Item> executedAtAnyBank(SlotId slot) {
       return Optional.of(new HandOvers.Item(slot.slot(), Optional.of(Fate.EXECUTED)))
-          .filter(item -> ruledExecuted.contains(item.slot()) || executedElsewhere.contains(item.slot()));
+          .filter(
+              item ->
+                  ruledExecuted.contains(item.slot()) || executedElsewhere.contains(item.slot()));
     }
 
     @Override

@@ -410,7 +410,7 @@ class StoriesTest extends InShorthand {
   void nothingIsSettledBesideOneReversalOfSeveralPayments(
       String story, @Nullable String findings, @Nullable String writes) throws IOException {
     ledger.put(2L, Optional.empty());
-play(story, findings, writes);
+    play(story, findings, writes);
   }
 
   @ParameterizedTest

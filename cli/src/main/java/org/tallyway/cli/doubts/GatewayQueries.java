@@ -1,6 +1,8 @@
 package org.tallyway.cli.doubts;
 
 import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -9,6 +11,7 @@ import org.tallyway.client.archive.SlotList;
 import org.tallyway.client.gateway.InTurn;
 import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.client.gateway.ReportJson;
+import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.Ruling;
@@ -66,6 +69,14 @@ public final class GatewayQueries {
         "/v1/banks/%s/payments?lane=%s&slot=%s&end=%s"
             .formatted(query.bank(), query.from().lane(), query.from().slot(), query.endSlot());
     return HandOvers.read(ask(gateway -> Request.get(gateway, path, TIMEOUT)));
+  }
+
+  /** The next changes to what came back of a lane's payments. */
+  public ReturnChanges changesOfReturns(int lane, String after) {
+    String path =
+        "%s?lane=%s&after=%s"
+            .formatted(ReturnChanges.PATH, lane, URLEncoder.encode(after, StandardCharsets.UTF_8));
+    return ReturnChanges.read(ask(gateway -> Request.get(gateway, path, TIMEOUT)));
   }
 
   /** The references of the transfers in one of a bank's files. */

@@ -22,6 +22,7 @@ import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Status;
@@ -170,6 +171,21 @@ final class LiveBooks implements Books {
     return report.outcome() == PaymentOutcome.PAID || report.outcome() == PaymentOutcome.RETURNED
         ? Optional.of(HandOvers.Item.executed(slot.slot(), report))
         : Optional.empty();
+  }
+
+  @Override
+  public String forEachChangeOfReturns(int lane, String after, Consumer<SlotId> visitor) {
+    var page = new ReturnChanges(List.of(), after, true);
+    try {
+      while (page.more()) {
+        page = gateways.changesOfReturns(lane, page.next());
+        page.changes().forEach(change -> visitor.accept(new SlotId(lane, change.slot())));
+      }
+      return page.next();
+    } catch (Problem refused) {
+      // After a rollback the list is shut until lost returns are recorded, as this run may do.
+      return ReturnChanges.START;
+    }
   }
 
   @Override

@@ -170,9 +170,7 @@ public final class Amender {
     loop.schedule(
         dice.millis(0, dice.oneIn(8) ? 4000 : 500),
         () -> {
-          if (host.awake()
-              && hears.test(host, change)
-              && hasSource(host, change, amended)) {
+          if (host.awake() && hears.test(host, change) && hasSource(host, change, amended)) {
             host.hear(amended);
           } else {
             tell(host, change, amended);

@@ -225,14 +225,14 @@ class ReturnsTest {
     record(banks);
     apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
     record(banks);
-    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+    assertThat(report().outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
 
     record(new Return(SLOT, true));
     reopen();
     assertThat(report().outcome()).isEqualTo(RETURNED);
 
     apply(Command.Type.RESUME, new Resumption(8, List.of(1L)).toBytes());
-    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+    assertThat(report().outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
     record(new Return(SLOT, false));
     assertThat(report().outcome()).isEqualTo(PAID);
   }
@@ -345,8 +345,8 @@ class ReturnsTest {
     end(SLOT, Settlement.Ending.EXECUTED);
     part(STATEMENT, "a", 500);
     apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
-    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
-    assertThat(part(STATEMENT, "b", 100).outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+    assertThat(report().outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
+    assertThat(part(STATEMENT, "b", 100).outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
 
     assertThat(part(Return.Source.PERSON, "", 600)).isEqualTo(PaymentReport.of(PAID, 600, ""));
     assertThat(report().returnedMinor()).isEqualTo(600);

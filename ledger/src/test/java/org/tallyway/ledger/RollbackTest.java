@@ -462,7 +462,7 @@ class RollbackTest extends WitnessedShard {
     var reports = new CompletableFuture<Optional<List<PaymentReport>>>();
     gateway.outcomes(0, List.of(new OutcomeQuery(slot(1), Optional.empty())), reports::complete);
     assertThat(clock.await(reports).orElseThrow())
-        .containsExactly(PaymentReport.of(PaymentOutcome.IN_DOUBT));
+        .containsExactly(PaymentReport.of(PaymentOutcome.UNKNOWN));
   }
 
   @Test

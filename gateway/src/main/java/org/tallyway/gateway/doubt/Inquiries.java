@@ -287,15 +287,9 @@ public final class Inquiries {
             done.accept(state);
             return;
           }
-          outcomeOf(
-              slot,
-              outcome ->
-                  done.accept(
-                      outcome.map(
-                          known ->
-                              known == PaymentOutcome.IN_DOUBT
-                                  ? stateOf(slot, Status.IN_DOUBT)
-                                  : state.get())));
+          world.ledger().doubts(world.ledger().shardOf(slot), new DoubtQuery(List.of(), slot, 1),
+              page -> done.accept(page.map(doubts -> doubts.stream().anyMatch(doubt -> doubt.slot().equals(slot) && doubt.cameBack())
+                                  ? stateOf(slot, Status.IN_DOUBT) : state.get())));
         });
   }
 

@@ -59,12 +59,7 @@ public final class Reporting {
    * doubt", and sends its claw-back.
    */
   private PaymentReport unlessDoubted(SlotId slot, PaymentReport report) {
-    if (!store.returns().mayHaveBeenUndone(slot, report)) {
-      return store.returns().mayHaveBeenLost(slot, report) ? PaymentReport.UNKNOWN : report;
-    }
-    return store.returns().isOnABanksWord(slot)
-        ? PaymentReport.UNKNOWN
-        : PaymentReport.of(PaymentOutcome.IN_DOUBT);
+    return store.returns().mayHaveBeenUndone(slot, report) || store.returns().mayHaveBeenLost(slot, report) ? PaymentReport.UNKNOWN : report;
   }
 
   /**

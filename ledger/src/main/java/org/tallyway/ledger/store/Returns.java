@@ -188,11 +188,6 @@ public final class Returns {
         && isFromBeforeARollback(slot);
   }
 
-  /** Whether such a doubt began after the rollback, so that no log has heard of the return. */
-  public boolean isOnABanksWord(SlotId slot) {
-    return generationOf(slot).equals(Optional.of(ON_A_BANKS_WORD));
-  }
-
   private boolean isFromBeforeARollback(SlotId slot) {
     return history.generation() > 0
         && !unnumbered.contains(slot)

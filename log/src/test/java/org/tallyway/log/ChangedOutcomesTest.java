@@ -105,6 +105,67 @@ class ChangedOutcomesTest {
     assertThat(log.executed).containsExactly("wage", "first", "freed", "second");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"wage", "bonus"})
+  void aHoldFollowsAReleaseInTheSameListAsItsHold(String payment) {
+    log.turnedAway.add("first");
+    log.engine()
+        .send(
+            List.of(
+                decision("bonus", Kind.PAY, 100, null),
+                decision("first", Kind.HOLD, 100, payment),
+                decision("freed", Kind.RELEASE, 100, "first"),
+                decision("second", Kind.HOLD, 60, payment),
+                decision("freed too", Kind.RELEASE, 60, "second"),
+                decision("third", Kind.HOLD, 70, payment)));
+    log.rig.run(3);
+
+    log.turnedAway.clear();
+    log.rig.run(10);
+
+    assertThat(log.listed()).isEmpty();
+    assertThat(log.executed)
+        .containsExactly("wage", "bonus", "first", "freed", "second", "freed too", "third");
+  }
+
+  @Test
+  void aLoggedReissueOfAReleaseWaitsWhileARollbackCastsDoubtOnWhatItReplaces() {
+    log.pay("hold", Kind.HOLD, 60, null);
+    Decision release = decision("release", Kind.RELEASE, 60, "hold");
+    log.pay(release);
+    log.giveBack("release");
+    log.turnedAway.add("again");
+    log.pay(successor("again", release));
+    log.rig.run(2);
+
+    log.rig.gateway.reports.put(log.keyOf("release"), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    log.rig.run(8);
+    log.giveBack("release");
+    log.turnedAway.clear();
+    log.rig.run(8);
+
+    assertThat(log.outcome("again")).isEqualTo("paid");
+  }
+
+  /** Expected to fail: the old disks bring its parking back, and only a person lifts that. */
+  @Test
+  void aPayoutThatWasResumedBeforeARollbackNeedsNoSecondResumption() {
+    log.turnedAway.add("late");
+    log.pay("late", Kind.PAY, 100, null);
+    log.rig.run(3.0 * RigNode.MAX_PAYOUT_AGE.toSeconds());
+    assertThat(log.listed()).containsExactly("late too_old");
+    log.resume("late");
+
+    log.rig.gateway.parked.add(log.keyOf("late"));
+    log.turnedAway.clear();
+    log.rig.run(20);
+
+    String outcome = log.outcome("late");
+    assertThatThrownBy(() -> assertThat(outcome).isEqualTo("paid"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("not_sent");
+  }
+
   @Test
   void holdsThatAnUndoPutsOverTheirWageAreListed() {
     log.pay("first", Kind.HOLD, 60, "wage");

@@ -287,9 +287,21 @@ public final class Inquiries {
             done.accept(state);
             return;
           }
-          world.ledger().doubts(world.ledger().shardOf(slot), new DoubtQuery(List.of(), slot, 1),
-              page -> done.accept(page.map(doubts -> doubts.stream().anyMatch(doubt -> doubt.slot().equals(slot) && doubt.cameBack())
-                                  ? stateOf(slot, Status.IN_DOUBT) : state.get())));
+          world
+              .ledger()
+              .doubts(
+                  world.ledger().shardOf(slot),
+                  new DoubtQuery(List.of(), slot, 1),
+                  page ->
+                      done.accept(
+                          page.map(
+                              doubts ->
+                                  doubts.stream()
+                                          .anyMatch(
+                                              doubt ->
+                                                  doubt.slot().equals(slot) && doubt.cameBack())
+                                      ? stateOf(slot, Status.IN_DOUBT)
+                                      : state.get())));
         });
   }
 

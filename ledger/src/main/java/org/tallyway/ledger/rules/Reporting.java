@@ -59,7 +59,10 @@ public final class Reporting {
    * doubt", and sends its claw-back.
    */
   private PaymentReport unlessDoubted(SlotId slot, PaymentReport report) {
-    return store.returns().mayHaveBeenUndone(slot, report) || store.returns().mayHaveBeenLost(slot, report) ? PaymentReport.UNKNOWN : report;
+    return store.returns().mayHaveBeenUndone(slot, report)
+            || store.returns().mayHaveBeenLost(slot, report)
+        ? PaymentReport.UNKNOWN
+        : report;
   }
 
   /**

@@ -2,6 +2,7 @@ package org.tallyway.log.payout;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -23,8 +24,8 @@ import org.tallyway.protocol.decision.Decision;
 
 /**
  * Stands before the lanes. It refuses a new decision that can never follow its {@code ref}, and
- * gives no receipt to carry for one that must wait. It keeps a list's order, and a list with no
- * {@code ref} passes straight through.
+ * gives no receipt to carry for one that must wait. It keeps a list's order, but for {@link
+ * LaterHolds}, and a list with no {@code ref} passes straight through.
  */
 record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Decisions lanes)
     implements Decisions {
@@ -76,7 +77,48 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
       lanes.decide(decisions, origin, front, done);
       return;
     }
-    judge(decisions, origin, front, 0, done);
+    BitSet later = purpose == Purpose.PAYOUT ? LaterHolds.in(decisions) : new BitSet();
+    if (later.isEmpty()) {
+      judge(decisions, origin, front, 0, done);
+    } else {
+      decideInTurn(decisions, later, origin, front, done);
+    }
+  }
+
+  /** Logs the others and reserves their parts, before it turns to those in the later places. */
+  private void decideInTurn(
+      List<Decision> decisions,
+      BitSet later,
+      Origin origin,
+      Executor front,
+      Consumer<List<DecisionResult>> done) {
+    List<Decision> first =
+        IntStream.range(0, decisions.size())
+            .filter(i -> !later.get(i))
+            .mapToObj(decisions::get)
+            .toList();
+    List<Decision> rest = later.stream().mapToObj(decisions::get).toList();
+    Consumer<List<DecisionResult>> goOn =
+        ofFirst -> {
+          List<Decision> logged =
+              IntStream.range(0, first.size())
+                  .filter(i -> ofFirst.get(i) instanceof DecisionResult.Issued)
+                  .mapToObj(first::get)
+                  .filter(Decision::follows)
+                  .toList();
+          Consumer<List<DecisionResult>> merged =
+              ofRest -> {
+                Iterator<DecisionResult> early = ofFirst.iterator();
+                Iterator<DecisionResult> late = ofRest.iterator();
+                done.accept(
+                    IntStream.range(0, decisions.size())
+                        .mapToObj(i -> (later.get(i) ? late : early).next())
+                        .toList());
+              };
+          refs.judgeAtDoor(logged, purpose, PATIENCE, PATIENCE_FOR_RESERVING)
+              .thenRunAsync(() -> decide(rest, origin, front, merged), front);
+        };
+    judge(first, origin, front, 0, goOn);
   }
 
   private void judge(

@@ -54,8 +54,11 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
       switch (follows(each) ? ofFollowers.next() : new RefVerdict.Go()) {
         case RefVerdict.Go _ -> ready.add(each);
         case RefVerdict.Wait _ -> {}
-        case RefVerdict.Never _ when RefRule.isTiedToRef(each.decision()) ->
+        case RefVerdict.Never why when RefRule.isTiedToRef(each.decision()) -> {
+          if (!why.equals(RefRule.REPLACES_A_DOUBT)) {
             never.add(each.load(lane.number()));
+          }
+        }
         // A hold that never took effect may have left the money with the worker, or with the
         // platform. Only a person knows whether the payment that names it is still due.
         case RefVerdict.Never _ -> {

@@ -19,6 +19,9 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 public final class RefRule {
   private static final RefVerdict GO = new RefVerdict.Go();
 
+  /** A rollback of the ledger can cause this for a successor that was sound, and will be again. */
+  public static final RefVerdict REPLACES_A_DOUBT = mayStillBePaid(PaymentOutcome.IN_DOUBT);
+
   private RefRule() {}
 
   /** Judges a decision that has {@code replaces}. It waits only for what cannot be heard. */
@@ -47,8 +50,7 @@ public final class RefRule {
         yield switch (outcome) {
           case CANCELLED, REJECTED, RETURNED -> GO;
           case PAID, RECORDED -> notReplaceable("a payout that was " + outcome.code(), true);
-          case NOT_SENT, AT_BANK, IN_DOUBT ->
-              notReplaceable("a payout that is " + outcome.code() + " and may still be paid", true);
+          case NOT_SENT, AT_BANK, IN_DOUBT -> mayStillBePaid(outcome);
           case UNKNOWN ->
               new RefVerdict.Wait(
                   "No gateway could say what became of the payout that replaces names. See `tallyway status`.",
@@ -56,6 +58,10 @@ public final class RefRule {
         };
       }
     };
+  }
+
+  private static RefVerdict mayStillBePaid(PaymentOutcome outcome) {
+    return notReplaceable("a payout that is " + outcome.code() + " and may still be paid", true);
   }
 
   private static RefVerdict notReplaceable(String what, boolean mayChange) {

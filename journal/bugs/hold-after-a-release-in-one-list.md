@@ -1,0 +1,15 @@
+# In one list, a hold that followed a release was cancelled or barred
+
+**Found by** independent testing with a record of clients' requests, on real processes.
+
+**How it showed.** A list paid 100, held it, released it and held 60. The last row was cancelled in 19 of 24 tries.
+
+**Cause.** A release reserves its part only once its hold is logged. So the second hold was judged as if no release were under way.
+
+**Fix.** The log takes such a list in turns. It logs the other rows and reserves their parts, and only then judges the later hold and what names it.
+
+**What is left.** If a release and a claw-back in one list cannot both fit in a hold of that list, either may win.
+
+**Cost.** Such rows get later slots than the rest of their list, and each further hold on one payment takes another round.
+
+**Test.** `ChangedOutcomesTest.aHoldFollowsAReleaseInTheSameListAsItsHold` fails without the fix.

@@ -34,6 +34,15 @@ Take a lane whose replicas get no processor for 35 s, and one whose operator hol
 | Stop board time meanwhile | That too, and it would hold up every demand and every other lane. |
 | Let a watch or the board seal the window as void | Nothing, but the receipts that were given would then convict the honest operator. |
 
+**Why nobody else can seal.** In the test no replica runs for 35 s, so no order of work at a start can pass it. The seal would have to be outside the lane before the crash, and cover every receipt that was given.
+So each round of receipts would wait for a signed seal of the window so far, with both roots, to be lodged elsewhere.
+
+| Lodged with | Why not |
+| --- | --- |
+| The board | It confirms 20 writes a second, and one lane has up to 200 rounds. Every receipt would wait for a block. |
+| A watch or a gateway | It could post an earlier seal than the last, and the later receipts would convict the honest operator. |
+| Another process of the operator's | That is one more replica, and a busy machine starves it too. |
+
 What is left is the operator's: replicas on separate machines with cores of their own, and a stop by SIGTERM, which seals first.
 
 **Test.** `WindowsTest.aLaneWhoseReplicasStartSlowlyKeepsTheBond` is expected to fail.

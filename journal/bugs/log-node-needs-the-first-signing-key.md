@@ -14,7 +14,7 @@ A leader encrypts only once its own locks are applied. Until then a row that nee
 | The leader judges, and replicas need no key | It cannot know which rows will get a slot, and replicas must also write the sums into one journal. |
 | A replica asks a peer for the key | Once every node had restarted without the first signing key, nobody would have it. |
 
-**What is left.** A node that has none of the signing keys that its lane has seen, and also lacks a founding bank's key, halts at the first encrypted amount, and says what to copy. Whoever has a log node's disk and all the founding banks' keys can read the amounts of added banks too.
+**What is left.** A node [does not start](reopened-bank-lets-a-keyless-replica-start.md) without the founding banks' keys. Whoever has a log node's disk and all the founding banks' keys can read the amounts of added banks too.
 
 **Tests.** `AmountKeysTest`, and `CeremonyTest.aLogNodeStartsWithoutTheFirstSigningKey`, which replaces the test of the refusal.
 

@@ -10,7 +10,7 @@
 **Fix.** `StoredReceipts` gives nothing for an entry that is given up, and a batch is signed again from the hash that is left of it. So its neighbours are paid, and it is listed as `too_old` in time.
 The feed and the lists give it with an empty id. The rounds that send and cancel also pass over damage that is not yet given up.
 
-**What remains.** Until an entry is mended or given up, its neighbours in its tile and its batch wait, and so does a page that has one of them. A batch that has lost a hash too cannot be signed again, so its unsent payouts go to a person.
+**What remains.** Until an entry is mended or given up, its neighbours in its tile and its batch wait, and so does a page that has one of them. A batch that has lost a hash too needed [another fix](lost-hash-strands-its-list.md).
 
 **Cost.** An event or a listed payout can have an empty `id`.
 

@@ -15,4 +15,4 @@ The first fix also asked for the proof of an entry of which a watch had only the
 **Cost.** Earlier releases take such a block for damaged. Its entries without a proof are checked only by the node's digest of the block.
 A peer that has already packed the window lends its entries, and not a lost entry's hash, so that peer alone may keep the proofs.
 
-**Test.** `PackingTest.packingPassesAnEntryThatIsGivenUpThoughItsTileIsLostToo` and `packingPassesAWindowThatHasLostAllItsTiles`, and three in `GivingUpTest`.
+**Test.** `PackingTest.packingPassesAnEntryThatIsGivenUpThoughItsTileIsLostToo` and `packingPassesAWindowThatHasLostAllItsTiles`, and three in `GivingUpTest`. Each of those three fails on the commit before its fix.

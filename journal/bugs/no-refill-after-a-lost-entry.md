@@ -13,7 +13,14 @@ A refill can also start inside a tile, behind an entry that the watch lacks too.
 
 **Cost.** A false link costs a search of up to a million entries.
 
-**Still open.** The next entry of the lost one's own account links to where that lay, and no watch knows that. Nor does anything say where an entry starts that directly follows a lost one in its tile.
-Neither is refilled, though the watches keep and prove both. `ShiftedRefillTest.theNextEntryOfTheLostOnesAccountIsRefilled` is expected to fail.
+**The first fix missed two entries.** Nothing says where the entry in the next slot starts, and the next entry of the lost one's account links to where that lay. `Placing` now finds both.
 
-**Test.** `ShiftedRefillTest.aLaterEntryIsRefilledWithItsOwnLink`.
+| Unknown | Taken from | When |
+| --- | --- | --- |
+| The start | the end of the damage, less the entries' lengths | at once |
+| The link | the lost slot, if only one cannot be read since the account's last sound entry, within a million entries | at once |
+| Any other link | a stand-in, of the length that fills the room, which reads as a link to an entry that is given up | only in place of giving the entry up, once every peer and watch was asked for better |
+
+An entry between two lost ones, with no sound entry beside it, has no known start or end. Its account's next link would miss it, so it is given up, and the watches keep it.
+
+**Tests.** `ShiftedRefillTest`, whose watch now keeps a stand-in as a real one does. `PackingTest.anEntryWhoseLinkNobodyKnowsIsKeptInItsPlaceAsALastResort`, and `GivingUpTest.itTakesFromAWatchTheEntryThatFollowsTwoLostOnesOfItsAccount`.

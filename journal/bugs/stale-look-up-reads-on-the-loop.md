@@ -9,7 +9,11 @@ If the id had been taken meanwhile and its volume was only in a store, the repli
 
 **Fix.** As the leader makes a command, it leaves out any decision whose look-up is over three quarters of a volume old, and looks it up again. A bar that old is not submitted, and its caller asks again.
 
-**What remains.** Bars take no slot. After half a million of them in a paused lane, the loop still reads the index and local volumes, and any look-up passes as fresh. If one waits that long, its id is barred meanwhile, and that volume is only in a store, the replica reports damage.
-A fix needs commands to date their look-ups by a count of ids, which is a new stored form. It has not been tried.
+**The first fix missed bars,** which take no slot. After half a million of them in an idle lane, any look-up passed as fresh, and the loop read the disk for each.
+The guess was that this needed a new stored form. It did not: the leader also dates a look-up by a count of bars, in memory alone. And a replica reads what its memory lacks before it applies the command, off the loop, from a store if need be.
 
-**Tests.** `StaleLookUpTest`. `IdIndexTest.aLookUpThatPassesAsFreshAfterManyBarsIsAppliedFromMemory` is expected to fail.
+**What remains.** If that read fails, the replica reports damage. The leader has just checked the same ids, so that takes a false match of a fingerprint while no copy of its volume can be had.
+
+**Cost.** In that state each command waits for one read on another thread.
+
+**Tests.** `StaleLookUpTest`, `ColdIdsTest.aBarWhoseLookUpIsOlderThanMemoryWaitsForTheStoreAndIsNoDamage`, and the two of many bars in `IdIndexTest`.

@@ -15,10 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AuditEventsTest {
-  private static final String ACT =
-      "{\"caller\": \"ana\", \"action\": \"%s\", \"at_ms\": 1, \"reason\": \"\"%s}";
-  private static final String PAGE = "{\"events\": [%s], \"next\": \"c1\", \"complete\": %s}";
-
   /** The last page is empty, and so says nothing of a gap that an earlier one showed. */
   @ParameterizedTest
   @CsvSource({
@@ -35,14 +31,19 @@ class AuditEventsTest {
       String words,
       @TempDir Path dir)
       throws IOException {
-    String act = ACT.formatted(action, keyMissing ? ", \"key_missing\": true" : "");
+    String act =
+        "{\"caller\": \"ana\", \"action\": \"%s\", \"at_ms\": 1, \"reason\": \"\"%s}"
+            .formatted(action, keyMissing ? ", \"key_missing\": true" : "");
     HttpServer log =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     log.createContext(
         "/",
         exchange -> {
           boolean last = exchange.getRequestURI().toString().contains("c1");
-          byte[] page = PAGE.formatted(last ? "" : act, complete).getBytes(UTF_8);
+          byte[] page =
+              "{\"events\": [%s], \"next\": \"c1\", \"complete\": %s}"
+                  .formatted(last ? "" : act, complete)
+                  .getBytes(UTF_8);
           exchange.sendResponseHeaders(200, page.length);
           exchange.getResponseBody().write(page);
           exchange.close();

@@ -1,6 +1,7 @@
 package org.tallyway.log.issue;
 
 import java.util.LinkedHashMap;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.store.LaneStore;
@@ -26,7 +27,7 @@ public final class StoredBatches {
             store.window(Windows.windowOf(at.batchStart())),
             at.batchStart(),
             store.leaves(at.batchStart(), at.batchSize()),
-            store.archive()::leafHash);
+            slot -> NotFetched.unlessGivenUp(() -> store.archive().leafHash(slot)));
     synchronized (batches) {
       batches.put(at.batchStart(), batch);
       if (batches.size() > KEPT) {

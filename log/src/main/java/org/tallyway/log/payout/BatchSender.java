@@ -38,8 +38,12 @@ import org.tallyway.protocol.receipt.BatchFrame;
 final class BatchSender {
   private static final int AT_ONCE = 4096;
 
-  /** A payout as the disk has it. */
-  private record Row(LeafBatch signed, int position, KeyedBody body, Release.Row release) {}
+  /** Stands for an amount that is lost. ISO 4217 has this code for no currency. */
+  private static final Amount LOST = new Amount("XXX", 0);
+
+  /** A payout as the disk has it. One that goes in a frame has a body. */
+  private record Row(
+      LeafBatch signed, int position, Optional<KeyedBody> body, Release.Row release) {}
 
   private record Read(List<Row> rows, OptionalLong next) {}
 
@@ -112,26 +116,41 @@ final class BatchSender {
     List<Optional<Row>> rows =
         NotFetched.each(
             found.items(),
-            payout -> {
-              long slot = payout.slot();
-              Optional<LeafBatch> batch = receipts.unlessDamaged(() -> receipts.batchOf(slot));
-              return batch
-                  .flatMap(its -> its.signed(world.operator()))
-                  .flatMap(_ -> receipts.body(slot))
-                  .map(
-                      body -> {
-                        LeafBatch signed = batch.orElseThrow();
-                        Decision decision = body.decrypt();
-                        // The backlog judges what follows another decision.
-                        boolean inHand = !decision.follows();
-                        return new Row(
-                            signed,
-                            (int) (slot - signed.leaf(0).slot()),
-                            body,
-                            new Release.Row(slot, decision.bank(), Amount.of(decision), inHand));
-                      });
-            });
+            payout ->
+                receipts
+                    .unlessDamaged(() -> receipts.batchOf(payout.slot()))
+                    .flatMap(batch -> rowOf(payout, batch, receipts)));
     return new Read(rows.stream().flatMap(Optional::stream).toList(), found.next());
+  }
+
+  /** One that was given up joins the backlog too, since it must age before a person is told. */
+  private Optional<Row> rowOf(Tracked payout, LeafBatch batch, StoredReceipts receipts) {
+    long slot = payout.slot();
+    int position = (int) (slot - batch.leaf(0).slot());
+    if (!batch.has(position)) {
+      return Optional.of(
+          new Row(
+              batch,
+              position,
+              Optional.empty(),
+              new Release.Row(slot, payout.bank(), LOST, false)));
+    }
+    if (!batch.isBroken() && batch.signed(world.operator()).isEmpty()) {
+      return Optional.empty();
+    }
+    return receipts
+        .body(slot)
+        .map(
+            body -> {
+              Decision decision = body.decrypt();
+              // The backlog judges what follows another decision, and needs no frame.
+              boolean inHand = !decision.follows() && !batch.isBroken();
+              return new Row(
+                  batch,
+                  position,
+                  Optional.of(body),
+                  new Release.Row(slot, decision.bank(), Amount.of(decision), inHand));
+            });
   }
 
   /** Completes once there is room for the next step. */
@@ -189,7 +208,9 @@ final class BatchSender {
       Row row = rows.get(i);
       Tracked payout = after.get(i).orElseThrow();
       if (row.release.inHand() && !payout.hasGoneOut() && !world.rules().barsRepeat(payout)) {
-        bodies.computeIfAbsent(row.signed, _ -> new HashMap<>()).put(row.position, row.body);
+        bodies
+            .computeIfAbsent(row.signed, _ -> new HashMap<>())
+            .put(row.position, row.body.orElseThrow());
       }
     }
     return bodies.entrySet().stream().map(each -> frame(each.getKey(), each.getValue())).toList();

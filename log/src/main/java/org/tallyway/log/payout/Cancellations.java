@@ -179,6 +179,10 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
 
   private static PaymentResult result(Payout payout, Map<String, PaymentResult> spent) {
     PaymentResult heard = spent.get(payout.id());
+    PaymentOutcome known = payout.outcome();
+    if (heard == null && (known.isCarriedOut() || known == PaymentOutcome.RETURNED)) {
+      return new PaymentResult.AlreadySpent(payout.reference(), known == PaymentOutcome.RECORDED);
+    }
     return heard == null || (heard instanceof PaymentResult.Retry && isNotedFirst(payout))
         ? new PaymentResult.InDoubt(payout.reference())
         : heard;

@@ -24,7 +24,7 @@ public final class LeafBatch {
   private final List<Leaf> leaves;
 
   /** By position, the hashes of leaves that were given up. {@link #leaves} has blanks for them. */
-  private final Map<Integer, Hash> lost;
+  private final Map<Integer, Optional<Hash>> lost;
 
   private volatile @Nullable SignedBatch signed;
 
@@ -32,19 +32,20 @@ public final class LeafBatch {
     this(window, leaves, Map.of());
   }
 
-  private LeafBatch(ReservedWindow window, List<Leaf> leaves, Map<Integer, Hash> lost) {
+  private LeafBatch(ReservedWindow window, List<Leaf> leaves, Map<Integer, Optional<Hash>> lost) {
     this.lost = lost;
     this.window = window;
     this.leaves = leaves;
   }
 
-  /**
-   * {@code hashAt} gives the hash of a slot whose leaf is lost, which the others' receipts need.
-   */
+  /** {@code hashAt} gives the hash of a slot whose leaf is lost, unless that is lost too. */
   public static LeafBatch stored(
-      ReservedWindow window, long firstSlot, List<Optional<Leaf>> held, LongFunction<Hash> hashAt) {
+      ReservedWindow window,
+      long firstSlot,
+      List<Optional<Leaf>> held,
+      LongFunction<Optional<Hash>> hashAt) {
     List<Leaf> leaves = new ArrayList<>();
-    Map<Integer, Hash> lost = new HashMap<>();
+    Map<Integer, Optional<Hash>> lost = new HashMap<>();
     for (Optional<Leaf> leaf : held) {
       long slot = firstSlot + leaves.size();
       if (leaf.isEmpty()) {
@@ -57,6 +58,11 @@ public final class LeafBatch {
 
   public boolean has(int position) {
     return lost.isEmpty() || !lost.containsKey(position);
+  }
+
+  /** Whether a hash is lost, so that its root can never be made again. */
+  public boolean isBroken() {
+    return lost.containsValue(Optional.empty());
   }
 
   /** Of one that it does not {@linkplain #has have}, only the slot is true. */
@@ -72,21 +78,32 @@ public final class LeafBatch {
     return leaves.size();
   }
 
-  /** The same bytes every time, on any replica. Empty if this node lacks the window's key. */
+  /**
+   * The same bytes every time, on any replica. Empty if it is broken, or this node lacks the
+   * window's key.
+   */
   public Optional<SignedBatch> signed(Operator operator) {
     SignedBatch known = signed;
     return Optional.ofNullable(known == null ? sign(operator) : known);
   }
 
+  /**
+   * In a broken batch each leaf is signed alone. The ledger and the board know a receipt by its
+   * leaf, so that is neither a second payment nor a double receipt.
+   */
   public Optional<PublicPart> publicPart(int position, Operator operator) {
+    if (isBroken() && has(position)) {
+      return new LeafBatch(window, List.of(leaf(position))).publicPart(0, operator);
+    }
     return signed(operator).filter(_ -> has(position)).map(batch -> batch.publicPart(position));
   }
 
   private synchronized @Nullable SignedBatch sign(Operator operator) {
-    if (signed == null) {
+    if (signed == null && !isBroken()) {
       var tree = new MemoryTree();
       for (int at = 0; at < leaves.size(); at++) {
-        tree.add(has(at) ? leaves.get(at).hash() : Objects.requireNonNull(lost.get(at)));
+        tree.add(
+            has(at) ? leaves.get(at).hash() : Objects.requireNonNull(lost.get(at)).orElseThrow());
       }
       var header =
           new BatchHeader(

@@ -12,7 +12,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | `reconcile` | Bookings, accounts, gaps, `--record`, `--settle`, lasting findings, charges, rows that are passed over | [No fix is possible](bugs/exports-of-one-day-hid-a-repeat.md) for two exports of one day in which nothing tells a repeat from a copy. |
 | Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows, passbooks across payee banks | |
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check`, payees' names | |
-| Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | Not reached: [a look-up after very many bars](bugs/stale-look-up-reads-on-the-loop.md); a flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). |
+| Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | [In part](bugs/shifted-watch-lends-false-links.md): counts that are lost after entries were. A flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). |
 | Mixed releases | A new log beside older gateways | |
 
 ## What the fixes cost
@@ -52,11 +52,9 @@ Each was seen once or only read, and has no test.
 
 - A return that was posted within a second of `paid` twice got 200 and did not count. By reading, the log tells of an execution before the ledger has it, and the route then answers 200 with `at_bank` or `in_doubt`. `tallyway returned` exits with 1 for that.
 - After a double payment is clawed back, a real return of the other payout lists nothing.
-- A watch that has gone past a lost entry lends counts with shifted links. Once, with the counts lost on every replica, the account of an entry that was given up got `retry` for over a minute.
 - The test of restores lists its commands, so a new kind is not forced into it.
 - When convictions are too many to read, a watch's list for an account leaves out a missed range that cost nothing, though it held that account's entry.
 - A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
-- `key rotate` kept refusing for a replica that lacked the key. It was probably a removed one, which the trust file still listed.
 - After a rollback, claw-backs that waited on a `ref` were listed as `in_doubt`, but not by `doubts`.
 - A dependent payout or a replacement in an unfetched bank file is not recalled when its source's outcome changes.
 - Steady cancellations may keep sending a bank file's other transfers back to `waiting`. A cancellation by id answers `in_doubt` even if its own recall then succeeds.

@@ -5,7 +5,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Kind | Fixed | Open |
 | --- | --- | --- |
 | Halts | Long payouts, lists and texts; settings that pile up; older watches | |
-| Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | A shard's rollback loses the orders that the log had [not yet copied](bugs/rollback-takes-orders-from-the-audit-feed.md), and the feed says so. |
+| Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | A shard's rollback loses the orders that the log [could not copy](bugs/rollback-takes-orders-from-the-audit-feed.md), and the feed says so. |
 | An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and six ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. |
 | Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | [In part](bugs/id-in-other-letter-case-paid-twice.md): irregular ids that no table of 0.4.0 sent. A hold that is paid to another account [still shows as held](bugs/still-held-disagrees-with-the-log.md). |
 | Hidden decisions | Idle accounts, dropped searches, roots after a loss, `slash`, starved watches, ordinals paid for in advance, and receipts of an unknown lane or a retired key | |
@@ -24,15 +24,13 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | 0.3.0 | 30.1, 21.9, 22.6 | 107, 49, 60 | 1,048, 897, 895 |
 | `0e8bc58f` | 23.5, 22.3, 23.1 | 51, 69, 47 | 973, 900, 928 |
 
-## Seeds that fail
+## Seeds that failed
 
-Seeds 920001 to 920100 ran in each of the simulator's 11 modes at `c476acdd`, and four failed. No fix was tried, and it is not known whether a recent fix brought them in. `OpenSeedsTest` holds two.
-
-| Seed | Breach | What the trace shows |
-| --- | --- | --- |
-| 920035 `--site` | The feed gives `paid` after `cancelled`. At `e813967f` a rejected claw-back's presentation also never ends. | No caller was told of a cancellation. After the rollback the steward rules the payout not executed, and it is paid. By reading, the steward goes by the callers' answers, and may have to heed the feed too. |
-| 920023 and 920029 `--rivals` | A release or a reissue is in doubt when the run ends, 41 s after the last fault. | A request to its bank times out 20 to 25 s into that calm. Whether it would end later is not known. Only 920029 still fails at `e813967f`. |
-| 920097 `--site` | The run halts. | The simulator itself copies a watch's folder that it has just removed. |
+| Seed | Cause |
+| --- | --- |
+| 920035 `--site`, 930037 `--freezes` | [A ruling freed a cancelled payout](bugs/cancelled-payout-paid-after-a-ruling.md). |
+| 920023 and 920029 `--rivals`, 930029 `--keys` | [The checks asked too much of a cancelled doubt](bugs/simulator-owed-an-end-to-cancelled-doubts.md). |
+| 920097 `--site` | [The simulator copied a folder that it had removed](bugs/simulator-copied-an-emptied-disk.md). |
 
 ## Failures with no known cause
 
@@ -50,12 +48,9 @@ Seeds 920001 to 920100 ran in each of the simulator's 11 modes at `c476acdd`, an
 
 Each was seen once or only read, and has no test.
 
-- A return that was posted within a second of `paid` twice got 200 and did not count. By reading, the log tells of an execution before the ledger has it, and the route then answers 200 with `at_bank` or `in_doubt`. `tallyway returned` exits with 1 for that.
-- After a double payment is clawed back, a real return of the other payout lists nothing.
-- The test of restores lists its commands, so a new kind is not forced into it.
 - When convictions are too many to read, a watch's list for an account leaves out a missed range that cost nothing, though it held that account's entry.
 - A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
-- After a rollback, claw-backs that waited on a `ref` were listed as `in_doubt`, but not by `doubts`.
+- After a rollback, what the log holds back reads `in_doubt`, but `doubts` lists only what is presented. By reading, a ruling by its reference ends that, as the manual now says.
 - A dependent payout or a replacement in an unfetched bank file is not recalled when its source's outcome changes.
 - Steady cancellations may keep sending a bank file's other transfers back to `waiting`. A cancellation by id answers `in_doubt` even if its own recall then succeeds.
 - `reconcile` may merge a late advice that has no time. A debit that 0.3.0 knew only from an advice can be replaced by another account's.

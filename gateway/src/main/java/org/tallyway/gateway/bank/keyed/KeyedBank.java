@@ -324,6 +324,23 @@ public final class KeyedBank implements Bank, Resends {
       loop.execute(() -> done.accept(NO_TURN));
       return;
     }
+    Consumer<Word> freeing =
+        word -> {
+          standing.transfers.free();
+          done.accept(word);
+        };
+    standing.transfers.take(
+        loop,
+        taken -> {
+          if (taken) {
+            transmitInTurn(transfer, line, inTime, freeing);
+          } else {
+            done.accept(NO_TURN);
+          }
+        });
+  }
+
+  private void transmitInTurn(Transfer transfer, Line line, BooleanSupplier inTime, Consumer<Word> done) {
     var keyed =
         new Transfer(
             unshared(transfer.attempt()),

@@ -1,14 +1,15 @@
 package org.tallyway.gateway.bank.keyed;
+import java.util.function.IntSupplier;
 
 /**
- * What a provider allows one gateway to read, beside its limit on the rate of requests.
+ * What a provider allows one gateway, beside its limit on the rate of requests.
  *
  * @param lists of returns
  * @param checks of the key's rights
  */
-public record ReadLimits(Polls lists, Polls checks, int lookUpsAtOnce) {
+public record ReadLimits(Polls lists, Polls checks, int lookUpsAtOnce, IntSupplier transfersAtOnce) {
   public static ReadLimits none() {
-    return new ReadLimits(Polls.unlimited(), Polls.unlimited(), Integer.MAX_VALUE);
+    return new ReadLimits(Polls.unlimited(), Polls.unlimited(), Integer.MAX_VALUE, () -> Integer.MAX_VALUE);
   }
 
   void transferred() {

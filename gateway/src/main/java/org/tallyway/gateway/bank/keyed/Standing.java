@@ -54,6 +54,7 @@ public final class Standing {
 
   final ReadLimits reads;
   final Semaphore lookUpsAtOnce;
+  final Places transfers;
 
   /** Of a provider that sets no limit on reads. */
   public Standing(
@@ -80,6 +81,7 @@ public final class Standing {
     this.name = name;
     this.reads = reads;
     lookUpsAtOnce = new Semaphore(reads.lookUpsAtOnce());
+    transfers = new Places(reads.transfersAtOnce());
     this.news = news;
     requests = new RequestPacer(perSecond, now);
     lookUps =

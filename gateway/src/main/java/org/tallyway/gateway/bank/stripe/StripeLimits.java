@@ -28,10 +28,10 @@ public final class StripeLimits {
    * @param transfersAtOnce this gateway's, which its settings may have raised
    * @param place see {@link Polls}
    */
-  public static ReadLimits onReads(int transfersAtOnce, IntSupplier gateways, int place) {
+  public static ReadLimits onReads(IntSupplier transfersAtOnce, IntSupplier gateways, int place) {
     return new ReadLimits(
         new Polls(PERIOD.dividedBy(4000), 100, 2000, gateways, place),
         new Polls(PERIOD.dividedBy(1000), 10, 200, gateways, place),
-        Math.max(1, transfersAtOnce / TRANSFERS_FOR_EACH_LOOK_UP));
+        Math.max(1, transfersAtOnce.getAsInt() / TRANSFERS_FOR_EACH_LOOK_UP), transfersAtOnce);
   }
 }

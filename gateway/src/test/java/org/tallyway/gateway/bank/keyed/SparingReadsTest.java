@@ -42,6 +42,7 @@ class SparingReadsTest {
   private Word answer = new Word.Executed();
   private boolean ledgerTakesReturns = true;
   private String rail = "account";
+  private Duration transferTakes = Duration.ZERO;
   private int reads;
   private int fullReads;
   private int sent;
@@ -55,6 +56,38 @@ class SparingReadsTest {
     clock.runFor(Duration.ofDays(30));
     assertThat(GATEWAYS * reads).isBetween(4000, 7500);
     assertThat(fullReads).isOne();
+  }
+
+  @Test
+  void loopsAndResendsShareTheirGatewaysTransfers() {
+    int atOnce = StripeLimits.transfersAtOnce(GATEWAYS);
+    Standing standing = standing(atOnce);
+    var answers = new ArrayList<BankAnswer>();
+    transferTakes = Duration.ofMillis(200);
+    for (int i = 0; i < 16; i++) {
+      var bank = new KeyedBank(loop, new Stripe(), standing, 1);
+      bank.handOver(List.of(transfer(bank, i)), answers::addAll);
+      bank.send(transfer(bank, 100 + i), answers::add);
+    }
+
+    clock.runFor(Duration.ofMillis(100));
+    assertThat(GATEWAYS * sent).isEqualTo(36);
+    clock.runFor(Duration.ofSeconds(1));
+    assertThat(answers).hasSize(32).containsOnly(BankAnswer.EXECUTED);
+  }
+
+  @Test
+  void aTransferThatGetsNoPlaceSoonIsGivenBackAndLosesNone() {
+    var bank = new KeyedBank(loop, new Stripe(), standing(1), 1);
+    transferTakes = Duration.ofSeconds(10);
+    pay(bank, 1);
+    List<BankAnswer> second = pay(bank, 2);
+    clock.runFor(Duration.ofSeconds(2));
+    assertThat(second).containsExactly(BankAnswer.NOT_EXECUTED);
+
+    clock.runFor(Duration.ofSeconds(10));
+    pay(bank, 3);
+    assertThat(sent).isEqualTo(2);
   }
 
   @Test
@@ -208,19 +241,22 @@ class SparingReadsTest {
 
   private KeyedBank start() {
     int atOnce = StripeLimits.transfersAtOnce(GATEWAYS);
-    var standing =
-        new Standing(
-            "bank",
-            new Ledger(),
-            () -> perSecond,
-            StripeLimits.onReads(atOnce, () -> GATEWAYS, 0),
-            () -> OptionalLong.of(loop.utcMillis() + elapsedBefore.toMillis()),
-            loop.nanoTime());
-    var bank = new KeyedBank(loop, new Stripe(), standing, atOnce);
+    var bank = new KeyedBank(loop, new Stripe(), standing(atOnce), atOnce);
     loop.execute(bank::followReturns);
     loop.execute(bank::checkRights);
     clock.runFor(Duration.ofSeconds(25));
     return bank;
+  }
+
+  private Standing standing(int atOnce) {
+    return
+        new Standing(
+            "bank",
+            new Ledger(),
+            () -> perSecond,
+            StripeLimits.onReads(() -> atOnce, () -> GATEWAYS, 0),
+            () -> OptionalLong.of(loop.utcMillis() + elapsedBefore.toMillis()),
+            loop.nanoTime());
   }
 
   private Transfer transfer(KeyedBank bank, int number) {
@@ -266,7 +302,7 @@ class SparingReadsTest {
     @Override
     public void send(Transfer transfer, BooleanSupplier mayLeave, Consumer<Word> done) {
       sent++;
-      loop.execute(() -> done.accept(answer));
+      loop.schedule(transferTakes, () -> done.accept(answer));
     }
 
     @Override

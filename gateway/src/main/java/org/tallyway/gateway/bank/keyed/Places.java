@@ -1,0 +1,68 @@
+package org.tallyway.gateway.bank.keyed;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.Loop;
+
+/** The transfers that one gateway may have out at a provider. All its loops share them, in turn. */
+final class Places {
+  /** With the wait for a turn under the rate limit, this leaves a transfer the time to leave. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
+
+  private record Waiting(Loop loop, Consumer<Boolean> taken) {}
+
+  private final IntSupplier count;
+  private final ArrayDeque<Waiting> line = new ArrayDeque<>();
+  private int inUse;
+
+  Places(IntSupplier count) {
+    this.count = count;
+  }
+
+  /** Tells the loop whether it has got one, which it must then free. It may do so inside the call. */
+  void take(Loop loop, Consumer<Boolean> taken) {
+    var waiting = new Waiting(loop, taken);
+    if (takeOrQueue(waiting)) {
+      taken.accept(true);
+      return;
+    }
+    loop.schedule(
+        LONGEST_WAIT,
+        () -> {
+          if (leaveLine(waiting)) {
+            taken.accept(false);
+          }
+        });
+  }
+
+  void free() {
+    Waiting next = passOn();
+    if (next != null) {
+      next.loop().execute(() -> next.taken().accept(true));
+    }
+  }
+
+  private synchronized boolean takeOrQueue(Waiting waiting) {
+    if (inUse < count.getAsInt()) {
+      inUse++;
+      return true;
+    }
+    line.add(waiting);
+    return false;
+  }
+
+  private synchronized boolean leaveLine(Waiting waiting) {
+    return line.remove(waiting);
+  }
+
+  private synchronized @Nullable Waiting passOn() {
+    if (line.isEmpty() || inUse > count.getAsInt()) {
+      inUse--;
+      return null;
+    }
+    return line.remove();
+  }
+}

@@ -33,6 +33,11 @@ class ReasonsTest {
   }
 
   @Test
+  void norIsAdviceToCheckAgain() {
+    assertThat(saying("Account closed. Please double-check the IBAN").nameFault()).isTrue();
+  }
+
+  @Test
   void aPayeeWhoIsAlreadyDeadIsNoDuplicate() {
     var reasons = new Reasons(Fault::of);
     reasons.take("/StsRsnInf/Rsn/Cd", "MD07");
@@ -49,6 +54,9 @@ class ReasonsTest {
         "Doppeleinreichung",
         "Dublette",
         "Dublikat",
+        "Afgekeurd wegens dubbeling",
+        "Dubbelinbetalning",
+        "Double check failed",
         "Duplizierte Zahlung",
         "Dubbelop aangeleverd",
         "DUPLPMT",

@@ -26,7 +26,7 @@ public final class CheckedParts implements BankNews {
   private static final System.Logger LOG = System.getLogger(CheckedParts.class.getName());
   private static final int MOST_NAMED = 10;
 
-  /** {@code knownMinor} is what the ledger had as returned when it was put aside. */
+  /** {@code knownMinor} is what the ledger had as returned when it was put aside, or when a person last saw to another item of its payment. */
   private record Aside(String why, long knownMinor) {}
 
   private final NewsToLedger ledger;
@@ -163,7 +163,7 @@ public final class CheckedParts implements BankNews {
       listed.put(item, Math.clamp(minor, 1, Decoder.MAX_NUMBER));
       unclearMinor.put(item.reference(), listed);
     }
-    long inAll = leastTotalOf(listed);
+    long inAll = totalOf(listed, now.knownMinor());
     // Only a person takes the ledger beyond both what it had and what the bank has told it.
     long withoutPerson =
         Math.max(
@@ -177,24 +177,34 @@ public final class CheckedParts implements BankNews {
               now.knownMinor() >= Math.max(minor, inAll) || now.knownMinor() > withoutPerson;
         };
     if (isOver) {
-      aside.remove(item);
+      if (aside.remove(item) != null) {
+        // One act of a person ends one item, unless its total covers the others too.
+        listed.keySet().forEach(other -> aside.computeIfPresent(other, (_, its) -> new Aside(its.why(), now.knownMinor())));
+      }
       heard.run();
     } else if (known.outcome() == PaymentOutcome.PAID && why.isPresent()) {
       putAside(item, now);
     }
   }
 
-  /** An amount above all before it may be a running total. Any other comes on top. */
-  private static long leastTotalOf(Map<Item, Long> listed) {
-    long total = 0;
+  /**
+   * The amounts are running totals only if each is above the last, and nobody has recorded the sum
+   * of the first few.
+   */
+  private static long totalOf(Map<Item, Long> listed, long recordedMinor) {
+    long sum = 0;
+    long last = 0;
+    boolean areParts = false;
     for (var each :
         listed.entrySet().stream()
             .sorted(Map.Entry.comparingByKey(Comparator.comparingInt(Item::earlier)))
             .toList()) {
       long minor = each.getValue();
-      total = minor > total ? minor : Math.min(total + minor, Decoder.MAX_NUMBER);
+      areParts |= minor <= last || (sum > last && sum == recordedMinor && minor != sum);
+      last = minor;
+      sum = Math.min(sum + minor, Decoder.MAX_NUMBER);
     }
-    return total;
+    return areParts ? sum : last;
   }
 
   @Override

@@ -189,26 +189,45 @@ class PartsTest {
     }
   }
 
-  /** Expected to fail: nothing records which of a payment's items a person has dealt with. */
-  @Test
-  void recordingOneUnclearHalfLeavesTheOtherNamed() {
+  @ParameterizedTest
+  @ValueSource(longs = {40, Long.MAX_VALUE})
+  void recordingOneUnclearHalfLeavesTheOtherNamed(long listedMinor) {
     lockWith(side.stage.bankKey);
     side.sealAndAudit();
     CheckedParts news = news();
-    Runnable tellOfBoth =
+    var unheard = new ArrayList<>(List.of(item(0), item(1)));
+    Runnable tellTwice =
         () -> {
-          news.unclearReturn(item(0), 50, "It is odd.", () -> {});
-          news.unclearReturn(item(1), 50, "It is odd.", () -> {});
-          side.runFor(Duration.ofSeconds(2));
+          for (int round = 0; round < 2; round++) {
+            for (BankNews.Item item : List.copyOf(unheard)) {
+              news.unclearReturn(item, listedMinor, "It is odd.", () -> unheard.remove(item));
+            }
+            side.runFor(Duration.ofSeconds(2));
+          }
         };
-    tellOfBoth.run();
-    assertThat(news.concerns()).hasSize(1);
-    assertThat(report(part(slot, 50, 100)).returnedMinor()).isEqualTo(50);
-    tellOfBoth.run();
+    tellTwice.run();
+    assertThat(report(part(slot, 40, 100)).returnedMinor()).isEqualTo(40);
+    tellTwice.run();
+    assertThat(news.concerns()).singleElement().asString().contains("lists 1 of");
 
-    assertThatThrownBy(() -> assertThat(news.concerns()).isNotEmpty())
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("not to be empty");
+    assertThat(report(part(slot, 70, 100)).returnedMinor()).isEqualTo(70);
+    tellTwice.run();
+    assertThat(news.concerns()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 25})
+  void aThirdPartAfterTwoRisingOnesIsNamedEvenAfterARestart(long third) {
+    lockWith(side.stage.bankKey);
+    side.sealAndAudit();
+    assertThat(report(part(slot, 30, 100)).returnedMinor()).isEqualTo(30);
+    CheckedParts news = news();
+    long[] parts = {10, 20, third};
+    for (int earlier = 0; earlier < parts.length; earlier++) {
+      news.unclearReturn(item(earlier), parts[earlier], "It is odd.", () -> {});
+      side.runFor(Duration.ofSeconds(2));
+      assertThat(news.concerns()).hasSize(earlier == 2 ? 1 : 0);
+    }
   }
 
   @Test

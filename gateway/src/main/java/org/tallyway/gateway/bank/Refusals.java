@@ -74,7 +74,7 @@ public final class Refusals {
 
     int rejected;
 
-    /** Whether a long run has ended, so that the next refusal may mean that its cause is back. */
+    /** Whether a fault of the payer seems to have ended, so that the next refusal may mean that it is back. */
     boolean mayRelapse;
 
     /** Since when the payer's own account has seemed to be blocked. */
@@ -209,8 +209,12 @@ public final class Refusals {
   }
 
   private BankAnswer ofOwn(Sent sent, Fault fault, String said, long now) {
-    sent.refusedSince().ifPresent(since -> payments.recall(sent.decision().id(), since, now));
+    recallRefusalOf(sent, now);
     return ofTransfer(sent.decision(), fault, said, now);
+  }
+
+  private void recallRefusalOf(Sent sent, long now) {
+    sent.refusedSince().ifPresent(since -> payments.recall(sent.decision().id(), since, now));
   }
 
   /**
@@ -230,6 +234,7 @@ public final class Refusals {
     }
     Streak streak = streaks.get(Purse.of(sent.decision()));
     if (streak == null || sent.at() - streak.suspectedSince.orElse(sent.at()) >= 0) {
+      recallRefusalOf(sent, now);
       mended(sent.decision(), sent.at(), now);
     }
   }
@@ -460,6 +465,7 @@ public final class Refusals {
     lastGoodSending.merge(
         Purse.of(accepted), sentAt, (one, other) -> one - other > 0 ? one : other);
     endPause(now);
+    boolean wasRefused = payments.remembers(accepted.id(), now);
     payments.forget(accepted.id());
     if (reachesShortage(accepted)) {
       purses.forget(Purse.of(accepted));
@@ -471,12 +477,16 @@ public final class Refusals {
         payments.endWaits(now);
         streak.mayRelapse = true;
       }
+      // Its refusal was not its payee's, so those of the others that wait may not be either.
+      streak.mayRelapse |= wasRefused;
       streak.rejected = 0;
       streak.payees = 0;
       streak.lastPayee = "";
       // A transfer that is answered any sooner may have been taken before the block.
       if (now - streak.suspectedSince.orElse(now) > Bank.PATIENCE.toNanos()) {
         streak.suspectedSince = OptionalLong.empty();
+        // A refusal says most about its payee while the payer is known to be sound.
+        payments.endWaits(now);
       }
     }
     streaks.forEach((purse, its) -> its.interrupted |= purse.mayBe(Purse.of(accepted)));

@@ -70,6 +70,43 @@ class BlockedAccountTest {
   }
 
   @Test
+  void aRefusedPaymentThatIsExecutedAfterPendingShowsThatTheBlockComesAndGoes() {
+    refuseAllAt(0);
+    for (int block = 1; block <= 5; block++) {
+      long now = nanos(31 * block);
+      var attempt = new Attempt("TW3FA91C-0-" + block, block);
+      refusals.sent(new Transfer(attempt, payday.get(block - 1)), true, now);
+      refusals.executed(attempt, now);
+
+      assertThat(payday.stream().skip(block))
+          .map(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", now))
+          .containsOnly(BankAnswer.NOT_EXECUTED);
+    }
+  }
+
+  @Test
+  void theBacklogDoesNotSleepThroughTheGapBetweenTwoBlocks() {
+    refuseAllAt(0);
+    refusals.accepted(decision("later", Kind.PAY), nanos(40), nanos(40));
+    refuseAllAt(41);
+    refuseAllAt(70);
+    refusals.accepted(decision("last", Kind.PAY), nanos(71), nanos(71));
+
+    assertThat(payday).noneMatch(each -> refusals.holdsBack(each, nanos(71)));
+  }
+
+  @Test
+  void aSecondBlockRejectsNoneOfAShortBacklog() {
+    List<Decision> few = payday.subList(0, 9);
+    few.forEach(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", 0));
+    refusals.accepted(few.getFirst(), nanos(40), nanos(40));
+
+    assertThat(few.stream().skip(1))
+        .map(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", nanos(41)))
+        .containsOnly(BankAnswer.NOT_EXECUTED);
+  }
+
+  @Test
   void paymentsInAnotherCurrencySayNothingOfThisOnesAccount() {
     var dollars = new Decision("usd", "w", Kind.PAY, 1000, "USD", "bank-0", "A1", null, null, null);
     for (Decision each : payday) {

@@ -470,15 +470,10 @@ class WhoseFaultTest {
     assertThat(unpaidAfterBlocks(adapter, 2)).isZero();
   }
 
-  /**
-   * Expected to fail: a payment that is refused twice beside paid ones looks like a bad payee's.
-   */
-  @Test
-  void aThirdBlockOfThePayerRejectsNoWage() {
-    int unpaid = unpaidAfterBlocks(Adapter.HTTP, 3);
-
-    assertThat(unpaid).isLessThanOrEqualTo(10);
-    assertThatThrownBy(() -> assertThat(unpaid).isZero()).isInstanceOf(AssertionError.class);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aThirdBlockOfThePayerRejectsNoWage(int blocks) {
+    assertThat(unpaidAfterBlocks(Adapter.HTTP, blocks)).isZero();
   }
 
   private int unpaidAfterBlocks(Adapter adapter, int blocks) {

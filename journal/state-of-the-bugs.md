@@ -51,8 +51,6 @@ Each was seen once or only read, and has no test.
 - When convictions are too many to read, a watch's list for an account leaves out a missed range that cost nothing, though it held that account's entry.
 - A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
 - After a rollback, what the log holds back reads `in_doubt`, but `doubts` lists only what is presented. By reading, a ruling by its reference ends that, as the manual now says.
-- A dependent payout or a replacement in an unfetched bank file is not recalled when its source's outcome changes.
-- Steady cancellations may keep sending a bank file's other transfers back to `waiting`. A cancellation by id answers `in_doubt` even if its own recall then succeeds.
 - `reconcile` may merge a late advice that has no time. A debit that 0.3.0 knew only from an advice can be replaced by another account's.
 - One run of `reconcile` ended without its summary. A statement whose only reference is unbacked is not remembered.
 

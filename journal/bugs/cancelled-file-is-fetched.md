@@ -14,12 +14,9 @@
 - Releasing the attempt and cancelling it afterwards. A holder who goes on presenting the receipt would claim it again in between, for ever.
 - Rewriting the file under its message id. A restored list of its contents would have the bank's report settle the cancelled transfer too.
 
-**What it broke.** Independent testing restored the ledger after a withdrawal.
+**What it broke.** [A rollback left files to send](rollback-leaves-a-file-to-send.md), and [cancellations could starve their neighbours](cancellations-starve-a-bank-file.md).
 
-- The file lay in `waiting` for good, unseen, since the ledger had its old name again. It is now stuck, so `status` names it (`FetchingTest.aFileThatWasTakenBackIsInDoubtOnceTheLedgerHasForgottenThat`).
-- With the directory restored too, the advice for a stuck file had a person send the cancelled transfer beside its replacement. Nothing on the payment side then knows of the cancellation, so the advice now calls no file from before a rollback safe.
-
-**What is left.** If the gateway that takes the recall does not serve the bank, or a receipt is cancelled at a gateway, the payment reads `at_bank` until its file's turn comes. A stuck file that a person sends on is not searched if 0.2.0 made it, or the ledger has another file's name for it. By reading, a dependent payout in an unfetched file is not recalled when the outcome that it follows changes. It is listed once it is paid.
+**What is left.** If the gateway that takes the recall does not serve the bank, or a receipt is cancelled at a gateway, the payment reads `at_bank` until its file's turn comes. A stuck file that a person sends on is not searched if 0.2.0 made it, or the ledger has another file's name for it.
 
 **Cost.** A ledger command, `RECALL`, with its call and route. One more ledger write for each join and each fetch. A withdrawn transfer's neighbours may miss one run of the transport. At a file bank, a receipt whose cancellation met a doubt is cancelled even if its holder sends it again.
 

@@ -234,13 +234,15 @@ final class BankAdapters {
         URI url = url(bank);
 
         IntSupplier gateways = () -> context.trust().nodes(Role.GATEWAY).size();
-        IntSupplier atOnce = () -> requestsAtOnce(bank, StripeLimits.transfersAtOnce(gateways.getAsInt()));
+        IntSupplier atOnce =
+            () -> requestsAtOnce(bank, StripeLimits.transfersAtOnce(gateways.getAsInt()));
         int place =
             context.trust().nodes(Role.GATEWAY).stream()
                 .map(Node::name)
                 .toList()
                 .indexOf(context.config().name());
-        var keyed = new Keyed(bank, atOnce.getAsInt(), StripeLimits.onReads(atOnce, gateways, place));
+        var keyed =
+            new Keyed(bank, atOnce.getAsInt(), StripeLimits.onReads(atOnce, gateways, place));
         var options = new StripeProvider.Options(isSet(bank, TEST_MODE), isSet(bank, NEVER_RESENT));
         var account =
             new StripeAccount(

@@ -74,7 +74,10 @@ public final class Refusals {
 
     int rejected;
 
-    /** Whether a fault of the payer seems to have ended, so that the next refusal may mean that it is back. */
+    /**
+     * Whether a fault of the payer seems to have ended, so that the next refusal may mean that it
+     * is back.
+     */
     boolean mayRelapse;
 
     /** Since when the payer's own account has seemed to be blocked. */

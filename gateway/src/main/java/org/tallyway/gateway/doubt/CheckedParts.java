@@ -26,7 +26,10 @@ public final class CheckedParts implements BankNews {
   private static final System.Logger LOG = System.getLogger(CheckedParts.class.getName());
   private static final int MOST_NAMED = 10;
 
-  /** {@code knownMinor} is what the ledger had as returned when it was put aside, or when a person last saw to another item of its payment. */
+  /**
+   * {@code knownMinor} is what the ledger had as returned when it was put aside, or when a person
+   * last saw to another item of its payment.
+   */
   private record Aside(String why, long knownMinor) {}
 
   private final NewsToLedger ledger;
@@ -179,7 +182,12 @@ public final class CheckedParts implements BankNews {
     if (isOver) {
       if (aside.remove(item) != null) {
         // One act of a person ends one item, unless its total covers the others too.
-        listed.keySet().forEach(other -> aside.computeIfPresent(other, (_, its) -> new Aside(its.why(), now.knownMinor())));
+        listed
+            .keySet()
+            .forEach(
+                other ->
+                    aside.computeIfPresent(
+                        other, (_, its) -> new Aside(its.why(), now.knownMinor())));
       }
       heard.run();
     } else if (known.outcome() == PaymentOutcome.PAID && why.isPresent()) {

@@ -14,7 +14,8 @@ final class CopyWords {
    * since a miss could pay twice.
    */
   static final Pattern DUPLICATE =
-      Pattern.compile("DUPL|DOPP[EI]|(?<!PLEASE )DOUBL|DOBL(?!AS|ER|ING)|DUBB?EL|DUBB?L(?!IN)|DOBBEL");
+      Pattern.compile(
+          "DUPL|DOPP[EI]|(?<!PLEASE )DOUBL|DOBL(?!AS|ER|ING)|DUBB?EL|DUBB?L(?!IN)|DOBBEL");
 
   /** The same, unless it is an account that is already closed, or a payee who is already dead. */
   static final Pattern ALREADY =

@@ -340,7 +340,8 @@ public final class KeyedBank implements Bank, Resends {
         });
   }
 
-  private void transmitInTurn(Transfer transfer, Line line, BooleanSupplier inTime, Consumer<Word> done) {
+  private void transmitInTurn(
+      Transfer transfer, Line line, BooleanSupplier inTime, Consumer<Word> done) {
     var keyed =
         new Transfer(
             unshared(transfer.attempt()),

@@ -22,7 +22,9 @@ final class Places {
     this.count = count;
   }
 
-  /** Tells the loop whether it has got one, which it must then free. It may do so inside the call. */
+  /**
+   * Tells the loop whether it has got one, which it must then free. It may do so inside the call.
+   */
   void take(Loop loop, Consumer<Boolean> taken) {
     var waiting = new Waiting(loop, taken);
     if (takeOrQueue(waiting)) {

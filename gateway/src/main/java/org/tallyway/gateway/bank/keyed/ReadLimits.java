@@ -1,4 +1,5 @@
 package org.tallyway.gateway.bank.keyed;
+
 import java.util.function.IntSupplier;
 
 /**
@@ -7,9 +8,11 @@ import java.util.function.IntSupplier;
  * @param lists of returns
  * @param checks of the key's rights
  */
-public record ReadLimits(Polls lists, Polls checks, int lookUpsAtOnce, IntSupplier transfersAtOnce) {
+public record ReadLimits(
+    Polls lists, Polls checks, int lookUpsAtOnce, IntSupplier transfersAtOnce) {
   public static ReadLimits none() {
-    return new ReadLimits(Polls.unlimited(), Polls.unlimited(), Integer.MAX_VALUE, () -> Integer.MAX_VALUE);
+    return new ReadLimits(
+        Polls.unlimited(), Polls.unlimited(), Integer.MAX_VALUE, () -> Integer.MAX_VALUE);
   }
 
   void transferred() {

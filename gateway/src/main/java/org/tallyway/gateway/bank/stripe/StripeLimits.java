@@ -32,6 +32,7 @@ public final class StripeLimits {
     return new ReadLimits(
         new Polls(PERIOD.dividedBy(4000), 100, 2000, gateways, place),
         new Polls(PERIOD.dividedBy(1000), 10, 200, gateways, place),
-        Math.max(1, transfersAtOnce.getAsInt() / TRANSFERS_FOR_EACH_LOOK_UP), transfersAtOnce);
+        Math.max(1, transfersAtOnce.getAsInt() / TRANSFERS_FOR_EACH_LOOK_UP),
+        transfersAtOnce);
   }
 }

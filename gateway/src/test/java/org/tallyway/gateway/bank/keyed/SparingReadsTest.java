@@ -249,14 +249,13 @@ class SparingReadsTest {
   }
 
   private Standing standing(int atOnce) {
-    return
-        new Standing(
-            "bank",
-            new Ledger(),
-            () -> perSecond,
-            StripeLimits.onReads(() -> atOnce, () -> GATEWAYS, 0),
-            () -> OptionalLong.of(loop.utcMillis() + elapsedBefore.toMillis()),
-            loop.nanoTime());
+    return new Standing(
+        "bank",
+        new Ledger(),
+        () -> perSecond,
+        StripeLimits.onReads(() -> atOnce, () -> GATEWAYS, 0),
+        () -> OptionalLong.of(loop.utcMillis() + elapsedBefore.toMillis()),
+        loop.nanoTime());
   }
 
   private Transfer transfer(KeyedBank bank, int number) {

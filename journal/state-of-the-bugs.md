@@ -52,7 +52,7 @@ Each was seen once or only read, and has no test.
 - A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
 - After a rollback, what the log holds back reads `in_doubt`, but `doubts` lists only what is presented. By reading, a ruling by its reference ends that, as the manual now says.
 - `reconcile` may merge a late advice that has no time. A debit that 0.3.0 knew only from an advice can be replaced by another account's.
-- One run of `reconcile` ended without its summary. A statement whose only reference is unbacked is not remembered.
+- One run of `reconcile` ended without its summary.
 
 ## Promises that no record has checked
 

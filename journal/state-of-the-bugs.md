@@ -48,6 +48,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 
 Each was seen once or only read, and has no test.
 
+- The scrub stops at a stream's first bad record, so behind a lost entry only a read finds more damage. In one run on real processes such an entry was not refilled, and it is not known whether a replica had read it.
 - When convictions are too many to read, a watch's list for an account leaves out a missed range that cost nothing, though it held that account's entry.
 - A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
 - After a rollback, what the log holds back reads `in_doubt`, but `doubts` lists only what is presented. By reading, a ruling by its reference ends that, as the manual now says.

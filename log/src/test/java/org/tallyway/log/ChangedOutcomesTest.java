@@ -128,6 +128,27 @@ class ChangedOutcomesTest {
         .containsExactly("wage", "bonus", "first", "freed", "second", "freed too", "third");
   }
 
+  /** Expected to fail: the release has no part yet when the second hold is judged. */
+  @Test
+  void aHoldFollowsAReleaseInTheSameBatch() {
+    log.engine()
+        .send(
+            new Origin("engine", "b"),
+            List.of(
+                decision("bonus", Kind.PAY, 100, null),
+                decision("first", Kind.HOLD, 100, "bonus"),
+                decision("freed", Kind.RELEASE, 100, "first"),
+                decision("second", Kind.HOLD, 100, "bonus")));
+    log.engine().approve("b", 4);
+    log.rig.run(15);
+
+    assertThat(log.executed).startsWith("wage", "bonus", "first", "freed");
+    String outcome = log.outcome("second");
+    assertThatThrownBy(() -> assertThat(outcome).isEqualTo("paid"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("cancelled");
+  }
+
   @Test
   void aLoggedReissueOfAReleaseWaitsWhileARollbackCastsDoubtOnWhatItReplaces() {
     log.pay("hold", Kind.HOLD, 60, null);

@@ -77,7 +77,11 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
       lanes.decide(decisions, origin, front, done);
       return;
     }
-    BitSet later = purpose == Purpose.PAYOUT ? LaterHolds.in(decisions) : new BitSet();
+    // In a batch, a later hold that is taken in turn gets ahead of the first.
+    BitSet later =
+        purpose == Purpose.PAYOUT && origin.batch().isEmpty()
+            ? LaterHolds.in(decisions)
+            : new BitSet();
     if (later.isEmpty()) {
       judge(decisions, origin, front, 0, done);
     } else {
@@ -116,7 +120,21 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
                         .toList());
               };
           refs.judgeAtDoor(logged, purpose, PATIENCE, PATIENCE_FOR_RESERVING)
-              .thenRunAsync(() -> decide(rest, origin, front, merged), front);
+              .thenAcceptAsync(
+                  verdicts -> {
+                    Optional<RefVerdict> open =
+                        verdicts.each().stream().filter(RefVerdict::isUndecided).findFirst();
+                    if (open.isEmpty()) {
+                      decide(rest, origin, front, merged);
+                    } else {
+                      // A later hold would take the place of one that has yet to get it.
+                      merged.accept(
+                          rest.stream()
+                              .map(row -> retry(row.id(), whyNotYet(open.get())))
+                              .toList());
+                    }
+                  },
+                  front);
         };
     judge(first, origin, front, 0, goOn);
   }

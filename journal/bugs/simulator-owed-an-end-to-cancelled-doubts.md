@@ -10,7 +10,9 @@ Only a resend can end such a doubt, and a cancellation bars that, so it goes to 
 - In 920029 it was listed 33 s into the calm, but the rivals' engine knew no such ending.
 - In 930029 the doubt began 31 s into the calm. The simulated log lists a doubt after 10 s, and did so 1 s after the check had given up.
 
-**Fix.** The rivals accept a listing, for a doubt that they have cancelled at a bank with keys. A doubt that only a person can end must still begin within the 40 s, and then has 13 s to be listed. No other debt gets more time.
+**Fix.** The rivals accept a listing, for a doubt that they have cancelled at a bank with keys.
+
+**Change that was undone.** Such a doubt was given 13 s beyond the 40 s to be listed. An independent reading found that this only moved a time limit. So a seed like 930029 still fails, for this known cause, until a check is found that is both right and as strict.
 
 **Wrong guess.** The timeouts 20 to 25 s into the calm looked like new faults. They were of requests from before it.
 

@@ -14,21 +14,16 @@ public final class Journal {
   /** One broken promise. */
   public record Breach(Promise promise, String detail) {}
 
-  private static final String WAITING = "still waiting for ";
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
   /** A run that has failed goes on only to show what else follows from that. */
   private static final Duration PATIENCE_AFTER_BREACH = Duration.ofSeconds(3);
-
-  /** The simulated log's 10 s, and the pauses between its reviews and between a client's looks. */
-  private static final Duration UNTIL_LISTED = Duration.ofSeconds(10 + 2 + 1);
 
   private final SimulatedClock clock;
   private final Consumer<String> trace;
   private final Map<Promise, Breach> breaches = new LinkedHashMap<>();
   private final Map<Long, Breach> owed = new TreeMap<>();
   private final Map<String, Long> counts = new TreeMap<>();
-  private final Map<String, Long> listingsDueAt = new TreeMap<>();
   private long debts;
   private long digest;
 
@@ -65,24 +60,13 @@ public final class Journal {
   /** Records something that must end once the faults stop. Run the result when it has. */
   public Runnable owe(Promise promise, String what) {
     long debt = debts++;
-    owed.put(debt, new Breach(promise, WAITING + what));
+    owed.put(debt, new Breach(promise, "still waiting for " + what));
     return () -> owed.remove(debt);
-  }
-
-  /** The log lists a doubt only once it has lasted, so that is not owed any sooner. */
-  public void awaitListing(String what) {
-    listingsDueAt.putIfAbsent(WAITING + what, clock.nanoTime() + UNTIL_LISTED.toNanos());
   }
 
   /** Runs until nothing is owed. What is still owed after a while is a breach. */
   public void collect() {
     clock.runUntil(owed::isEmpty, breaches.isEmpty() ? PATIENCE : PATIENCE_AFTER_BREACH);
-    while (breaches.isEmpty()
-        && !owed.isEmpty()
-        && owed.values().stream()
-            .allMatch(debt -> clock.nanoTime() < listingsDueAt.getOrDefault(debt.detail(), 0L))) {
-      clock.runFor(Duration.ofMillis(100));
-    }
     owed.values().forEach(debt -> breach(debt.promise(), debt.detail()));
     owed.clear();
   }

@@ -199,11 +199,7 @@ public final class PayoutEngine {
         cancelled.contains(payout.id())
             && deployment.hasKeys(bank)
             && payout.outcome() == PaymentOutcome.IN_DOUBT;
-    boolean mayNeedPerson = bank.equals(Deployment.UNFENCED_BANK) || cancelledInDoubt;
-    if (mayNeedPerson && payout.outcome() == PaymentOutcome.IN_DOUBT) {
-      journal.awaitListing("the outcome of " + payout.id());
-    }
-    if (payout.needsPerson() && mayNeedPerson) {
+    if (payout.needsPerson() && (bank.equals(Deployment.UNFENCED_BANK) || cancelledInDoubt)) {
       journal.note("payout left to a person", payout.id());
       return true;
     }

@@ -152,7 +152,6 @@ public final class Rivals {
      * Only sending it again could end a doubt at a bank with keys, and a cancellation bars that.
      */
     private void leaveIfListed(Decision cancelled) {
-      journal.awaitListing("the payment of " + wage);
       send(
           Request.get(
               anyLog(), "/v1/payouts?id=" + URLEncoder.encode(cancelled.id(), UTF_8), TIMEOUT),

@@ -37,6 +37,16 @@ class KeptSpellingsTest {
     rig.assertSealsMatchReceipts();
   }
 
+  @Test
+  void aKeptIdIsFoundWithOtherMarksAndInAnotherCodePage() {
+    assertThat(respelt(List.of("*café-7", "mÃ¼ller-8"), "w", true)).isEmpty();
+
+    List<String> changed = List.of("café-7", "> CAFÉ–7", "#cafÃƒÂ©-7", "MÜLLER-8", "m√ºller-8");
+    assertThat(respelt(changed, "w", false)).isEqualTo(changed);
+    assertThat(respelt(List.of("*café-7", "mÃ¼ller-8", "cafè-7", "möller-8"), "w", false))
+        .isEmpty();
+  }
+
   private List<String> respelt(List<String> ids, String worker, boolean keep) {
     List<Spelling> rows = ids.stream().map(id -> new Spelling(id, worker, keep)).toList();
     return rig.clock.await(rig.node(1).core.payouts().respeltAmong(rows));

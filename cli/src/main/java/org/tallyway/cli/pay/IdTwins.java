@@ -1,14 +1,11 @@
 package org.tallyway.cli.pay;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.charset.Charset;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.tallyway.client.payout.Spelling;
+import org.tallyway.client.payout.BareIds;
 
 /** The other ids under which a table's row may have been logged, before its file was changed. */
 final class IdTwins {
@@ -33,12 +30,6 @@ final class IdTwins {
   /** Such as mark a line as a comment, or as quoted in an email. An id may start with its own. */
   private static final Pattern MARKS = Pattern.compile("^[\\p{Punct} ]*");
 
-  /** As which a spreadsheet reads UTF-8 that has no byte-order mark, by its system's language. */
-  private static final List<Charset> CODE_PAGES =
-      Stream.of("windows-1252", "windows-1250", "windows-1251", "windows-1254", "x-MacRoman")
-          .map(Charset::forName)
-          .toList();
-
   private IdTwins() {}
 
   /** Such ids were logged before {@link FragileIds} barred them, or by another way than a table. */
@@ -46,6 +37,24 @@ final class IdTwins {
     if (NAME.matcher(id).matches()) {
       return Stream.concat(wrapped(id), recased(id));
     }
+    return Stream.concat(
+            BareIds.originals(id).flatMap(IdTwins::guessedFrom),
+            BareIds.of(id).flatMap(IdTwins::usualForms))
+        .distinct()
+        .filter(twin -> !twin.isEmpty() && !twin.equals(id));
+  }
+
+  /** Whether every id that shares a bare form with it has it as a twin. The log keeps any other. */
+  static boolean isAlwaysGuessed(String id) {
+    return BareIds.of(id)
+        .allMatch(bare -> bare.equals(id) || usualForms(bare).anyMatch(id::equals));
+  }
+
+  private static Stream<String> usualForms(String id) {
+    return LetterCases.recased(id).flatMap(form -> Stream.of(form, "#" + form));
+  }
+
+  private static Stream<String> guessedFrom(String id) {
     return Stream.of(
             wrapped(id),
             similar(id),
@@ -55,10 +64,8 @@ final class IdTwins {
             redated(id),
             unedited(id),
             unedited(id).flatMap(IdTwins::recased),
-            recoded(id))
-        .flatMap(twins -> twins)
-        .distinct()
-        .filter(twin -> !twin.isEmpty() && !twin.equals(id));
+            BareIds.misread(id))
+        .flatMap(twins -> twins);
   }
 
   /** Those of its twins that have lost a mark, and so do not have it among their own. */
@@ -70,8 +77,8 @@ final class IdTwins {
   }
 
   /** The id, and what it was if an editor gave it its dashes or any of its leading marks. */
-  static Stream<String> unedited(String id) {
-    return Stream.of(id, Spelling.withHyphens(id)).flatMap(IdTwins::unmarked).distinct();
+  private static Stream<String> unedited(String id) {
+    return Stream.of(id, BareIds.withHyphens(id)).flatMap(IdTwins::unmarked).distinct();
   }
 
   /** In other letter cases, and in any case as a comment. */
@@ -170,17 +177,6 @@ final class IdTwins {
             power ->
                 Stream.of("E", "e", "E0", "e0")
                     .map(mark -> id.substring(0, id.length() - power) + mark + power));
-  }
-
-  private static Stream<String> recoded(String id) {
-    if (id.chars().allMatch(c -> c < 0x80)) {
-      return Stream.empty();
-    }
-    return CODE_PAGES.stream()
-        .flatMap(
-            page ->
-                Stream.of(
-                    new String(id.getBytes(page), UTF_8), new String(id.getBytes(UTF_8), page)));
   }
 
   private static Stream<String> zeros(int most) {

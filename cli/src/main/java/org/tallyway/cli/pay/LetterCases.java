@@ -6,7 +6,6 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.tallyway.client.payout.Spelling;
 
 /** The letter cases under which an id is looked up. The log keeps a table's id in any other. */
 final class LetterCases {
@@ -24,14 +23,6 @@ final class LetterCases {
 
   static Stream<String> guessedFrom(String id) {
     return Stream.concat(recased(id), inCamelCase(id)).filter(twin -> !twin.equals(id));
-  }
-
-  /** Whether it is surely guessed from each of its other cases, and has no dash. */
-  static boolean isPlain(String id) {
-    String capitals = Spelling.withHyphens(id).toUpperCase(Locale.ROOT);
-    return id.equals(capitals)
-        || id.equals(capitals.toLowerCase(Locale.ROOT))
-        || recased(capitals).anyMatch(id::equals);
   }
 
   /**

@@ -16,8 +16,8 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
 
 /**
- * A table's rows, less those that may be in the log under one of their {@link IdTwins} or in
- * another letter case, or have a twin in the table.
+ * A table's rows, less those that may be in the log under one of their {@link IdTwins} or in a
+ * spelling that it has kept, or have a twin in the table.
  */
 final class ResavedRows implements Rows<Decision> {
   private static final int ROWS_AT_ONCE = 2000;
@@ -28,7 +28,7 @@ final class ResavedRows implements Rows<Decision> {
   /**
    * No rows mark the end.
    *
-   * @param respelt the ids that an earlier table had in another letter case
+   * @param respelt the ids that an earlier table had in another spelling
    * @param own the logged ids among those that have a twin
    */
   private record Page(
@@ -102,7 +102,7 @@ final class ResavedRows implements Rows<Decision> {
         sound.stream()
             .filter(hasTwin.negate())
             .map(Row.Send::item)
-            .map(its -> new Spelling(its.id(), its.worker(), !LetterCases.isPlain(its.id())))
+            .map(its -> new Spelling(its.id(), its.worker(), !IdTwins.isAlwaysGuessed(its.id())))
             .toList();
     Set<String> respelt =
         spellings.isEmpty() ? Set.of() : log.ask(() -> respeltAmong.apply(spellings));
@@ -131,7 +131,7 @@ final class ResavedRows implements Rows<Decision> {
               row.line(),
               id,
               id,
-              "An earlier table had this worker's id in another letter case or with other dashes, so it may be paid. Run that table, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line."));
+              "An earlier table had this worker's id with other capitals, dashes, marks or encoding, so it may be paid. Run that table, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line."));
     }
     Set<String> twins = page.twins();
     return (twins.isEmpty() ? Stream.<String>empty() : IdTwins.of(id))

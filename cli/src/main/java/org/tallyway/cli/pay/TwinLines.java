@@ -1,10 +1,10 @@
 package org.tallyway.cli.pay;
 
-import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.BareIds;
 import org.tallyway.protocol.decision.Decision;
 
 /**
@@ -30,8 +30,8 @@ final class TwinLines {
             });
     IdTwins.plainer(id).forEach(form -> pair(line, plainerForms.putIfAbsent(form, line)));
     // Short random ids of two workers may differ in nothing but some letter's case.
-    IdTwins.unedited(id)
-        .map(form -> (form + "\n" + worker).toLowerCase(Locale.ROOT))
+    BareIds.of(id)
+        .map(form -> form + "\n" + BareIds.folded(worker))
         .forEach(form -> pair(line, plainerForms.putIfAbsent(form, line)));
   }
 

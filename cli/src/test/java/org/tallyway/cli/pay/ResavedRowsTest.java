@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,12 +20,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.payout.BareIds;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
@@ -111,6 +117,9 @@ class ResavedRowsTest {
         "2027-01-07|2027/1/7",
         "2027-1-7|2027-01-07 00:00:00",
         "wk01-müller|wk01-mÃ¼ller",
+        "wk01-müller|#wk01-mÃƒÂ¼ller",
+        "wk01-müller|wk01-mã¼ller",
+        "po_1Nv0FGq9RKhg-7|#po_1Nv0FGq9RKhgâ€“7",
         "wk01-mÃ¼ller|wk01-müller"
       })
   void aPaidRowIsNotSentUnderAnotherSpelling(String paid, String id) throws IOException {
@@ -161,6 +170,40 @@ class ResavedRowsTest {
     assertThat(read(List.of(id), logOf(paid), Duration.ZERO).getFirst()).contains("id_conflict");
     assertThat(read(List.of(paid), logOf(paid), Duration.ZERO)).containsExactly("sent " + paid);
     assertThat(read(List.of(id), logOf(paid, id), Duration.ZERO)).containsExactly("sent " + id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "wk01-7",
+        "po_1Nv0FGq9RKhg-7",
+        "wk-müller-7",
+        "*wk-7",
+        "#wk–7",
+        "straße-7",
+        "café-7"
+      })
+  void aTablesIdIsNotSentAgainAfterAnyThreeChanges(String paid) throws IOException {
+    List<UnaryOperator<String>> changes =
+        List.of(
+            id -> id,
+            id -> id.toUpperCase(Locale.ROOT),
+            id -> "#" + id,
+            id -> id.replaceFirst("^[#*]+", ""),
+            id -> id.replaceFirst("-", "–"),
+            id -> id.replace('–', '-'),
+            id -> new String(id.getBytes(StandardCharsets.UTF_8), Charset.forName("windows-1252")));
+    Stream<String> changed = Stream.of(paid);
+    for (int round = 0; round < 3; round++) {
+      changed = changed.flatMap(id -> changes.stream().map(change -> change.apply(id))).distinct();
+    }
+    assertThat(read(List.of(paid), logOf(), Duration.ZERO)).containsExactly("sent " + paid);
+
+    for (String id : changed.filter(id -> !id.equals(paid)).toList()) {
+      assertThat(read(List.of(id), logOf(paid), Duration.ZERO).getFirst()).contains("id_conflict");
+      assertThat(read(List.of(id, paid), logOf(), Duration.ZERO))
+          .noneMatch(row -> row.startsWith("sent"));
+    }
   }
 
   /** Expected to fail: no table has had the log keep this spelling, and it cannot be guessed. */
@@ -259,19 +302,15 @@ class ResavedRowsTest {
   }
 
   private Set<String> respeltAmong(List<Spelling> rows) {
+    Set<String> respelt =
+        rows.stream()
+            .map(Spelling::id)
+            .filter(id -> BareIds.of(id).anyMatch(bare -> !kept.getOrDefault(bare, id).equals(id)))
+            .collect(Collectors.toSet());
     rows.stream()
-        .filter(Spelling::keep)
-        .forEach(
-            row ->
-                kept.putIfAbsent(
-                    Spelling.withHyphens(row.id()).toUpperCase(Locale.ROOT), row.id()));
-    return rows.stream()
-        .map(Spelling::id)
-        .filter(
-            id ->
-                !kept.getOrDefault(Spelling.withHyphens(id).toUpperCase(Locale.ROOT), id)
-                    .equals(id))
-        .collect(Collectors.toSet());
+        .filter(row -> row.keep() && !respelt.contains(row.id()))
+        .forEach(row -> BareIds.of(row.id()).forEach(bare -> kept.put(bare, row.id())));
+    return respelt;
   }
 
   private List<String> read(

@@ -3,23 +3,15 @@ package org.tallyway.client.payout;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.json.JsonValue;
 
 /**
- * The letter case in which a table is about to send a worker's id.
+ * The spelling in which a table is about to send a worker's id.
  *
  * @param keep whether the log is to remember it, since no look-up would guess it
  */
 public record Spelling(String id, String worker, boolean keep) {
-  private static final Pattern DASH = Pattern.compile("[\\p{Pd}\\u2212&&[^-]]");
-
-  /** Editors turn a hyphen into a dash, and people turn it back. */
-  public static String withHyphens(String id) {
-    return DASH.matcher(id).replaceAll("-");
-  }
-
   public static Spelling read(JsonValue json) {
     JsonValue row = json.only(Set.of("id", "worker", "keep"));
     return new Spelling(Decision.checkId(row.text("id")), row.text("worker"), row.bool("keep"));

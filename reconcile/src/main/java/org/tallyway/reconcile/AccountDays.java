@@ -32,6 +32,7 @@ final class AccountDays {
   }
 
   private final List<Span> own;
+  private final List<Span> possible;
   private final List<Joint> joints = new ArrayList<>();
   private final DayRuns covered;
   private final DayRuns withNoStrays;
@@ -44,7 +45,7 @@ final class AccountDays {
   AccountDays(String account, List<Span> all, Set<String> withOrigins, Set<String> withPayments) {
     OwnAccount named = OwnAccount.of(account);
     own = all.stream().filter(span -> span.account().equals(account)).toList();
-    List<Span> possible = all.stream().filter(span -> span.own().mayBe(named)).toList();
+    possible = all.stream().filter(span -> span.own().mayBe(named)).toList();
     boolean isAlone =
         all.stream()
                 .map(span -> span.own().name())
@@ -81,6 +82,20 @@ final class AccountDays {
 
   List<Joint> joints() {
     return joints;
+  }
+
+  /** Each run of days between two statements that nothing covers. */
+  Stream<Span> skipped() {
+    return own.stream().map(Span::first).distinct().flatMap(day -> skippedBefore(day).stream());
+  }
+
+  Optional<Span> skippedBefore(LocalDate day) {
+    return possible.stream()
+        .filter(span -> span.isDated() && span.first().isBefore(day))
+        .map(span -> span.last().plusDays(1))
+        .max(LocalDate::compareTo)
+        .filter(from -> from.isBefore(day) && firstLacking(from, day.minusDays(1)).isPresent())
+        .map(from -> Span.whole(from, day.minusDays(1)));
   }
 
   boolean reachInto(Span days) {

@@ -90,7 +90,7 @@ public final class BankStatement implements AutoCloseable {
       Set<String> otherBanks, Consumer<Booking> bookings, Consumer<PassedRows.Row> passed)
       throws IOException {
     if (table == null || layout == null) {
-      return Camt.read(file, bookings);
+      return Camt.read(file, bookings, passed);
     }
     return Coverage.ofTable(
         StatementTable.read(table, layout, otherBanks, bookings, passed), profile.zone());

@@ -149,10 +149,45 @@ public record Booking(
         line, text, done, way, amountMinor, feeMinor, currency, account, day, file, fault, origin);
   }
 
+  /** With this day, if it has none. */
+  Booking orOn(LocalDate likely) {
+    Optional<LocalDate> on = Optional.of(day.orElse(likely));
+    return new Booking(
+        line,
+        text,
+        movement,
+        flow,
+        amountMinor,
+        feeMinor,
+        currency,
+        account,
+        on,
+        file,
+        fault,
+        origin);
+  }
+
   /** One of the transfers that it is the sum of. */
   Booking part(long minor, String payee) {
     return new Booking(
         line, text, movement, flow, minor, 0, currency, payee, day, file, fault, origin);
+  }
+
+  /** As a credit that may be this payment's return, and that records nothing. */
+  Booking asReturnOf(Decision payment) {
+    return new Booking(
+        line,
+        "",
+        Movement.CREDIT,
+        Flow.DOUBTED,
+        payment.amountMinor(),
+        0,
+        payment.currency(),
+        payment.account(),
+        day,
+        "",
+        "",
+        origin);
   }
 
   /** A credit as one that records nothing by itself. */

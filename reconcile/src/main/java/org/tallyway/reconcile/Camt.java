@@ -44,6 +44,7 @@ final class Camt {
   private static final Set<String> NOT_BOOKED = Set.of("PDNG", "INFO", "FUTR");
 
   private final Consumer<Booking> bookings;
+  private final Consumer<PassedRows.Row> passed;
   private final CamtDates dates = new CamtDates();
   private CamtBalances balances = new CamtBalances();
   private CamtSummary summary = new CamtSummary();
@@ -78,18 +79,24 @@ final class Camt {
   private int entries;
   private long lastLine;
 
-  private Camt(Consumer<Booking> bookings, BitSet doubtful, List<Statement> foreseen) {
+  private Camt(
+      Consumer<Booking> bookings,
+      Consumer<PassedRows.Row> passed,
+      BitSet doubtful,
+      List<Statement> foreseen) {
     this.foreseen = foreseen;
     this.bookings = bookings;
+    this.passed = passed;
     this.doubtful = doubtful;
   }
 
   /** It is read twice, since only the end of an entry or a statement shows what its lines are. */
-  static Coverage read(Path file, Consumer<Booking> bookings) throws IOException {
+  static Coverage read(Path file, Consumer<Booking> bookings, Consumer<PassedRows.Row> passed)
+      throws IOException {
     var doubtful = new BitSet();
-    var first = new Camt(_ -> {}, doubtful, List.of());
+    var first = new Camt(_ -> {}, _ -> {}, doubtful, List.of());
     walk(file, first);
-    return walk(file, new Camt(bookings, doubtful, first.statements));
+    return walk(file, new Camt(bookings, passed, doubtful, first.statements));
   }
 
   private static Coverage walk(Path file, Camt statement) throws IOException {
@@ -302,7 +309,7 @@ final class Camt {
     String text = facts.words.toString().strip();
     try {
       require(
-          status.equals(BOOKED),
+          status.equals(BOOKED) || NOT_BOOKED.contains(status),
           "the status \"" + status + "\" is not known to mean that it is booked");
       Movement movement = reading.apply(facts);
       Amount amount = facts.comparable();
@@ -310,7 +317,8 @@ final class Camt {
       String account = facts.otherAccount(ownAccount);
       var origin = new Origin(inHand().map(Statement::id).orElse(0L), facts.name, facts.time, 0);
       Optional<LocalDate> day = facts.day.or(() -> likelyDay(facts));
-      day.ifPresent(its -> fingerprint.sample(its, text + " " + facts.file));
+      day.filter(_ -> status.equals(BOOKED))
+          .ifPresent(its -> fingerprint.sample(its, text + " " + facts.file));
       accept(
           new Booking(
               facts.line,
@@ -359,6 +367,8 @@ final class Camt {
     boolean isCopy = inHand().filter(its -> ended.contains(its.id())).isPresent();
     if (!NOT_BOOKED.contains(status) && !isCopy) {
       bookings.accept(booking);
+    } else if (!isCopy) {
+      passed.accept(new PassedRows.Row(booking, "", false));
     }
   }
 }

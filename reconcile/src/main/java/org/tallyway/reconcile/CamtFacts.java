@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.csv.Amounts;
 import org.tallyway.csv.Columns;
 import org.tallyway.csv.DecimalMark;
+import org.tallyway.protocol.decision.BankCodes;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.reconcile.Booking.Movement;
 import org.tallyway.runtime.text.Money;
@@ -41,7 +42,9 @@ final class CamtFacts {
 
   /** ISO 20022's and Nacha's reasons that lie with the payee's account, name or bank. */
   private static final Pattern UNDELIVERABLE =
-      Pattern.compile("(AC|AG|BE|RC|RR)[0-9]{2}|MD07|CNOR|R(0[234]|1[23456]|20)");
+      Pattern.compile(
+          "AC(0[134679]|1[124])|AG(0[136]|11)|BE(0[169]|1[147]|22)|RC(0[147]|10)|RR03|MD07|CNOR"
+              + "|R(0[234]|1[23456]|20)");
 
   /** The payee refused it, or its bank gives no reason. Any other code may be that of a recall. */
   private static final Set<String> PLAIN_RETURNS = Set.of("MS02", "MS03", "R23");
@@ -113,6 +116,8 @@ final class CamtFacts {
   private String debtor = "";
   private String creditorsBank = "";
   private String debtorsBank = "";
+  private String creditorsBic = "";
+  private String debtorsBic = "";
   private String lastWordsPath = "";
 
   void take(String path, XmlWalk.Element element) {
@@ -139,6 +144,10 @@ final class CamtFacts {
           name = NO_NAME.contains(Columns.key(text)) ? "" : Booking.shortened(text);
       case "RltdAgts/CdtrAgt/FinInstnId/ClrSysMmbId/MmbId" -> creditorsBank = text;
       case "RltdAgts/DbtrAgt/FinInstnId/ClrSysMmbId/MmbId" -> debtorsBank = text;
+      case "RltdAgts/CdtrAgt/FinInstnId/BIC", "RltdAgts/CdtrAgt/FinInstnId/BICFI" ->
+          creditorsBic = text;
+      case "RltdAgts/DbtrAgt/FinInstnId/BIC", "RltdAgts/DbtrAgt/FinInstnId/BICFI" ->
+          debtorsBic = text;
       case "Amt" -> booked = amount;
       case "AmtDtls/TxAmt/Amt" -> {
         booked = booked == null ? amount : booked;
@@ -314,20 +323,24 @@ final class CamtFacts {
             || ((debtor.isEmpty() || debtor.equals(own))
                 && !creditor.isEmpty()
                 && !creditor.equals(own));
-    return isCreditor ? inFull(creditor, creditorsBank, own) : inFull(debtor, debtorsBank, own);
+    return isCreditor
+        ? inFull(creditor, creditorsBank, creditorsBic, own)
+        : inFull(debtor, debtorsBank, debtorsBic, own);
   }
 
   /** The statement's own account says nothing of who the other party is. */
-  private static String inFull(String account, String bank, String own) {
+  private static String inFull(String account, String bank, String bic, String own) {
     if (account.isEmpty() || account.equals(own)) {
       return "";
     }
     String routing = bank.replaceFirst("^USABA", "");
-    boolean bare =
-        Character.isDigit(account.charAt(0))
-            && !account.contains("/")
-            && !account.startsWith(routing);
-    return bare && routing.matches("[0-9]{9}") ? routing + "/" + account : account;
+    if (!Character.isDigit(account.charAt(0)) || account.contains("/")) {
+      return account;
+    }
+    if (routing.matches("[0-9]{9}")) {
+      return account.startsWith(routing) ? account : routing + "/" + account;
+    }
+    return BankCodes.isBic(bic) ? bic + "/" + account : account;
   }
 
   /** The stated charges in a currency, in minor units. */

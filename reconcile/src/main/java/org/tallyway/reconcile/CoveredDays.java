@@ -15,6 +15,15 @@ final class CoveredDays {
   /** An account with no statement for longer than a month is taken to be out of use. */
   private static final int MOST_IDLE_DAYS = 35;
 
+  /** Days for which a statement is lacking, by the first of them. */
+  record Gap(LocalDate day, String shown) {
+    static Gap of(Span days) {
+      return new Gap(
+          days.first(),
+          "no statement covers the days from %s to %s".formatted(days.first(), days.last()));
+    }
+  }
+
   private final List<Span> current;
 
   /** The earlier readings, and then the current file's statements in its order. */
@@ -65,10 +74,28 @@ final class CoveredDays {
   }
 
   /** The gaps that no current statement touches. */
-  Stream<AccountDays.Joint> earlierGaps() {
+  Stream<Gap> earlierGaps() {
     return accounts.stream()
-        .flatMap(account -> of(account).joints().stream())
-        .filter(joint -> !joint.gap().isEmpty() && !gaps.contains(joint.gap()));
+        .map(this::of)
+        .flatMap(CoveredDays::gapsOf)
+        .distinct()
+        .filter(gap -> !gaps.contains(gap.shown()));
+  }
+
+  private static Stream<Gap> gapsOf(AccountDays account) {
+    return Stream.concat(
+        account.joints().stream()
+            .filter(joint -> !joint.gap().isEmpty())
+            .map(joint -> new Gap(joint.days().first(), joint.gap())),
+        account
+            .skipped()
+            .filter(days -> !mayBeQuiet(days))
+            .filter(days -> account.firstGap(days.first(), days.last()).isEmpty())
+            .map(Gap::of));
+  }
+
+  private static boolean mayBeQuiet(Span days) {
+    return days.first().plusDays(Coverage.MOST_QUIET_DAYS).isAfter(days.last());
   }
 
   /** Whether any account is known to lack a statement of these days. */
@@ -154,20 +181,11 @@ final class CoveredDays {
             .map(Span::first)
             .min(LocalDate::compareTo)
             .orElse(Span.UNDATED);
-    OwnAccount own = OwnAccount.of(account);
-    LocalDate from =
-        all.stream()
-            .filter(span -> span.isDated() && span.first().isBefore(first) && span.own().mayBe(own))
-            .map(span -> span.last().plusDays(1))
-            .max(LocalDate::compareTo)
-            .orElse(first);
-    if (!from.isBefore(first) || of(account).firstLacking(from, first.minusDays(1)).isEmpty()) {
-      return;
-    }
-    if (!from.plusDays(Coverage.MOST_QUIET_DAYS).isBefore(first)) {
-      unreported.add(Span.whole(from, first.minusDays(1)));
+    Optional<Span> skipped = of(account).skippedBefore(first);
+    if (skipped.filter(CoveredDays::mayBeQuiet).isPresent()) {
+      unreported.add(skipped.orElseThrow());
     } else if (!hasGap) {
-      gaps.add("no statement covers the days from %s to %s".formatted(from, first.minusDays(1)));
+      skipped.ifPresent(days -> gaps.add(Gap.of(days).shown()));
     }
   }
 }

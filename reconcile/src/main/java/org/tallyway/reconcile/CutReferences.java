@@ -85,7 +85,13 @@ final class CutReferences {
     Map<String, List<Payment>> longer = longerOnes();
     var given = new HashMap<SlotId, List<Booking>>();
     for (Booking line : lines) {
-      List<Payment> possible = longer.getOrDefault(line.account(), List.of());
+      List<Payment> possible =
+          longer.getOrDefault(PayeeAccounts.withoutBic(line.account()), List.of()).stream()
+              .filter(
+                  its ->
+                      line.account().isEmpty()
+                          || PayeeAccounts.isAccountOf(its.decision(), line.account()))
+              .toList();
       List<Payment> equal =
           possible.stream().filter(its -> line.isFor(its.decision().amountMinor())).toList();
       if (equal.isEmpty()
@@ -204,13 +210,13 @@ final class CutReferences {
   private Map<String, List<Payment>> longerOnes() {
     var accounts = new HashMap<Hash, String>();
     lines.stream()
-        .map(Booking::account)
+        .flatMap(line -> Stream.of(line.account(), PayeeAccounts.withoutBic(line.account())))
         .filter(account -> !account.isEmpty())
         .forEach(account -> accounts.put(opener.tagOf(account), account));
     // Only a number may be written otherwise than its decision has it.
     boolean needsKeys =
         lines.stream()
-            .map(Booking::account)
+            .map(line -> PayeeAccounts.withoutBic(line.account()))
             .anyMatch(its -> its.isEmpty() || Character.isDigit(its.charAt(0)));
     var payments = new HashMap<String, List<Payment>>();
     Consumer<HandOvers.Item> visitor =
@@ -224,7 +230,7 @@ final class CutReferences {
                   : needsKeys ? opener.byLoggedKey(slot) : Optional.empty();
           decision.ifPresent(
               opened ->
-                  Stream.concat(Opener.spellingsOf(opened).stream(), Stream.of(""))
+                  Stream.concat(PayeeAccounts.spellingsOf(opened).stream(), Stream.of(""))
                       .map(its -> payments.computeIfAbsent(its, _ -> new ArrayList<>()))
                       .forEach(same -> same.add(new Payment(slot, opened))));
         };

@@ -1,10 +1,7 @@
 package org.tallyway.reconcile;
 
-import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.decision.BankCodes;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.payment.SlotId;
@@ -20,49 +17,14 @@ record Opener(BankKey key, Books books) {
     return tagOf(account).equals(entry.leaf().tag());
   }
 
-  /** The ways in which a statement may write a decision's account. An American one has several. */
-  static Set<String> spellingsOf(Decision decision) {
-    String account = decision.account().toUpperCase(Locale.ROOT);
-    String number = BankCodes.withoutRoutingNumber(account);
-    return routingNumberOf(decision)
-        .map(routing -> Set.of(number, routing + number, routing + "/" + number))
-        .orElse(Set.of(account));
-  }
-
-  /**
-   * Whether a statement's account is a decision's. A decision may leave the routing number open.
-   */
-  static boolean isAccountOf(Decision decision, String account) {
-    return spellingsOf(decision)
-        .contains(
-            routingNumberOf(decision).isPresent()
-                ? account
-                : BankCodes.withoutRoutingNumber(account));
-  }
-
-  /** Whether one of its spellings names the payee's bank too, where the account does. */
-  static boolean isWhole(String account, Decision decision) {
-    return !account.isEmpty()
-        && (BankCodes.routingNumberIn(decision.account()).isEmpty()
-            || !account.equalsIgnoreCase(BankCodes.withoutRoutingNumber(decision.account())));
-  }
-
-  private static Optional<String> routingNumberOf(Decision decision) {
-    return BankCodes.routingNumberIn(decision.account())
-        .or(
-            () ->
-                Optional.ofNullable(decision.details().payeeBank())
-                    .filter(BankCodes::isRoutingNumber));
-  }
-
   /** A statement's account as the slot's decision writes it, if it is that one. */
   String inFull(String account, SlotId slot, Entry entry) {
     if (isFor(account, entry)) {
       return account;
     }
-    String number = BankCodes.withoutRoutingNumber(account);
+    String number = PayeeAccounts.numberOf(account);
     return (isFor(number, entry) ? byAccount(number, entry) : byLoggedKey(slot))
-        .filter(decided -> isAccountOf(decided, account))
+        .filter(decided -> PayeeAccounts.isAccountOf(decided, account))
         .map(Decision::account)
         .orElse(account);
   }

@@ -7,20 +7,23 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 
-/** Finds those of a table's rows that it says to pass over, and that may matter all the same. */
+/**
+ * Finds those of a statement's lines that it says to pass over, and that may matter all the same.
+ */
 public final class PassedRows {
   /**
-   * A row that is no booking of this bank, by its table's word.
+   * A line that is no booking of this bank, by its statement's word.
    *
-   * @param bank the other bank that it names; empty for a row that failed, and has no date
+   * @param bank the other bank that it names; empty for one that is pending or has failed
    */
-  public record Row(Booking line, String bank) {}
+  public record Row(Booking line, String bank, boolean hasFailed) {}
 
   private final Genesis genesis;
-  private final Books books;
+  private final Opener opener;
   private final Function<Booking, List<SlotId>> slotsIn;
   private final Strays strays;
   private final Consumer<Finding> findings;
@@ -31,12 +34,12 @@ public final class PassedRows {
 
   PassedRows(
       Genesis genesis,
-      Books books,
+      Opener opener,
       Function<Booking, List<SlotId>> slotsIn,
       Strays strays,
       Consumer<Finding> findings) {
     this.genesis = genesis;
-    this.books = books;
+    this.opener = opener;
     this.slotsIn = slotsIn;
     this.strays = strays;
     this.findings = findings;
@@ -44,9 +47,31 @@ public final class PassedRows {
 
   void add(Row row) {
     List<SlotId> slots = slotsIn.apply(row.line);
-    if (!slots.isEmpty() && books.handOver(slots.getFirst()).isEmpty()) {
+    if (!slots.isEmpty() && opener.books().handOver(slots.getFirst()).isEmpty()) {
       banksWithPayments.add(row.bank);
-    } else if (!slots.isEmpty() || (!row.bank.isEmpty() && row.line.isClearDebit())) {
+    } else if (!row.bank.isEmpty()) {
+      if (!slots.isEmpty() || row.line.isClearDebit()) {
+        doubtful.add(row);
+      }
+    } else if (!slots.isEmpty()) {
+      addUnbooked(row, slots.getFirst());
+    } else if (row.line.isCredit()) {
+      strays.add(row.line);
+    }
+  }
+
+  /** A failure or a pending credit may be the first news of a return, so it stops a ruling. */
+  private void addUnbooked(Row row, SlotId slot) {
+    if (!row.hasFailed && !row.line.isCredit()) {
+      strays.addPendingDebit(slot.reference(genesis));
+    } else if (opener.books().handOver(slot).flatMap(HandOvers.Item::fate).isEmpty()) {
+      strays.add(
+          opener
+              .byLine(row.line, slot)
+              .map(payment -> row.line.asReturnOf(payment))
+              .orElseGet(() -> row.line.as(Booking.Movement.CREDIT, Booking.Flow.DOUBTED)));
+    }
+    if (row.hasFailed && row.line.day().isEmpty()) {
       doubtful.add(row);
     }
   }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.Return;
@@ -118,7 +119,12 @@ final class PaymentLines {
   List<Hash> payee() {
     return decision == null || !decision.kind().paysWorker()
         ? List.of()
-        : Opener.spellingsOf(decision).stream().map(opener::tagOf).toList();
+        : Stream.concat(
+                PayeeAccounts.spellingsOf(decision).stream(),
+                Stream.of(PayeeAccounts.shortest(decision.account())))
+            .distinct()
+            .map(opener::tagOf)
+            .toList();
   }
 
   boolean mayYetBeRejected() {
@@ -148,7 +154,8 @@ final class PaymentLines {
     }
     return verdict
         .debitedOnce()
-        .filter(_ -> debits.stream().anyMatch(its -> Opener.isWhole(its.account(), decided)));
+        .filter(
+            _ -> debits.stream().anyMatch(its -> PayeeAccounts.isWhole(its.account(), decided)));
   }
 
   /** Whether its lines are only fees, or bookings that a later statement has taken back. */

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.decision.BankCodes;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
@@ -97,7 +96,7 @@ public final class Reconciliation {
     standing = new StandingFindings(genesis, opener, memory, findings);
     sums = new FileSums(mentions, opener, memory, strays, unexplained, findings);
     charges = new Charges(genesis, opener, profile, strays, unexplained, findings);
-    passed = new PassedRows(genesis, books, this::slotsIn, strays, findings);
+    passed = new PassedRows(genesis, opener, this::slotsIn, strays, findings);
   }
 
   /** Takes a person's word that what stands under this reference or day is dealt with. */
@@ -305,8 +304,7 @@ public final class Reconciliation {
     } else if (creditsKept++ < MAX_CREDITS_KEPT) {
       credits
           .computeIfAbsent(
-              opener.tagOf(BankCodes.withoutRoutingNumber(booking.account())),
-              _ -> new ArrayList<>())
+              opener.tagOf(PayeeAccounts.shortest(booking.account())), _ -> new ArrayList<>())
           .add(booking);
     } else {
       judgeCredit(booking, isFromKnownPayee(booking));
@@ -314,7 +312,10 @@ public final class Reconciliation {
   }
 
   private boolean isFromKnownPayee(Booking credit) {
-    return Stream.of(credit.account(), BankCodes.withoutRoutingNumber(credit.account()))
+    return Stream.of(
+            credit.account(),
+            PayeeAccounts.numberOf(credit.account()),
+            PayeeAccounts.shortest(credit.account()))
         .map(opener::tagOf)
         .anyMatch(tag -> memory.wasPayeeBy(tag, lastDayToBePaid(credit)));
   }

@@ -85,9 +85,7 @@ final class StandingFindings {
     history
         .days()
         .earlierGaps()
-        .forEach(
-            joint ->
-                report(Finding.Type.GAP, joint.days().first().toString(), null, null, joint.gap()));
+        .forEach(gap -> report(Finding.Type.GAP, gap.day().toString(), null, null, gap.shown()));
     return returns;
   }
 

@@ -126,9 +126,7 @@ final class StatementTable {
       if (isOtherBanks || isNotBooked(row)) {
         boolean failed = !isOtherBanks && row.meanings().contains(Meaning.FAILED);
         balances.passOver(row, failed);
-        if (isOtherBanks || (failed && row.first(Role.DATE).isEmpty())) {
-          passOver(row, statement.id(), isOtherBanks ? bank : "");
-        }
+        passOver(row, statement.id(), isOtherBanks ? bank : "", failed);
         return Optional.empty();
       }
       Booking booking = booking(row, statement.id());
@@ -146,7 +144,7 @@ final class StatementTable {
     }
   }
 
-  private void passOver(TableRow row, long statement, String bank) {
+  private void passOver(TableRow row, long statement, String bank, boolean failed) {
     Booking line;
     try {
       if (!bank.isEmpty() && isNotBooked(row)) {
@@ -156,7 +154,9 @@ final class StatementTable {
     } catch (InvalidException fault) {
       line = Booking.unreadable(row.line(), row.text(), fault);
     }
-    passed.accept(new PassedRows.Row(line, bank));
+    passed.accept(
+        new PassedRows.Row(
+            row.dayIn(row.first(Role.DATE)).map(line::orOn).orElse(line), bank, failed));
   }
 
   private static boolean isNotBooked(TableRow row) {

@@ -3,6 +3,7 @@ package org.tallyway.reconcile;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -11,7 +12,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.tallyway.protocol.decision.BankCodes;
 import org.tallyway.protocol.wire.InvalidException;
 
 /**
@@ -42,6 +42,7 @@ final class Strays {
   private final Map<Long, List<Booking>> inHand = new HashMap<>();
   private final Map<String, Set<String>> files = new HashMap<>();
   private final Map<LocalDate, Map<String, List<Booking>>> byAccountSince = new HashMap<>();
+  private final Set<String> pendingDebits = new HashSet<>();
   private Function<LocalDate, Stream<Booking>> earlier = _ -> Stream.empty();
 
   Strays(Books books) {
@@ -66,16 +67,23 @@ final class Strays {
     }
   }
 
+  /** It counts only in this run, since the next statement has it if it is booked. */
+  void addPendingDebit(String reference) {
+    pendingDebits.add(reference);
+  }
+
   /** Brings in the other statements' lines. Call it after the last {@link #add}. */
   void recall(StatementMemory memory, Statements statements) {
     earlier =
         since ->
             statements
                 .all()
-                .filter(its -> !statements.isInHand(its) && !its.span().last().isBefore(since))
+                .filter(its -> !statements.isInHand(its))
+                .filter(its -> !its.span().isDated() || !its.span().last().isBefore(since))
                 .flatMap(
                     its ->
                         memory.straysOf(its).stream()
+                            .filter(line -> its.span().isDated() || line.day().isPresent())
                             .filter(line -> !isCleared(line, its, memory, statements)));
   }
 
@@ -96,15 +104,18 @@ final class Strays {
    */
   boolean castDoubtOn(Booking credit, Payment payment) {
     boolean mayBeRepeat = credit.flow() != Booking.Flow.UNDELIVERABLE;
-    return near(payment)
-        .filter(Strays::mayBeDebit)
-        .anyMatch(
-            debit ->
-                mayBeOf(payment, debit)
-                    || !debit.account().isEmpty()
-                    || debit.amountMinor() == credit.amountMinor()
-                    || (debit.amountMinor() > credit.amountMinor()
-                        && (mayBeRepeat || debit.cameBack() || mayHoldFirstTry(debit, payment))));
+    return pendingDebits.contains(payment.reference())
+        || near(payment)
+            .filter(Strays::mayBeDebit)
+            .anyMatch(
+                debit ->
+                    mayBeOf(payment, debit)
+                        || !debit.account().isEmpty()
+                        || debit.amountMinor() == credit.amountMinor()
+                        || (debit.amountMinor() > credit.amountMinor()
+                            && (mayBeRepeat
+                                || debit.cameBack()
+                                || mayHoldFirstTry(debit, payment))));
   }
 
   /** A line that may be a second debit of the payment, or its return. */
@@ -196,7 +207,7 @@ final class Strays {
   /** Empty if it may be any account. */
   private static String endOf(String account) {
     String padded =
-        "0".repeat(END_CHARS) + BankCodes.withoutRoutingNumber(account).toUpperCase(Locale.ROOT);
+        "0".repeat(END_CHARS) + PayeeAccounts.numberOf(account).toUpperCase(Locale.ROOT);
     String end = padded.substring(padded.length() - END_CHARS);
     return account.isEmpty() || (end.contains("X") && padded.contains("XXX")) ? "" : end;
   }

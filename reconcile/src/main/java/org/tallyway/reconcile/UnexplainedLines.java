@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.decision.BankCodes;
 
 /** The lines of all statements that moved money which no payment accounts for. */
 final class UnexplainedLines {
@@ -55,7 +54,7 @@ final class UnexplainedLines {
 
   /** A statement that is read later may show its account's tag to be a payee's. */
   private Booking withTag(Booking line) {
-    String account = BankCodes.withoutRoutingNumber(line.account());
+    String account = PayeeAccounts.shortest(line.account());
     return line.withAccount(account.isEmpty() ? "" : opener.tagOf(account).hex());
   }
 
@@ -63,9 +62,13 @@ final class UnexplainedLines {
     return line.cameBack() ? Booking.Movement.RETURN : line.movement();
   }
 
-  /** What is to be remembered with a statement in hand. */
+  /** What is to be remembered with a statement in hand. A line with no date gets its last day. */
   List<Booking> of(Statement statement) {
-    return inHand.getOrDefault(statement.id(), List.of());
+    Span span = statement.span();
+    return inHand.getOrDefault(statement.id(), List.of()).stream()
+        .filter(line -> line.day().isPresent() || span.isDated())
+        .map(line -> line.orOn(span.last()))
+        .toList();
   }
 
   /**
@@ -90,19 +93,14 @@ final class UnexplainedLines {
         equal.stream()
             .map(line -> place(statements.of(line), line.day().orElseThrow()))
             .collect(Collectors.toSet());
-    List<LocalDate> listedDays =
-        equal.stream()
-            .filter(line -> !statements.of(line).isAdvice())
-            .flatMap(line -> line.day().stream())
-            .distinct()
-            .sorted()
-            .toList();
+    List<Booking> listed = equal.stream().filter(line -> !statements.of(line).isAdvice()).toList();
     var bookings = new HashMap<LocalDate, List<List<Statement>>>();
     var debitsOfFiles = new HashMap<String, List<List<Statement>>>();
     var lines = new TreeMap<String, Line>();
     for (Booking line : equal) {
       Statement own = statements.of(line);
-      LocalDate day = nearest(line.day().orElseThrow(), listedDays);
+      LocalDate day =
+          own.isAdvice() ? bookingDayOf(line, listed, statements) : line.day().orElseThrow();
       Finding.Type type = typeOf(line);
       boolean isSum = type == Finding.Type.BATCH;
       if (type == Finding.Type.CREDIT
@@ -158,9 +156,27 @@ final class UnexplainedLines {
     return index + 1;
   }
 
-  /** An advice may go by the clock, where a statement goes by the booking day. */
-  private static LocalDate nearest(LocalDate day, List<LocalDate> listed) {
+  /**
+   * An advice may go by the clock, where a statement goes by the booking day. It passes for an
+   * earlier day's line only by the bank's reference, or once its own day is listed without it.
+   */
+  private static LocalDate bookingDayOf(
+      Booking advice, List<Booking> listed, Statements statements) {
+    LocalDate day = advice.day().orElseThrow();
+    OwnAccount own = statements.of(advice).span().own();
+    boolean isListed =
+        statements.covering(day).stream()
+            .anyMatch(its -> !its.isAdvice() && its.span().own().mayBe(own));
+    LocalDate earliest = isListed ? day.minusDays(1) : day;
     return listed.stream()
+        .flatMap(
+            line ->
+                line
+                    .day()
+                    .filter(
+                        its -> !its.isBefore(earliest) || line.origin().hasNameOf(advice.origin()))
+                    .stream())
+        .sorted()
         .filter(its -> Math.abs(ChronoUnit.DAYS.between(day, its)) <= Coverage.MOST_QUIET_DAYS)
         .min(Comparator.comparingLong(its -> Math.abs(ChronoUnit.DAYS.between(day, its))))
         .orElse(day);
@@ -197,7 +213,7 @@ final class UnexplainedLines {
   private void keep(Booking line) {
     List<Booking> lines = inHand.computeIfAbsent(line.origin().statement(), _ -> new ArrayList<>());
     int room = (line.movement() == Booking.Movement.CREDIT ? 1 : 2) * Strays.MAX_IN_STATEMENT;
-    if (line.day().isPresent() && lines.size() < room) {
+    if (lines.size() < room) {
       lines.add(line);
     }
   }

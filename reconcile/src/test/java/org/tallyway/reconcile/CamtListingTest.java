@@ -49,7 +49,7 @@ class CamtListingTest {
     assertThat(statement("", DAY + balance)).isEmpty();
 
     var bookings = new ArrayList<Booking>();
-    Camt.read(directory.resolve("camt"), bookings::add);
+    Camt.read(directory.resolve("camt"), bookings::add, _ -> {});
     assertThat(bookings).singleElement().matches(its -> its.fault().contains("other pages"));
   }
 
@@ -78,7 +78,7 @@ class CamtListingTest {
   private Optional<Instant> listedFrom(String message, String content) throws IOException {
     String text =
         "<Document><BkToCstmr%1$s>%2$s</BkToCstmr%1$s></Document>".formatted(message, content);
-    return Camt.read(Files.writeString(directory.resolve("camt"), text), _ -> {})
+    return Camt.read(Files.writeString(directory.resolve("camt"), text), _ -> {}, _ -> {})
         .listed()
         .map(Period::from);
   }

@@ -168,7 +168,11 @@ abstract class InShorthand extends OnPaper {
           new BigDecimal(
               head.get(
                   "opening", balances.getOrDefault(head.own(), new BigDecimal(900)).toString()));
-      BigDecimal closing = entries.stream().map(Words::signed).reduce(opening, BigDecimal::add);
+      BigDecimal closing =
+          entries.stream()
+              .filter(its -> !its.has("status"))
+              .map(Words::signed)
+              .reduce(opening, BigDecimal::add);
       balances.put(head.own(), closing);
       xml.append(balance("OPBD", opening, first)).append(balance("CLBD", closing, last));
     }
@@ -186,6 +190,7 @@ abstract class InShorthand extends OnPaper {
         tag("Refs/EndToEndId", entry.reference())
             + tag("RltdPties/CdtrAcct/Id/Othr/Id", entry.account())
             + tag("RltdAgts/CdtrAgt/FinInstnId/ClrSysMmbId/MmbId", entry.get("routing", ""))
+            + tag("RltdAgts/CdtrAgt/FinInstnId/BICFI", entry.get("bic", ""))
             + tag("RtrInf/Rsn/Cd", entry.get("reason", ""))
             + tag("AddtlTxInf", entry.get("text", ""));
     String booked =
@@ -195,7 +200,7 @@ abstract class InShorthand extends OnPaper {
             "Ntry",
             money(entry.signed())
                 + tag("RvslInd", entry.has("reversal") ? "true" : "")
-                + tag("Sts", "BOOK")
+                + tag("Sts", entry.get("status", "BOOK"))
                 + tag("BookgDt", entry.has("undated") ? "" : booked)
                 + tag("AcctSvcrRef", entry.get("id", "E" + names++))
                 + tag("BkTxCd/Domn/Fmly/SubFmlyCd", entry.get("code", ""))

@@ -90,6 +90,95 @@ class LastingFindingsTest extends InShorthand {
     play(story, findings);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table; debit 2 / table day=10; credit 9 noref / table day=11; credit 9 noref | credit, gap
+          table day=10; credit 9 noref / table; debit 2 | gap
+          table; debit 2 / table day=10; credit 9 noref / table day=5; credit 9 noref | credit
+          """)
+  void daysBetweenTablesAreAGapUntilTheyAreRead(String story, String findings) throws IOException {
+    play(story, findings);
+  }
+
+  @Test
+  void aGapBetweenTablesCanBeClosed() throws IOException {
+    play("table; debit 2 / table day=10; credit 9 noref", "credit, gap");
+    closing = List.of("1970-01-02");
+    play("table day=11; credit 9 noref / table day=12; credit 9 noref", "credit");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table; debit 2; debit 9 noref undated / table day=2; credit 8 noref | credit, unbacked
+          table; debit 2; credit 2 noref undated / table day=2; credit 8 noref | credit, returned
+          """)
+  void aStrayLineWithNoDateLasts(String story, String findings) throws IOException {
+    play(story, findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          054 day=4; debit 9 noref / 053 day=2 | unbacked
+          054 day=2; debit 9 noref / 054 day=2 | unbacked
+          054 day=2; debit 9 noref / 053 day=2 | ''
+          054 day=4; debit 9 noref id=A / 053 day=2 | ''
+          """)
+  void closingALineHidesNoEqualOneThatIsAdvisedLater(String story, String findings)
+      throws IOException {
+    closing = List.of("1970-01-01");
+    read("053; debit 2; debit 9 noref id=A");
+    play(story, findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2 / 053 day=2; credit 2 noref account=00002 | returned
+          053; debit 2; credit 2 noref account=2 | returned
+          054 day=2; credit 2 noref account=00002 / 053; debit 2 | returned
+          053; debit 2; credit 2 noref account=20 | credit
+          """)
+  void aPayeeIsKnownWithOtherLeadingZeros(String story, String findings) throws IOException {
+    play(story, findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053; debit 2 | ''
+          053; debit 2 bic=BOTKJPJTXXX | ''
+          table; debit 2 account=BOTKJPJT/002 | ''
+          053; debit 2 bic=MHCBJPJT | altered @2
+          053; debit 2 account=003 | altered @2
+          053; debit 2 / 053 day=2; credit 2 noref | returned
+          """)
+  void anAccountThatBeginsWithABicIsKnownByItsNumber(String story, String findings)
+      throws IOException {
+    routing = "BOTKJPJT/";
+    play(story, findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"''", "021000021/"})
+  void aStatementsBicAltersNoAccountThatHasNone(String prefix) throws IOException {
+    routing = prefix;
+    play("053; debit 2 bic=CHASUS33", "");
+    play("053 day=2; credit 2 noref bic=CHASUS33", "returned");
+  }
+
   @Test
   void aReturnThatIsRecordedAfterItsDebitWasReadIsNamedUntilItIsBooked() throws IOException {
     play("053; debit 2", "");

@@ -247,7 +247,7 @@ class ReconciliationTest extends OnPaper {
         .isInstanceOf(UnusableFileException.class)
         .hasMessageContaining("cut short");
     Path file = save("<!DOCTYPE Document [<!ENTITY a \"b\">]><Document/>");
-    assertThatThrownBy(() -> Camt.read(file, _ -> {})).hasMessageContaining("DOCTYPE");
+    assertThatThrownBy(() -> Camt.read(file, _ -> {}, _ -> {})).hasMessageContaining("DOCTYPE");
   }
 
   @Test
@@ -765,7 +765,8 @@ class ReconciliationTest extends OnPaper {
   @Test
   void aDocumentThatUpsetsTheParserIsRefusedLikeAnyOther() throws IOException {
     Path file = save("<!DOCTYPE Document [<!-- \uD83C\uDFE6 -->]><Document/>");
-    assertThatThrownBy(() -> Camt.read(file, _ -> {})).isInstanceOf(UnusableFileException.class);
+    assertThatThrownBy(() -> Camt.read(file, _ -> {}, _ -> {}))
+        .isInstanceOf(UnusableFileException.class);
   }
 
   private static Period january(String from, String to) {
@@ -1067,7 +1068,7 @@ class ReconciliationTest extends OnPaper {
             "<Document><BkToCstmrStmt><GrpHdr><CreDtTm>#09T06:00:00</CreDtTm></GrpHdr><Stmt>%s</Stmt></BkToCstmrStmt></Document>"
                 .formatted(statement)
                 .replace("#", "2027-01-"));
-    assertThat(Camt.read(file, _ -> {}).expected(Optional.empty()))
+    assertThat(Camt.read(file, _ -> {}, _ -> {}).expected(Optional.empty()))
         .contains(new Period(Period.start("2027-01-" + start), Period.start("2027-01-" + end)));
   }
 

@@ -261,6 +261,8 @@ class StoriesTest extends InShorthand {
           053; debit 2; credit 2 amount=1 reason=AC04; debit 1 reversal noref account=777 | returned, altered @2 |
           053; debit 2; credit 2 reason=AC04; debit 2 noref account=777 text=Reversal | unbacked, altered @2 |
           053; debit 2; credit 2 reason=AC04; debit 9 reversal noref account=777 | returned, altered @2 |
+          053; debit 2; credit 2 reason=AC04; debit 9 noref account=777 | unbacked, altered @2 | 2 whole
+          053; debit 2; credit 2 reason=AC04; debit 1 reversal noref account=777 | returned, altered @2 | 2 whole
           """)
   void aReversalToTheBanksOwnAccountStopsAReturn(
       String story, @Nullable String findings, @Nullable String writes) throws IOException {

@@ -64,7 +64,7 @@ public final class BankCodes {
   }
 
   /** A BIC of 8 characters means the branch XXX. */
-  private static String shortest(String code) {
+  public static String shortest(String code) {
     return code.replaceFirst("(?<=^.{8})XXX$", "");
   }
 

@@ -1,0 +1,13 @@
+# `--settle` ruled a payment paid beside its failure or pending return
+
+**Found by** independent testing of tables and statements.
+
+**How it showed.** A debit was followed by a failed row with the same reference, and the payment was settled as paid.
+
+**Cause.** Pending and failed lines were dropped as they were read, in tables and camts.
+
+**Fix.** `PassedRows` keeps a failure or a pending credit as a stray line. A pending debit stops `--record` in its own run only, since most are the first debit before it is booked.
+
+**Cost.** A payment whose first try failed is left to a person too.
+
+**Test.** `DoubtfulLinesTest.aFailureOrAPendingReturnStopsARuling`, `aPendingDebitBesideAReturnStopsIt`

@@ -24,8 +24,11 @@ import org.tallyway.runtime.Loop;
 final class BoardRecord {
   private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Longer than a flood can keep a mark waiting. */
+  /** Longer than a flood can keep a mark waiting, while blocks come at their usual pace. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** Nodes that answer and never take the mark may be liars, and the only ones within reach. */
+  private static final long PATIENCE_IF_ANSWERED_NANOS = 2 * Lease.LENGTH.toNanos();
 
   /**
    * What a shard writes in its mark.
@@ -124,6 +127,13 @@ final class BoardRecord {
 
   boolean isOutOfReach() {
     return poll.isBusy() && loop.nanoTime() - askedAt > PATIENCE_NANOS;
+  }
+
+  /** Whether another replica might fare better. A board that is only slow is so for them all. */
+  boolean seemsCutOff() {
+    return isOutOfReach()
+        && (!poll.isAnswered(PATIENCE_NANOS)
+            || loop.nanoTime() - askedAt > PATIENCE_IF_ANSWERED_NANOS);
   }
 
   /** For a replica that does not lead. It looks each time, and answers for the last look. */

@@ -103,11 +103,11 @@ final class Reach {
                 .filter(missed(needsEveryWatch))
                 .findFirst()
                 .ifPresent(caller -> handOver(voter, caller)));
-    if (board.isOutOfReach()) {
+    if (board.seemsCutOff()) {
       peers.askEach(
           REACHES_BOARD,
           (voter, reply) -> {
-            if (LedgerWire.YES_OR_NO.decode(reply)) {
+            if (LedgerWire.YES_OR_NO.decode(reply) && board.seemsCutOff()) {
               handOver(voter, "the board");
             }
           });

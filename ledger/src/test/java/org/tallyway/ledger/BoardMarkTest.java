@@ -3,7 +3,9 @@ package org.tallyway.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -170,6 +172,33 @@ class BoardMarkTest extends WitnessedShard {
     down.remove("board-3");
     pause();
     assertThat(claim(1)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aBoardThatIsSlowToTakeMarksMovesNoLead() {
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    board.behindUntil = clock.nanoTime() + Duration.ofSeconds(20).toNanos();
+
+    assertThat(leadersDuring(25)).hasSize(1);
+    assertThat(claim(2)).isEqualTo(GRANTED);
+  }
+
+  /** Those that answer this leader may be liars. */
+  @Test
+  void aLeaderWhoseMarkIsAnsweredAndNeverTakenHandsOverInTheEnd() {
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    board.behindUntil = Long.MAX_VALUE;
+
+    assertThat(leadersDuring(40)).hasSizeGreaterThan(1);
+  }
+
+  private Set<String> leadersDuring(int seconds) {
+    Set<String> seen = new HashSet<>();
+    for (int second = 0; second < seconds; second++) {
+      leader().replica().leader().ifPresent(seen::add);
+      clock.runFor(Duration.ofSeconds(1));
+    }
+    return seen;
   }
 
   @Test

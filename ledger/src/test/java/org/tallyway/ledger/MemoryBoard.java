@@ -33,6 +33,9 @@ final class MemoryBoard {
   boolean keepsMarks;
   int writes;
 
+  /** Until then it answers every call, and takes no mark. */
+  long behindUntil = Long.MIN_VALUE;
+
   MemoryBoard(SimulatedNetwork network, Loop loop, boolean keepsMarks) {
     this.loop = loop;
     this.keepsMarks = keepsMarks;
@@ -60,7 +63,7 @@ final class MemoryBoard {
   }
 
   private void keep(GroupMark offered) {
-    if (held(offered.subject()).yieldsTo(offered)) {
+    if (loop.nanoTime() >= behindUntil && held(offered.subject()).yieldsTo(offered)) {
       marks.put(offered.subject(), offered);
       writes++;
     }

@@ -37,6 +37,7 @@ public final class MarkPoll implements AutoCloseable {
     final Consumer<HeldMark> done;
     final long beganAt = loop.nanoTime();
     final Map<String, HeldMark> answers = new HashMap<>();
+    final Map<String, Long> answeredAt = new HashMap<>();
     final Map<String, PartySignature> signatures = new TreeMap<>();
 
     Round(Optional<GroupMark> offered, Consumer<HeldMark> done) {
@@ -74,6 +75,14 @@ public final class MarkPoll implements AutoCloseable {
 
   public boolean isBusy() {
     return round != null;
+  }
+
+  /** Whether four nodes have lately answered the request in hand, though it is not done. */
+  public boolean isAnswered(long withinNanos) {
+    long now = loop.nanoTime();
+    return round != null
+        && round.answeredAt.values().stream().filter(at -> now - at <= withinNanos).count()
+            >= Genesis.QUORUM;
   }
 
   /** Drops the request and the connections. A later request makes new ones. */
@@ -122,6 +131,7 @@ public final class MarkPoll implements AutoCloseable {
     if (reply != null) {
       HeldMark held = reply.held();
       its.answers.put(node.node(), held);
+      its.answeredAt.put(node.node(), loop.nanoTime());
       if (Collections.frequency(its.answers.values(), held) >= Genesis.QUORUM
           && its.offered.filter(held::yieldsTo).isEmpty()) {
         round = null;

@@ -6,7 +6,7 @@
 
 **Fix.** A board node that has had no certificate for ten polls does what that command does. It takes a change of seats that two nodes have saved, and five seats have signed. The simulator only models how nodes hear of amendments, so its model has the same rule.
 
-Three tries on real processes did not show the bug. Restart marks let the nodes resume, or two nodes had older locks, from which the absent one replayed the change. With no marks and the new signature in all six locks, the board was still stopped after 90 s.
+Three tries on real processes did not show the bug. Restart marks let the nodes resume, or two nodes had older locks, from which the absent one replayed the change. With no marks and the new signature in all six locks, the board was still stopped after 90 s. With the fix it was ready after about 36 s, on a busy machine.
 
 **Cost.** While the board is stopped, each node asks the others every 5 s or more.
 

@@ -34,13 +34,11 @@ enum Likeness {
     var first = new Line(one.origin(), one.day().get(), its);
     var second = new Line(other.origin(), other.day().get(), others);
     if (its.form() == Statement.Form.UNKNOWN || others.form() == Statement.Form.UNKNOWN) {
-      // Release 0.3.0 did not note whether a line was an advice, which a later day may book.
-      Statement earlier = first.day.isBefore(second.day) ? its : others;
+      boolean mayBeBookedLater =
+          its.form() != others.form()
+              && statements.mayBeBareAdvice(first.day.isBefore(second.day) ? one : other);
       boolean mayHaveMoved =
-          (its.isAdvice()
-                  || others.isAdvice()
-                  || (its.form() != others.form() && earlier.form() == Statement.Form.UNKNOWN))
-              && first.isNear(second);
+          (its.isAdvice() || others.isAdvice() || mayBeBookedLater) && first.isNear(second);
       return mayHaveMoved || first.day.equals(second.day) || first.sharesDays(second)
           ? UNSURE
           : DIFFERENT;

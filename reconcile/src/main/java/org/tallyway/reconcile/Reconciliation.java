@@ -165,7 +165,9 @@ public final class Reconciliation {
                                     && its.span().own().is(own)));
     Set<String> withOrigins =
         known.stream().map(its -> its.span().identity()).collect(Collectors.toSet());
-    var statements = new Statements(known, coverage.statements(), listsAll);
+    List<Span> bareSpans =
+        earlier.stream().filter(span -> !withOrigins.contains(span.identity())).toList();
+    var statements = new Statements(known, coverage.statements(), listsAll, bareSpans);
     var covered = new CoveredDays(earlier, spans, statements);
     var history =
         new History(
@@ -174,7 +176,7 @@ public final class Reconciliation {
             statements,
             covered,
             new CoveredDays(earlier, List.of(), statements),
-            earlier.stream().filter(span -> !withOrigins.contains(span.identity())).toList(),
+            bareSpans,
             strays,
             unexplained,
             standing,

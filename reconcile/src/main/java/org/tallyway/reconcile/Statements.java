@@ -13,11 +13,15 @@ final class Statements {
   private final Map<Long, Statement> byId = new HashMap<>();
   private final Set<Long> inHand = new HashSet<>();
   private final Map<LocalDate, List<Statement>> wholeByDay = new HashMap<>();
+  private final List<Span> bareSpans;
 
   /**
    * @param listAll whether every transfer of the file in hand is known
+   * @param bareSpans of the statements that only release 0.3.0 has read
    */
-  Statements(List<Statement> earlier, List<Statement> current, boolean listAll) {
+  Statements(
+      List<Statement> earlier, List<Statement> current, boolean listAll, List<Span> bareSpans) {
+    this.bareSpans = bareSpans;
     long reading = earlier.stream().mapToLong(Statement::reading).max().orElse(0) + 1;
     earlier.forEach(its -> byId.put(its.id(), its));
     for (Statement statement : current) {
@@ -28,6 +32,17 @@ final class Statements {
 
   Statement of(Booking line) {
     return byId.getOrDefault(line.origin().statement(), Statement.UNKNOWN);
+  }
+
+  /**
+   * Whether release 0.3.0 may have kept a line from an advice, of which it left no other trace. Not
+   * if it read that day as a table, whose span names no account.
+   */
+  boolean mayBeBareAdvice(Booking line) {
+    return of(line).form() == Statement.Form.UNKNOWN
+        && bareSpans.stream()
+            .filter(span -> span.whole() && span.own().name().isEmpty())
+            .noneMatch(span -> line.day().filter(span::contains).isPresent());
   }
 
   boolean isInHand(Statement statement) {

@@ -261,6 +261,12 @@ class LastingFindingsTest extends InShorthand {
   }
 
   @Test
+  void aDebitThatAnEarlierReleaseReadInATableWasNoAdvice() throws IOException {
+    keepBareDebit(List.of(Span.whole(LocalDate.EPOCH, LocalDate.EPOCH)));
+    play("table day=2; debit 2", "repeated @2");
+  }
+
+  @Test
   void aDebitThatAnEarlierReleaseKeptIsARepeatOnceItsDayIsReadAgain() throws IOException {
     keepBareDebit(List.of());
     play("053 day=2 opening=898; debit 2", "possible_repeat @2");

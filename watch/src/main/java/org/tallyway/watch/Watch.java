@@ -51,7 +51,6 @@ import org.tallyway.watch.audit.HistoryCheck;
 import org.tallyway.watch.audit.LaneWatch;
 import org.tallyway.watch.audit.SpentCheck;
 import org.tallyway.watch.board.BoardAccount;
-import org.tallyway.watch.board.Complainant;
 import org.tallyway.watch.board.Deadlines;
 import org.tallyway.watch.board.DemandDesk;
 import org.tallyway.watch.board.ForkAlarm;
@@ -331,7 +330,6 @@ public final class Watch {
   }
 
   private void followComplaints(LaneWatch lane, ReachFeed reach) {
-    var complainant = new Complainant(prosecutor, world.genesis().timing());
     var courier =
         new Courier(
             world.genesis(),
@@ -342,7 +340,6 @@ public final class Watch {
     reach.follow(
         feed,
         (report, status) -> {
-          complainant.review(lane.firstLackedFrom(report.firstComplainable()), report, status);
           courier.review(report, status, COURIERS_AHEAD);
           lane.reachChanged(report, status);
         });

@@ -392,6 +392,28 @@ class CheatTest {
     assertFalse(rig.board.bondStands());
   }
 
+  @Test
+  void anOldFalseCountScreensNoneThoughTheNextBondsFirstWindowIsLate() {
+    Rig rig = rig(1);
+    overcount(rig, Rig.ACCOUNTS + 1);
+    rig.runHonestly(40);
+    rig.board.postBond();
+    rig.servers.forEach(server -> server.spoiler = _ -> completedFuture(Optional.empty()));
+    rig.log.spareMs = 1_000;
+    rig.decide(EntryPage.MAX_ENTRIES);
+    for (int window = 0; window < 60; window++) {
+      rig.log.seal();
+    }
+    undercountForOneSeal(rig);
+
+    for (int round = 0; round < 30 && rig.board.bondStands(); round++) {
+      answerAtTheLastMoment(rig);
+      rig.board.deliver(rig.log.archive, 0);
+    }
+
+    assertFalse(rig.board.bondStands());
+  }
+
   private static void overcount(Rig rig, int account) {
     Entry entry = rig.log.entry(account, 0);
     Leaf leaf = entry.leaf();

@@ -378,6 +378,11 @@ final class PaperBoard implements BoardApi, BoardFacts {
     return inNextBlock(() -> filings.stream().map(this::file).toList());
   }
 
+  boolean hasNamedDemandOpen() {
+    return open.values().stream()
+        .anyMatch(its -> its.demand().namedSeal().isPresent() && !its.isOverdue(timeMs(), height));
+  }
+
   Progress file(Filing filing) {
     Demand demand = filing.demand();
     try {
@@ -398,6 +403,9 @@ final class PaperBoard implements BoardApi, BoardFacts {
     }
     OpenDemand filed = open.get(demand.id());
     if (filed == null) {
+      if (demand.namedSeal().isPresent() && hasNamedDemandOpen()) {
+        return new Progress.Refused("the account has another demand open that names a seal");
+      }
       filed =
           OpenDemand.confirmed(
               demand,

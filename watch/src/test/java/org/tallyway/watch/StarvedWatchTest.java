@@ -2,6 +2,7 @@ package org.tallyway.watch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Collections;
@@ -145,6 +146,74 @@ class StarvedWatchTest {
     pass(5, 0);
 
     assertLostTo(Offence.MALFORMED_LEAF);
+  }
+
+  @Test
+  void aSearchGoesOnAfterARestartWithItsFirstDemandOpen() {
+    auditForwardOnly();
+    rig.decide(200);
+    undercountForOneSeal();
+    awaitNamedDemand();
+    rig.crashWatch();
+
+    pass(30, 0);
+
+    assertLostTo(Offence.COUNT_TOO_LOW);
+  }
+
+  @Test
+  void aSearchGoesAheadOfCasesThatCostNothing() {
+    auditForwardOnly();
+    for (int window = 0; window < 60; window++) {
+      rig.log.put(RawEntry.of(rig.log.entry(WITHHELD + window, -1)));
+      rig.log.seal();
+    }
+    undercountForOneSeal();
+
+    pass(30, 0);
+
+    assertLostTo(Offence.COUNT_TOO_LOW);
+  }
+
+  @Test
+  void aReuseIsPursuedThoughAnothersDemandIsOpen() {
+    auditForwardOnly();
+    rig.log.put(RawEntry.of(rig.log.entry(WITHHELD + 1, -1)));
+    rig.runHonestly(1);
+    rig.log.put(RawEntry.of(rig.log.entry(WITHHELD, -1)));
+    rig.log.lostSlots.remove(Collections.min(rig.log.lostSlots));
+
+    pass(8, 0);
+
+    assertLostTo(Offence.ORDINAL_MISUSE);
+  }
+
+  /**
+   * Expected to fail: only two leaves prove a reuse, and the missed demand for the first costs no
+   * second bond.
+   */
+  @Test
+  void aReusedOrdinalConvictsThoughItsFirstUseHasCostABond() {
+    auditForwardOnly();
+    rig.log.put(RawEntry.of(rig.log.entry(WITHHELD, -1)));
+
+    pass(8, 0);
+
+    assertThrows(AssertionError.class, () -> assertFalse(rig.board.bondStands()));
+  }
+
+  private void auditForwardOnly() {
+    holdTheMirror();
+    pass(5, 0);
+    assertTrue(rig.forward.exists());
+  }
+
+  private void awaitNamedDemand() {
+    for (int second = 0; second < 100 && !rig.board.hasNamedDemandOpen(); second++) {
+      rig.runHonestly(1);
+      rig.board.deliver(rig.log.archive, 0);
+    }
+    assertTrue(rig.board.hasNamedDemandOpen());
   }
 
   /** Sources that never answer keep the mirror from giving the old entries up. */

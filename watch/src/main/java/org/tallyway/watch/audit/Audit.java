@@ -156,11 +156,11 @@ final class Audit {
    */
   long heldUpAt(long reachable) {
     long held = heldWindows();
-    return held > reachable
+    return held >= reachable
             && reachable > 0
             && countsDiffer
             && !counts.agree(reachable - 1)
-            && !counts.agree(reachable)
+            && (held == reachable || !counts.agree(reachable))
         ? reachable - 1
         : held;
   }

@@ -1,5 +1,6 @@
 package org.tallyway.watch.audit;
 
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.tallyway.archive.board.ReachFeed;
@@ -34,5 +35,10 @@ public record AuditWorld(
     Metrics metrics) {
   Download download(LostSlots lost, Download.Reader reader) {
     return new Download(loop, sources, prosecutor, lost, lostLeaves, reader);
+  }
+
+  /** The wait of a demand that names a seal, while the account has another open. */
+  Duration pauseAfterRefusal() {
+    return Duration.ofMillis(genesis.timing().demandMs() / 4);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ import org.tallyway.protocol.wire.Decoder;
  * the next demand goes into one of them: at most 21 demands reach a wrong count.
  *
  * <p>The demands name the wrong seal, so a later root that is right again hides nothing. Where the
- * board does not allow that, they follow the newest seal while that is wrong.
+ * board does not allow that, a mirror's follow the newest seal while that is wrong.
  */
 final class CountProbe {
   /** The wait after a search that found nothing to prove. */
@@ -211,7 +212,7 @@ final class CountProbe {
   }
 
   private void demand(Demand demand, Consumer<Answer.Count> onCount, Consumer<Progress> otherwise) {
-    await(world.prosecutor().demand(demand), onCount, otherwise);
+    await(() -> world.prosecutor().demand(demand), onCount, otherwise);
   }
 
   /** The true counts from just before and after the wrong ones show when the entry was not due. */
@@ -222,18 +223,24 @@ final class CountProbe {
                 wrongWindows.stream().limit(1).map(wrong -> wrong - 1), Stream.of(lastRightWindow))
             .flatMap(window -> own.sealedCount(demand.tag(), window).stream())
             .toList();
-    await(world.prosecutor().demandPhantom(demand, counts), onCount, otherwise);
+    await(() -> world.prosecutor().demandPhantom(demand, counts), onCount, otherwise);
   }
 
+  /**
+   * Counts that stand still have no newer seal to fall back on, so they repeat a refused demand. It
+   * is the very same, or else a replay of the refused filing could take the account's next turn.
+   */
   private void await(
-      CompletableFuture<Certified<Progress>> demand,
+      Supplier<CompletableFuture<Certified<Progress>>> demand,
       Consumer<Answer.Count> onCount,
       Consumer<Progress> otherwise) {
     steps.after(
-        demand,
+        demand.get(),
         news -> {
           if (news.value() instanceof Progress.Answered(Answer.Count count, _)) {
             onCount.accept(count);
+          } else if (news.value() instanceof Progress.Refused && !own.readsOn()) {
+            steps.later(world.pauseAfterRefusal(), () -> await(demand, onCount, otherwise));
           } else {
             otherwise.accept(news.value());
           }

@@ -53,6 +53,11 @@ final class FailedWindow implements OwnCounts {
   }
 
   @Override
+  public boolean readsOn() {
+    return false;
+  }
+
+  @Override
   public boolean agree(long window) {
     return window == sealed.window()
         ? counts.root().equals(sealed.countsRoot())

@@ -34,6 +34,7 @@ final class ForwardAudit {
   private final BareCounts counts;
   private final WindowRecord first;
   private final Download download;
+  private final FirstUses firstUses;
   private final List<Bytes> leaves = new ArrayList<>();
   private final List<Suspect> suspects = new ArrayList<>();
   private final Map<Hash, Latest> changed = new LinkedHashMap<>();
@@ -49,6 +50,7 @@ final class ForwardAudit {
     this.lane = lane;
     this.counts = counts;
     this.first = first;
+    firstUses = new FirstUses(world, steps);
     savedWindows = counts.sealedWindows();
     download =
         world.download(
@@ -80,6 +82,7 @@ final class ForwardAudit {
     if (window.agree(newest)) {
       judged();
     } else {
+      firstUses.giveWay();
       new CountProbe(world, steps, window, new Loss()).checked(newest, false);
     }
   }
@@ -213,7 +216,7 @@ final class ForwardAudit {
     Consumer<Optional<Witness.SealedLeaf>> open =
         mirrored -> {
           CompletableFuture<Progress> judged =
-              new ForwardCases(world.prosecutor(), window).open(suspect, mirrored);
+              new ForwardCases(world.prosecutor(), firstUses, window).open(suspect, mirrored);
           // Such a case may cost nothing, and one in each window would then set the audit's pace.
           boolean mayBeFree =
               suspect.flaw() == Suspect.Flaw.REUSED_OLD_ORDINAL && mirrored.isEmpty();

@@ -16,7 +16,7 @@ import org.tallyway.watch.board.Prosecutor;
  * Brings a forward audit's suspect leaves before the board. That audit keeps no earlier leaf, so it
  * has the operator give the one that convicts it.
  */
-record ForwardCases(Prosecutor prosecutor, FailedWindow window) {
+record ForwardCases(Prosecutor prosecutor, FirstUses firstUses, FailedWindow window) {
   /** {@code mirrored} is the mirror's first leaf with the suspect's tag and ordinal, if any. */
   CompletableFuture<Progress> open(Suspect suspect, Optional<Witness.SealedLeaf> mirrored) {
     Witness.SealedLeaf leaf = window.leaf(suspect.slot());
@@ -27,7 +27,7 @@ record ForwardCases(Prosecutor prosecutor, FailedWindow window) {
           mirrored
               .filter(earlier -> earlier.slot() < leaf.slot())
               .map(earlier -> prosecutor.report(new Evidence.OrdinalMisuse(earlier, leaf)))
-              .orElseGet(() -> demand(firstUseOf(leaf), leaf));
+              .orElseGet(() -> confront(firstUses.demand(leaf), leaf));
       case SKIPPED_ORDINAL ->
           window
               .sealedCount(leaf.leaf().tag(), leaf.window())
@@ -36,11 +36,6 @@ record ForwardCases(Prosecutor prosecutor, FailedWindow window) {
               .orElseGet(
                   () -> confront(SuspectCases.demandSkipped(prosecutor, window, leaf), leaf));
     };
-  }
-
-  private static Demand firstUseOf(Witness.SealedLeaf reuse) {
-    return Demand.NthEntry.atSeal(
-        reuse.lane(), reuse.leaf().tag(), reuse.leaf().ordinal(), reuse.window() - 1);
   }
 
   /** The answer comes on another thread, when the counts may be gone, so they are read first. */

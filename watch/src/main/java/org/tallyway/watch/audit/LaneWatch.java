@@ -17,6 +17,7 @@ import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.complaint.ReachReport;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.watch.board.Complainant;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.store.DamagedException;
 
@@ -35,6 +36,7 @@ public final class LaneWatch {
   private final AuditWorld world;
   private final ArchiveStore store;
   private final Starvation starvation;
+  private final Complainant complainant;
   private final Counter discarded;
   private volatile Running running;
   private volatile LaneReport report = LaneReport.NONE;
@@ -45,6 +47,7 @@ public final class LaneWatch {
   public LaneWatch(AuditWorld world, ArchiveStore store, ForwardStore forward) {
     this.world = world;
     this.store = store;
+    complainant = new Complainant(world.prosecutor(), world.genesis().timing());
     starvation = new Starvation(world, this, forward);
     discarded =
         world
@@ -105,13 +108,18 @@ public final class LaneWatch {
     Runnable review =
         () -> {
           running.audit().reachChanged();
-          starvation.review(reach, status, running.audit().heldUpAt(reach.firstComplainable()));
+          long mirrored = running.audit().heldUpAt(reach.firstComplainable());
+          starvation.review(reach, status, mirrored);
+          // An account complains of a window once, so the complaint for the counts must be first.
+          if (!starvation.awaitsCounts(reach, mirrored)) {
+            complainant.review(firstLackedFrom(reach.firstComplainable()), reach, status);
+          }
         };
     world.loop().execute(() -> running.steps().run(review));
   }
 
   /** The first sealed window from this one on at which the mirror or the forward audit waits. */
-  public Optional<WindowRecord> firstLackedFrom(long window) {
+  private Optional<WindowRecord> firstLackedFrom(long window) {
     return read(archive ->
             Stream.concat(Stream.of(archive.sealedWindows()), starvation.lackedWindow().stream())
                 .filter(lacked -> lacked >= window)

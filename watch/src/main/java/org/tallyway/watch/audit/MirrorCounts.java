@@ -40,6 +40,11 @@ record MirrorCounts(
   }
 
   @Override
+  public boolean readsOn() {
+    return true;
+  }
+
+  @Override
   public boolean agree(long window) {
     return archive.sealed(window).countsRoot().equals(record(window).countsRoot());
   }

@@ -30,6 +30,9 @@ interface OwnCounts {
   /** The window that the audit is reading. */
   long openWindow();
 
+  /** Whether the audit checks later windows during a search. */
+  boolean readsOn();
+
   /** A tag's count under a seal, if the audit has that very root. */
   default Optional<Witness.SealedCount> sealedCount(Hash tag, long window) {
     return window >= 0 && agree(window)

@@ -40,6 +40,11 @@ final class Starvation {
     return audit.filter(ForwardAudit::hasFailed).isPresent();
   }
 
+  /** Whether a forward audit is wanted, and has not begun. */
+  boolean awaitsCounts(ReachReport reach, long mirrored) {
+    return audit.isEmpty() && starves(mirrored, reach);
+  }
+
   void recordsMirrored() {
     audit.ifPresent(running -> steps().run(running::pump));
   }

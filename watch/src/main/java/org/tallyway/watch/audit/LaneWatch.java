@@ -17,9 +17,9 @@ import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.complaint.ReachReport;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.watch.board.Complainant;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.watch.board.Complainant;
 
 /**
  * Keeps one lane under audit. If its mirror is ever found damaged, it is thrown away and copied

@@ -205,7 +205,7 @@ paths:
     post:
       operationId: findRespeltIds
       tags: [engine, log]
-      summary: Which of these ids an earlier table had, for the same worker, in another letter case
+      summary: Which of these ids an earlier table had, for the same worker, with other capitals, dashes, marks or encoding
       description: The log remembers each other spelling that has `keep`. That refuses no decision. It needs the scope `pay`, and answers 503 until a watch has copied what it keeps.
       security: [log: []]
       requestBody:

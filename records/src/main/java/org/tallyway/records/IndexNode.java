@@ -79,7 +79,13 @@ public final class IndexNode implements RunningNode {
     var log = new HttpLanes(trust, loops.newLoop("index-lanes"), () -> tokens.get().newest(), disk);
     lanes =
         new Lanes(
-            store, log::source, () -> settings.keptFrom(Instant.now()).toEpochMilli(), threads);
+            store,
+            log::source,
+            atMostMs ->
+                settings
+                    .keptFrom(Instant.ofEpochMilli(Math.min(atMostMs, System.currentTimeMillis())))
+                    .toEpochMilli(),
+            threads);
     answering = Executors.newFixedThreadPool(ANSWERING_THREADS, threads);
 
     var metrics = new Metrics();

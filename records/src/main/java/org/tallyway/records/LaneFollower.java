@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.tallyway.client.records.LanePage;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.http.Problem;
@@ -26,12 +26,13 @@ final class LaneFollower {
   /**
    * What all lanes share.
    *
-   * @param keptFromMs the start of the oldest day that should be kept now
+   * @param keptFromMs the start of the oldest day that should be kept now, or at the given time if
+   *     that is earlier
    * @param alone held while anything is taken out of the index
    * @param lanes told how many there are, before any page counts as read
    * @param background takes work for which no answer should wait
    */
-  record Shared(LongSupplier keptFromMs, Lock alone, IntConsumer lanes, Executor background) {}
+  record Shared(LongUnaryOperator keptFromMs, Lock alone, IntConsumer lanes, Executor background) {}
 
   private final LaneIndex index;
   private final LaneSource source;
@@ -137,21 +138,24 @@ final class LaneFollower {
   }
 
   private LanePage step() {
+    // Either clock may be wrong, so a day is dropped only once it is old by both.
+    long laneMs = index.progress().closedBeforeMs();
+    boolean awaitsLane = laneMs > 0 && keptFromMs(laneMs) < keptFromMs(Long.MAX_VALUE);
     boolean advance;
     long began;
     synchronized (this) {
-      advance = wanted;
+      advance = wanted || awaitsLane;
       wanted = false;
       began = System.nanoTime();
       advancingAtNanos = advance ? OptionalLong.of(began) : OptionalLong.empty();
     }
-    dropOld(shared.keptFromMs().getAsLong());
+    dropOld(keptFromMs(laneMs));
     LanePage page = source.page(index.progress().place(), advance);
     shared.lanes().accept(page.lanes());
-    if (!index.isContinuedBy(page)) {
+    if (!index.isContinuedBy(page) || hasDroppedTheFuture(page)) {
       LOG.log(
           System.Logger.Level.WARNING,
-          "Lane {0} has gone back, so it is indexed again",
+          "Lane {0} or the date has gone back, so the lane is indexed again",
           index.lane());
       alone(this::beginAgain);
       return page;
@@ -163,9 +167,21 @@ final class LaneFollower {
     return page;
   }
 
+  private long keptFromMs(long atMostMs) {
+    return Math.max(0, shared.keptFromMs().applyAsLong(atMostMs));
+  }
+
+  /** As release 0.3.0 did under a wrong date. */
+  private boolean hasDroppedTheFuture(LanePage page) {
+    long keptFromMs = index.progress().keptFromMs();
+    return keptFromMs > page.unopened().loggedBeforeMs()
+        && keptFromMs > keptFromMs(Long.MAX_VALUE)
+        && page.closedBeforeMs().filter(laneMs -> keptFromMs > laneMs).isPresent();
+  }
+
   private void dropOld(long keptFromMs) {
     if (index.progress().equals(LaneIndex.Progress.NEW)) {
-      index.beginAt(keptFromMs);
+      index.beginAt(keptFromMs(index.newestInLaneMs()));
     } else if (keptFromMs != checkedFromMs) {
       if (index.hasRowsBefore(keptFromMs)) {
         alone(() -> index.dropBefore(keptFromMs));

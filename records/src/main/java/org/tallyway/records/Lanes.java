@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.tallyway.client.records.Coverage;
 import org.tallyway.runtime.http.Problem;
@@ -39,12 +39,13 @@ final class Lanes implements AutoCloseable {
   private final List<LaneFollower> followers = new CopyOnWriteArrayList<>();
 
   /**
-   * @param keptFromMs the start of the oldest day that should be kept now
+   * @param keptFromMs the start of the oldest day that should be kept now, or at the given time if
+   *     that is earlier
    */
   Lanes(
       KeyValue store,
       IntFunction<LaneSource> sources,
-      LongSupplier keptFromMs,
+      LongUnaryOperator keptFromMs,
       ThreadFactory factory) {
     this.store = store;
     this.sources = sources;

@@ -29,6 +29,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,7 @@ class AnswersTest {
   private final List<StandInLane> log = new CopyOnWriteArrayList<>();
   private final StandInLane first = addLane();
   private final AtomicLong keptFromMs = new AtomicLong();
+  private LongUnaryOperator retention = _ -> keptFromMs.get();
   private final MemoryKeyValue store = new MemoryKeyValue();
   private final List<Lanes> opened = new ArrayList<>();
 
@@ -247,6 +250,54 @@ class AnswersTest {
           .hasMessageContaining("keeps nothing from before 2020-02-01");
     }
     assertThat(new DecisionTable(store, 0).get(old.slot())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClockThatIsYearsAheadDropsNothingRecent(boolean built) {
+    long now = System.currentTimeMillis();
+    paid("before", 100, now - DAY);
+    if (built) {
+      assertThat(search(open(store), Term.worker("w"), 0, NEVER)).containsExactly("before");
+      close();
+    }
+    retention = atMost -> Math.min(atMost, now + 1000 * DAY) / DAY * DAY - 400 * DAY;
+
+    assertThat(search(open(store), Term.worker("w"), 0, NEVER)).containsExactly("before");
+  }
+
+  @Test
+  void anIndexThatHasDroppedTheFutureIsBuiltAgain() {
+    long now = System.currentTimeMillis();
+    paid("before", 100, now - DAY);
+    keptFromMs.set((now / DAY + 600) * DAY);
+    assertThat(search(open(store), Term.worker("w"), keptFromMs.get(), NEVER)).isEmpty();
+    close();
+    keptFromMs.set(0);
+    paid("after", 100, System.currentTimeMillis());
+
+    Answers index = open(store);
+
+    assertThat(search(index, Term.worker("w"), 0, NEVER)).containsExactly("after", "before");
+    assertThat(brief(index.totals(0, now))).containsExactly("paid 1 100");
+  }
+
+  @Test
+  void theRowsOfAnIdleLaneAreDroppedThoughNobodyAsks() throws InterruptedException {
+    LoggedDecision old = paid("old", 100, JANUARY);
+    first.clockStopped = true;
+    assertThat(search(open(store), Term.worker("w"), 0, NEVER)).containsExactly("old");
+    close();
+    first.clockStopped = false;
+    retention = atMost -> Math.min(atMost, MARCH) - 29 * DAY;
+
+    var _ = open(store);
+    BooleanSupplier kept = () -> new DecisionTable(store, 0).get(old.slot()).isPresent();
+    for (int tries = 0; tries < 600 && kept.getAsBoolean(); tries++) {
+      Thread.sleep(50);
+    }
+
+    assertThat(kept.getAsBoolean()).isFalse();
   }
 
   @Test
@@ -464,7 +515,7 @@ class AnswersTest {
   }
 
   private Answers open(KeyValue disk) {
-    opened.add(new Lanes(disk, log::get, keptFromMs::get, Thread.ofPlatform().factory()));
+    opened.add(new Lanes(disk, log::get, retention, Thread.ofPlatform().factory()));
     return new Answers(opened.getLast(), GENESIS);
   }
 }

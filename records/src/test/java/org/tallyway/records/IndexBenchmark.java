@@ -141,7 +141,7 @@ final class IndexBenchmark {
         new Lanes(
             store,
             lane -> lane == 0 ? withMadeUp(log.source(0)) : madeUp.get(lane - 1),
-            () -> 0,
+            _ -> 0,
             Thread.ofPlatform().factory());
     while (lanes.obstacle().isPresent()) {
       LockSupport.parkNanos(100_000_000);

@@ -16,7 +16,7 @@ The log's other calls are unchanged, so a freeze or a cancellation still reaches
 | Ask each gateway's health before paying | Behind a proxy, another gateway may take the payment. |
 | New paths | Every proxy in front of the gateways would need a change. |
 
-**What is left.** A log from before 0.3.0 pays just as an engine does, so a new gateway cannot refuse it. `status` names it.
+**What is left.** A log from before 0.3.0 pays just as an engine does, so a new gateway cannot refuse it. `status` names it. It first said that no payout passes, until independent testing saw a log of 0.2.0 pay ten (`SurveyTest`).
 
 **Tests.** `UpgradeTest.aNewLogPaysNothingThroughOlderGateways` and `BatchRouteTest.aLogOfAnotherReleaseIsPaidNothing`.
 

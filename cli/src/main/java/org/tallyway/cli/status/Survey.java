@@ -162,7 +162,11 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
             .filter(other -> other.node().role().isUpgradedTogether())
             .anyMatch(other -> other.peerVersion() > report.peerVersion())) {
       concerns.add(
-          "This node runs an older release than others, so no payout passes between them. Upgrade the log, the ledger and the gateways together.");
+          "This node runs an older release than others. "
+              + (node.role() == Role.LOG
+                  ? "Its payouts wait, unless it is from before 0.3.0: no gateway can tell such a log from an engine. "
+                  : "No payout passes between them. ")
+              + "Upgrade the log, the ledger and the gateways together.");
     }
     return new NodeHealth(
         node.name(),

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -453,6 +454,43 @@ class CallersTest {
     assertThat(rig.gateway.freezes.standing()).isEmpty();
   }
 
+  /** Expected to fail: no node can tell a forgotten freeze from one that it has yet to hear of. */
+  @Test
+  void aBackupFromThousandsOfFreezesAgoBringsNoLiftedOneBack() {
+    String id = ok(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'old'}").text("id");
+    Settings backup = rig.node(0).core.settings().known();
+    ok(0, "DELETE", "/v1/freezes/" + id, OPERATOR, "");
+    long later = rig.gateway.freezes.find(id).orElseThrow().liftedAtMs() + 1;
+    agree(pile(i -> Freezes.of(new Freeze("f" + i, "other", "", "", later, later)).settings()));
+    ok(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'new'}");
+    assertThat(rig.gateway.freezes.find(id)).isEmpty();
+
+    agree(backup);
+
+    assertThat(rig.gateway.freezes.standing()).map(Freeze::id).contains(id);
+  }
+
+  @Test
+  void comparingCopiesCostsTheLoopThatSealsNoMoreWithThousandsOfFreezes() {
+    agree(liftedFreeze(0));
+    long withOne = workOnReplicaLoops();
+
+    agree(pile(CallersTest::liftedFreeze));
+
+    assertThat(workOnReplicaLoops()).isLessThan(2 * withOne);
+  }
+
+  private static Settings liftedFreeze(int number) {
+    return Freezes.of(new Freeze("old-" + number, "other", "", "", 1, 2L + number)).settings();
+  }
+
+  private long workOnReplicaLoops() {
+    rig.run(2);
+    rig.replicaLoopBytes.reset();
+    rig.run(2);
+    return rig.replicaLoopBytes.sum();
+  }
+
   @Test
   void theOldestEndedTokensAreForgottenAndNoOldCopyBringsOneBack() {
     String kept = create("kept", "'read'");
@@ -491,6 +529,8 @@ class CallersTest {
   private static Settings pile(IntFunction<Settings> each) {
     return IntStream.rangeClosed(0, 2 * Settings.ENDED_KEPT)
         .mapToObj(each)
+        .gather(Gatherers.windowFixed(64))
+        .map(some -> some.stream().reduce(Settings.NONE, Settings::with))
         .reduce(Settings.NONE, Settings::with);
   }
 

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -47,6 +48,7 @@ final class Rig {
   static final String BANK = "bank-0";
 
   final SimulatedClock clock = new SimulatedClock();
+  final LongAdder replicaLoopBytes = new LongAdder();
   final SplittableRandom random;
   final SimulatedNetwork network;
   final StandInGateway gateway = new StandInGateway();
@@ -99,7 +101,7 @@ final class Rig {
   void startLanes(int total) {
     for (int lane = nodes.size() / REPLICAS; lane < total; lane++) {
       watch.follow(lane);
-      var group = new MemoryGroup(clock.newLoop());
+      var group = new MemoryGroup(new WeighedLoop(clock.newLoop(), replicaLoopBytes));
       for (String name : names(lane)) {
         nodes.add(
             new RigNode(this, group, name, lane, new Operator(board.genesis, signingKeys, banks)));

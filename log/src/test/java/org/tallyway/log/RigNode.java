@@ -242,7 +242,8 @@ final class RigNode {
             name,
             lane,
             operator,
-            new LogCore.Threads(loop, loop, loop, loop, loop, loop),
+            new LogCore.Threads(
+                new WeighedLoop(loop, rig.replicaLoopBytes), loop, loop, loop, loop, loop),
             network.attach(name, Role.LOG),
             number -> rig.listed.apply(number),
             seat(),

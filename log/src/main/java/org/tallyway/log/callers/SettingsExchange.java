@@ -301,43 +301,40 @@ public final class SettingsExchange {
       return;
     }
     Offer offer = Decoder.parse(request.body(), Offer::decode);
-    surveyed()
-        .thenRun(
-            () ->
-                replicaLoop.execute(
-                    () -> {
-                      Settings ours = lane.newestTerms().map(Terms::settings).orElse(Settings.NONE);
-                      Settings next = ours.with(known).with(offer.settings());
-                      if (ours.reaches(lane.number(), genesis)
-                          && !next.reaches(offer.lane(), genesis)) {
-                        next = next.withGroups(offer.lane() + 1);
-                      }
-                      if (!lane.isWhole()) {
-                        keepBans(ours, next.under(NamedCallers.BANS));
-                      }
-                      CompletableFuture<Boolean> current =
-                          ours.covers(next)
-                              ? lane.replica().awaitCurrent()
-                              : lane.submitInOrder(
-                                  Terms.NONE.with(next).commandsFrom(Terms.NONE.with(ours)));
-                      current.thenAccept(is -> answer(request, is && lane.isWhole()));
-                    }));
+    surveyed().thenRunAsync(() -> merge(offer, request), loop);
   }
 
-  /** A ban merges with whatever a catch-up puts back, so it need not wait for that. */
-  private void keepBans(Settings ours, Settings bans) {
-    if (!ours.covers(bans)) {
-      var _ =
-          lane.replica().submitInOrder(Terms.NONE.with(bans).commandsFrom(Terms.NONE.with(ours)));
+  /** Whole copies are compared here, since the replica's loop must be free to seal. */
+  private void merge(Offer offer, RpcRequest request) {
+    Settings ours = lane.newestTerms().map(Terms::settings).orElse(Settings.NONE);
+    Settings next = ours.with(known).with(offer.settings());
+    if (ours.reaches(lane.number(), genesis) && !next.reaches(offer.lane(), genesis)) {
+      next = next.withGroups(offer.lane() + 1);
     }
+    List<byte[]> news = commands(ours, next);
+    List<byte[]> bans = commands(ours, next.under(NamedCallers.BANS));
+    replicaLoop.execute(
+        () -> {
+          // A ban merges with whatever a catch-up puts back, so it need not wait for that.
+          if (!lane.isWhole() && !bans.isEmpty()) {
+            var _ = lane.replica().submitInOrder(bans);
+          }
+          CompletableFuture<Boolean> current =
+              news.isEmpty() ? lane.replica().awaitCurrent() : lane.submitInOrder(news);
+          current.thenAccept(is -> answer(request, is && lane.isWhole()));
+        });
+  }
+
+  private static List<byte[]> commands(Settings ours, Settings next) {
+    return ours.covers(next)
+        ? List.of()
+        : Terms.NONE.with(next).commandsFrom(Terms.NONE.with(ours));
   }
 
   /** An empty reply sends the caller to look for the new leader. */
   private void answer(RpcRequest request, boolean current) {
-    request.reply(
-        lane.machine()
-            .filter(_ -> current)
-            .map(machine -> machine.terms().settings().toBytes())
-            .orElse(NOTHING));
+    Optional<Settings> ours =
+        lane.machine().filter(_ -> current).map(machine -> machine.terms().settings());
+    loop.execute(() -> request.reply(ours.map(Settings::toBytes).orElse(NOTHING)));
   }
 }

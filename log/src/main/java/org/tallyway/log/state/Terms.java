@@ -136,7 +136,7 @@ public final class Terms implements Wire {
 
   /** Whether the others have nothing newer. */
   public boolean covers(Terms others) {
-    return with(others).equals(this);
+    return settings.covers(others.settings) && with(others).equals(this);
   }
 
   @Override

@@ -206,7 +206,11 @@ public final class Settings implements Wire {
   }
 
   /** Whether the others have nothing newer. */
+  @SuppressWarnings("ReferenceEquality") // A merge with no news gives the same object.
   public boolean covers(Settings others) {
+    if (others == this) {
+      return true;
+    }
     for (var theirs : others.entries.entrySet()) {
       if (!covers(theirs)) {
         return false;

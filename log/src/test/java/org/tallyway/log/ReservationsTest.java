@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Change;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
@@ -126,6 +127,43 @@ class ReservationsTest {
 
   @Test
   void anOlderReleasesClawBackGoesToAPersonWhenItsPaymentComesBack() {
+    long slot = clawBackUnderAnOlderRelease();
+
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+
+    assertThat(listed()).containsExactly("old ref_returned");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClawBackWhosePaymentCameBackUnderAnOlderReleaseGoesToAPersonOnce(boolean whole) {
+    long slot = clawBackUnderAnOlderRelease();
+    long clawBack = engine().lookUp("old").slot();
+    // That release left no mark for a review, so this one is held up and then taken away.
+    rig.gateway.reports.put(clawBack, PaymentReport.UNKNOWN);
+    rig.gateway.recordReturn(
+        slot,
+        whole
+            ? PaymentReport.of(PaymentOutcome.RETURNED)
+            : PaymentReport.of(PaymentOutcome.PAID, WAGE.amountMinor() - 1, ""));
+    rig.run(5);
+    var wage = engine().lookUp("wage");
+    var unmark = new Command.EndReviews(List.of(new Change(slot, wage.outcome(), wage.remarks())));
+    rig.clock.await(rig.node(0).core.lane().replica().submit(unmark.toBytes()));
+    rig.run(30);
+    rig.gateway.reports.remove(clawBack);
+    assertThat(listed()).isEmpty();
+
+    rig.node(1).lead();
+    assertThat(listed()).containsExactly("old ref_returned");
+
+    rig.clock.await(engine().lookUps().resume(List.of("old")));
+    rig.node(0).lead();
+    assertThat(listed()).isEmpty();
+  }
+
+  /** Gives the slot of the wage. */
+  private long clawBackUnderAnOlderRelease() {
     Decision clawBack = decision("old", Kind.CLAWBACK, 30, "wage");
     List.of(WAGE, clawBack).forEach(new Caller(rig)::issueUnreserved);
     long slot = engine().lookUp("wage").slot();
@@ -137,10 +175,7 @@ class ReservationsTest {
         rig.node(0).core.lane().replica().submit(new Command.TakeNotes(0, paid).toBytes()));
     pay(Rig.decision("new"));
     assertThat(listed()).isEmpty();
-
-    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
-
-    assertThat(listed()).containsExactly("old ref_returned");
+    return slot;
   }
 
   @Test

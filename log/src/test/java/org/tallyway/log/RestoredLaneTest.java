@@ -315,11 +315,12 @@ class RestoredLaneTest {
     assertThat(Command.ForBook.class.getPermittedSubclasses())
         .as("each new command for the book needs a step here")
         .filteredOn(kind -> !kinds.contains(kind))
-        // Three are for older releases' data, and the last needs a long queue.
+        // Four are for older releases' data, and the last needs a long queue.
         .isSubsetOf(
             Command.TakeUndatedNotes.class,
             Command.TakeReturns.class,
             Command.MarkOlder.class,
+            Command.ReviewOlder.class,
             Command.TakeTurn.class);
 
     backups.restore(old);

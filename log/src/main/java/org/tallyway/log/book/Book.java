@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Act;
 import org.tallyway.runtime.store.ActList;
 import org.tallyway.runtime.store.Batch;
@@ -438,6 +439,16 @@ public final class Book {
   /** The mark makes no event, so replicas that differ in it still number the feed alike. */
   private void noteOverturned(Change change) {
     unwritten.put(Keys.OVERTURNED.of(change.slot()), NOTHING);
+  }
+
+  /** Marks for a review what {@link StoredBook#olderReturns} found below {@code nextSlot}. */
+  public void reviewOlder(long index, List<Long> slots, long nextSlot) {
+    if (isNew(index)) {
+      slots.forEach(slot -> unwritten.put(Keys.OVERTURNED.of(slot), NOTHING));
+      Wire reached = out -> out.number(nextSlot);
+      unwritten.put(Keys.UNREVIEWED_FROM.of(0), reached.toBytes());
+      publish();
+    }
   }
 
   /** Ends the review of each decision that still stands as it was reviewed. */

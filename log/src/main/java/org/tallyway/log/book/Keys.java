@@ -39,6 +39,8 @@ enum Keys {
    * reviewed it.
    */
   OVERTURNED('X'),
+  /** One record, the slot from which older releases' returns may lack that mark. */
+  UNREVIEWED_FROM('V'),
   /** By slot: the {@link Listing.Grounds} of an executed decision that has been listed. */
   GROUNDS('W'),
   /**

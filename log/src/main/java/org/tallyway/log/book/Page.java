@@ -427,6 +427,15 @@ final class Page implements Wire {
         .mapToLong(at -> number * SLOTS + at);
   }
 
+  /** Those that came back, whole or in part. */
+  LongStream withMoneyBack() {
+    LongStream parts =
+        remarks.entrySet().stream()
+            .filter(each -> each.getValue().returnedMinor() > 0)
+            .mapToLong(each -> number * SLOTS + each.getKey());
+    return LongStream.concat(returned(), parts).sorted().distinct();
+  }
+
   /** Sets a final outcome, and gives the event if that is a change. */
   Optional<Change> finish(Change change) {
     int at = index(change.slot());

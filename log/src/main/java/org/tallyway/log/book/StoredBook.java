@@ -129,13 +129,8 @@ public final class StoredBook {
 
   /** Up to {@code limit} returns that only format version 2 told of, from a slot on. */
   public Found oldReturns(long fromSlot, int limit) {
-    List<Long> pages = new ArrayList<>();
-    Keys.PAGE.scan(
-        store,
-        Page.numberOf(fromSlot),
-        (key, _) -> pages.add(Keys.numberIn(key)) && pages.size() <= PAGES_IN_SEARCH);
     return search(
-        pages,
+        pagesFrom(fromSlot),
         page ->
             page.returned()
                 .filter(slot -> slot >= fromSlot)
@@ -143,6 +138,28 @@ public final class StoredBook {
                 .mapToObj(page::get)
                 .flatMap(Optional::stream),
         limit);
+  }
+
+  /**
+   * The next {@code limit} decisions of releases that reserved nothing, of which money is back.
+   * Such a release marked no return for a review. See {@link Book#reviewOlder}.
+   */
+  public Found olderReturns(int limit) {
+    byte[] reached = store.get(Keys.UNREVIEWED_FROM.of(0));
+    long from = reached == null ? 0L : Decoder.parse(reached, Decoder::number);
+    long end = reservingFrom();
+    return search(
+        pagesFrom(from).stream().filter(page -> page * Page.SLOTS < end).toList(),
+        page ->
+            page.withMoneyBack()
+                .filter(slot -> slot >= from && slot < end)
+                .mapToObj(page::get)
+                .flatMap(Optional::stream),
+        limit);
+  }
+
+  private List<Long> pagesFrom(long slot) {
+    return numbers(Keys.PAGE, Page.numberOf(slot), PAGES_IN_SEARCH + 1);
   }
 
   /** Up to {@code limit} events, after the first {@code seen}. Empty if there are not so many. */

@@ -53,6 +53,8 @@ final class OverturnedOutcomes implements Errand {
 
   private boolean listedHadTurn;
   private boolean olderAreMarked;
+  private boolean searchHadTurn;
+  private boolean olderAreSearched;
 
   OverturnedOutcomes(PayoutWorld world, Lane lane, Notes notes, RefLookUp refs) {
     this.world = world;
@@ -66,6 +68,10 @@ final class OverturnedOutcomes implements Errand {
   public CompletableFuture<Step> step() {
     if (!olderAreMarked) {
       return markOlder();
+    }
+    searchHadTurn = !olderAreSearched && !searchHadTurn;
+    if (searchHadTurn) {
+      return searchOlder();
     }
     listedHadTurn = nextListed.isPresent() && !listedHadTurn;
     return listedHadTurn ? reviewListed(nextListed.getAsLong()) : reviewMarked(nextSlot);
@@ -86,6 +92,25 @@ final class OverturnedOutcomes implements Errand {
               return new Step(marked, true);
             },
             world.loop());
+  }
+
+  /** Has the book mark the next payments that came back under an older release. */
+  private CompletableFuture<Step> searchOlder() {
+    return lane.readBook(book -> book.olderReturns(AT_ONCE), (_, found) -> found, world.readers())
+        .thenComposeAsync(
+            found ->
+                found.map(this::markForReview).orElse(CompletableFuture.completedFuture(false)),
+            world.loop())
+        .thenApply(entered -> new Step(entered, true));
+  }
+
+  private CompletableFuture<Boolean> markForReview(StoredBook.Found found) {
+    List<Long> slots = found.items().stream().map(Tracked::slot).toList();
+    olderAreSearched = slots.isEmpty() && found.next().isEmpty();
+    return olderAreSearched
+        ? CompletableFuture.completedFuture(false)
+        : notes.submit(
+            new Command.ReviewOlder(slots, found.next().orElseGet(() -> slots.getLast() + 1)));
   }
 
   private CompletableFuture<Step> reviewListed(long from) {
@@ -113,7 +138,8 @@ final class OverturnedOutcomes implements Errand {
                           ended.isEmpty()
                               ? CompletableFuture.completedFuture(false)
                               : notes.submit(new Command.EndReviews(ended)))
-                  .thenApply(entered -> new Step(entered, lot.next().isPresent()));
+                  .thenApply(
+                      entered -> new Step(entered, lot.next().isPresent() || !olderAreSearched));
             },
             world.loop());
   }

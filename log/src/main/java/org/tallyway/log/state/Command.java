@@ -76,6 +76,8 @@ public sealed interface Command extends Wire {
           new TakeTurn(in.number(), in.number(), in.optional(Decoder::number), Movement.decode(in));
       case Give.KIND -> new Give(in.list(in.remaining(), Decoder::number));
       case MarkOlder.KIND -> new MarkOlder(in.number());
+      case ReviewOlder.KIND ->
+          new ReviewOlder(in.list(in.remaining(), Decoder::number), in.number());
       case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
       case RecordAct.KIND -> new RecordAct(Act.decode(in));
       case CopyActs.KIND -> new CopyActs(in.number(Short.MAX_VALUE), ActList.Placed.decodeAll(in));
@@ -602,6 +604,21 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).number(nextSlot);
+    }
+  }
+
+  /** See {@link Book#reviewOlder}. A lane that loses it searches again. */
+  record ReviewOlder(List<Long> slots, long nextSlot) implements ForBook {
+    private static final int KIND = 63;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.reviewOlder(index, slots, nextSlot);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).list(slots, Encoder::number).number(nextSlot);
     }
   }
 

@@ -6,7 +6,10 @@ import static org.tallyway.log.RefRig.decision;
 import static org.tallyway.log.RefRig.successor;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,25 +131,75 @@ class ChangedOutcomesTest {
         .containsExactly("wage", "bonus", "first", "freed", "second", "freed too", "third");
   }
 
-  /** Expected to fail: the release has no part yet when the second hold is judged. */
-  @Test
-  void aHoldFollowsAReleaseInTheSameBatch() {
-    log.engine()
-        .send(
-            new Origin("engine", "b"),
-            List.of(
-                decision("bonus", Kind.PAY, 100, null),
-                decision("first", Kind.HOLD, 100, "bonus"),
-                decision("freed", Kind.RELEASE, 100, "first"),
-                decision("second", Kind.HOLD, 100, "bonus")));
-    log.engine().approve("b", 4);
+  @ParameterizedTest
+  @CsvSource({
+    "b, bonus first freed second",
+    "b, bonus first|freed second",
+    "b, bonus first freed|second",
+    "b, bonus|first freed|second",
+    "b, bonus freed first second",
+    "'', bonus first|freed second",
+    "'', bonus|first freed|second"
+  })
+  void aHoldFollowsAReleaseHoweverTheRowsAreCutIntoRequests(String batch, String requests) {
+    Map<String, Decision> rows =
+        Map.of(
+            "bonus", decision("bonus", Kind.PAY, 100, null),
+            "first", decision("first", Kind.HOLD, 100, "bonus"),
+            "freed", decision("freed", Kind.RELEASE, 100, "first"),
+            "second", decision("second", Kind.HOLD, 100, "bonus"));
+    log.turnedAway.add("bonus");
+    for (String ids : requests.split("\\|", -1)) {
+      log.engine()
+          .send(new Origin("engine", batch), Stream.of(ids.split(" ", -1)).map(rows::get).toList());
+    }
+    if (!batch.isEmpty()) {
+      log.engine().approve(batch, 4);
+    }
+    log.turnedAway.clear();
     log.rig.run(15);
 
-    assertThat(log.executed).startsWith("wage", "bonus", "first", "freed");
-    String outcome = log.outcome("second");
-    assertThatThrownBy(() -> assertThat(outcome).isEqualTo("paid"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("cancelled");
+    assertThat(rows.keySet()).map(log::outcome).containsOnly("paid");
+    assertThat(log.executed).containsExactly("wage", "bonus", "first", "freed", "second");
+  }
+
+  @Test
+  void ofTwoHoldsInABatchThatReserveOutOfOrderOnlyOneIsPresentedWhileItCanBePaid() {
+    var batch = new Origin("engine", "b");
+    log.engine().send(batch, List.of(decision("first", Kind.HOLD, 100, "bonus")));
+    log.engine().send(batch, List.of(decision("bonus", Kind.PAY, 100, null)));
+    log.engine().send(batch, List.of(decision("second", Kind.HOLD, 100, "bonus")));
+    List<String> payable = new ArrayList<>();
+    log.rig.gateway.script =
+        receipt -> {
+          long key = StandInGateway.key(receipt.publicPart().lane(), receipt.publicPart().slot());
+          if (!PaymentReport.of(PaymentOutcome.CANCELLED).equals(log.rig.gateway.reports.get(key))) {
+            payable.add(receipt.open().id());
+          }
+          return Optional.empty();
+        };
+
+    log.engine().approve("b", 3);
+    log.rig.run(15);
+
+    assertThat(payable).containsOnly("bonus", "second");
+    assertThat(List.of("first", "second")).map(log::outcome).containsExactly("cancelled", "paid");
+  }
+
+  @Test
+  void aReleaseThatFitsDoesNotWaitForAPaymentThatNoLongerDoes() {
+    log.pay("hold", Kind.HOLD, 100, null);
+    log.pay("first", Kind.RELEASE, 60, "hold");
+    log.giveBack("first");
+    log.engine().send(new Origin("engine", "b"), List.of(decision("large", Kind.PAY, 80, "hold")));
+    log.undo("first");
+    log.rig.run(8);
+    assertThat(log.outcome("large")).isEqualTo("not_sent");
+
+    log.pay("rest", Kind.RELEASE, 40, "hold");
+
+    assertThat(log.pay("rest", Kind.RELEASE, 40, "hold")).isEqualTo("paid");
+    assertThat(log.outcome("large")).isEqualTo("cancelled");
   }
 
   @Test
@@ -166,6 +219,24 @@ class ChangedOutcomesTest {
     log.rig.run(8);
 
     assertThat(log.outcome("again")).isEqualTo("paid");
+  }
+
+  @Test
+  void aHoldWaitsWhileARollbackCastsDoubtOnALaterOne() {
+    log.turnedAway.addAll(List.of("first", "second"));
+    log.pay("first", Kind.HOLD, 100, "wage");
+    log.pay("freed", Kind.RELEASE, 100, "first");
+    log.pay("second", Kind.HOLD, 100, "wage");
+
+    log.rig.gateway.reports.put(log.keyOf("second"), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    log.rig.run(8);
+    log.rig.gateway.reports.remove(log.keyOf("second"));
+    log.rig.run(8);
+    log.turnedAway.clear();
+    log.rig.run(15);
+
+    assertThat(List.of("first", "freed", "second")).map(log::outcome).containsOnly("paid");
+    assertThat(log.executed).containsExactly("wage", "first", "freed", "second");
   }
 
   /** Expected to fail: the old disks bring its parking back, and only a person lifts that. */

@@ -50,6 +50,20 @@ class FollowersInFilesTest {
     assertThat(log.outcome("out")).isEqualTo("cancelled");
   }
 
+  @Test
+  void aReleaseIsRecalledOnceAnEarlierOneIsPaidAfterAll() {
+    log.pay("hold", Kind.HOLD, 60, null);
+    log.pay("first", Kind.RELEASE, 60, "hold");
+    log.giveBack("first");
+    log.rig.run(3);
+    putInFile(decision("again", Kind.RELEASE, 60, "hold"));
+
+    log.undo("first");
+
+    assertThat(log.listed()).isEmpty();
+    assertThat(log.outcome("again")).isEqualTo("cancelled");
+  }
+
   private void replaceTheWage() {
     log.pay(WAGE);
     log.giveBack("wage");

@@ -22,6 +22,7 @@ final class LaterHolds {
     var places = new BitSet();
     Map<String, String> paymentOfHold = new HashMap<>();
     Set<String> freedPayments = new HashSet<>();
+    Set<String> freedHolds = new HashSet<>();
     Set<String> later = new HashSet<>();
     for (int place = 0; place < list.size(); place++) {
       Decision row = list.get(place);
@@ -33,10 +34,36 @@ final class LaterHolds {
         later.add(id);
       } else if (isHold && ref != null) {
         paymentOfHold.putIfAbsent(id, ref);
+        if (freedHolds.contains(id)) {
+          freedPayments.add(ref);
+        }
       } else if (row.kind().paysWorker() && paymentOfHold.containsKey(ref)) {
         freedPayments.add(paymentOfHold.get(ref));
+      } else if (row.kind().paysWorker() && ref != null) {
+        freedHolds.add(ref);
       }
     }
     return places;
+  }
+
+  /**
+   * The rows by whose parts a later hold is judged, and which can get none until the list is
+   * logged: holds on its payments, and releases of its holds on any payment.
+   */
+  static List<Decision> awaitedIn(List<Decision> list) {
+    Map<String, Decision> byId = new HashMap<>();
+    list.forEach(row -> byId.putIfAbsent(IdForms.composed(row.id()), row));
+    return list.stream()
+        .filter(
+            row -> {
+              Decision named = row.ref() == null ? null : byId.get(IdForms.composed(row.ref()));
+              return named != null
+                  && (holdsAPayment(row) || (row.kind().paysWorker() && holdsAPayment(named)));
+            })
+        .toList();
+  }
+
+  private static boolean holdsAPayment(Decision row) {
+    return row.kind() == Kind.HOLD && row.ref() != null;
   }
 }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
@@ -77,13 +78,13 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
       lanes.decide(decisions, origin, front, done);
       return;
     }
-    // In a batch, a later hold that is taken in turn gets ahead of the first.
-    BitSet later =
-        purpose == Purpose.PAYOUT && origin.batch().isEmpty()
-            ? LaterHolds.in(decisions)
-            : new BitSet();
-    if (later.isEmpty()) {
+    if (purpose != Purpose.PAYOUT) {
       judge(decisions, origin, front, 0, done);
+      return;
+    }
+    BitSet later = LaterHolds.in(decisions);
+    if (later.isEmpty()) {
+      logAndReserve(decisions, origin, front, (results, _) -> done.accept(results));
     } else {
       decideInTurn(decisions, later, origin, front, done);
     }
@@ -102,14 +103,11 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
             .mapToObj(decisions::get)
             .toList();
     List<Decision> rest = later.stream().mapToObj(decisions::get).toList();
-    Consumer<List<DecisionResult>> goOn =
-        ofFirst -> {
-          List<Decision> logged =
-              IntStream.range(0, first.size())
-                  .filter(i -> ofFirst.get(i) instanceof DecisionResult.Issued)
-                  .mapToObj(first::get)
-                  .filter(Decision::follows)
-                  .toList();
+    logAndReserve(
+        first,
+        origin,
+        front,
+        (ofFirst, open) -> {
           Consumer<List<DecisionResult>> merged =
               ofRest -> {
                 Iterator<DecisionResult> early = ofFirst.iterator();
@@ -119,24 +117,45 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
                         .mapToObj(i -> (later.get(i) ? late : early).next())
                         .toList());
               };
-          refs.judgeAtDoor(logged, purpose, PATIENCE, PATIENCE_FOR_RESERVING)
-              .thenAcceptAsync(
-                  verdicts -> {
-                    Optional<RefVerdict> open =
-                        verdicts.each().stream().filter(RefVerdict::isUndecided).findFirst();
-                    if (open.isEmpty()) {
-                      decide(rest, origin, front, merged);
-                    } else {
-                      // A later hold would take the place of one that has yet to get it.
-                      merged.accept(
-                          rest.stream()
-                              .map(row -> retry(row.id(), whyNotYet(open.get())))
-                              .toList());
-                    }
-                  },
-                  front);
-        };
-    judge(first, origin, front, 0, goOn);
+          if (open.isEmpty()) {
+            decide(rest, origin, front, merged);
+          } else {
+            // A later hold would take the place of one that has yet to get it.
+            merged.accept(rest.stream().map(row -> retry(row.id(), whyNotYet(open.get()))).toList());
+          }
+        });
+  }
+
+  /** Gives the results, and why some part that a later hold is judged by may be missing. */
+  private void logAndReserve(
+      List<Decision> decisions,
+      Origin origin,
+      Executor front,
+      BiConsumer<List<DecisionResult>, Optional<RefVerdict>> done) {
+    judge(
+        decisions,
+        origin,
+        front,
+        0,
+        results -> {
+          List<Decision> awaited =
+              LaterHolds.awaitedIn(
+                  IntStream.range(0, decisions.size())
+                      .filter(i -> mayBeLogged(results.get(i)))
+                      .mapToObj(decisions::get)
+                      .toList());
+          if (awaited.isEmpty()) {
+            done.accept(results, Optional.empty());
+          } else {
+            refs.reserveLogged(awaited, PATIENCE.plus(PATIENCE_FOR_RESERVING))
+                .thenApply(all -> all.each().stream().filter(RefVerdict::isUndecided).findFirst())
+                .thenAcceptAsync(open -> done.accept(results, open), front);
+          }
+        });
+  }
+
+  private static boolean mayBeLogged(DecisionResult result) {
+    return !(result instanceof DecisionResult.Refused || result instanceof DecisionResult.Retry);
   }
 
   private void judge(

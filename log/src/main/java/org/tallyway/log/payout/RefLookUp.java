@@ -76,6 +76,16 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
         .thenCompose(alone -> within(toReserve, followers, reserve(followers, alone, payouts)));
   }
 
+  /** Reserves for payouts that have just been logged, and goes on when its patience has ended. */
+  CompletableFuture<Verdicts> reserveLogged(List<Decision> payouts, Duration patience) {
+    return within(
+        patience,
+        payouts,
+        look(payouts, payouts.stream().map(Decision::id).toList())
+            .thenCompose(alone -> reserve(payouts, alone, true))
+            .copy());
+  }
+
   private CompletableFuture<Verdicts> reserve(
       List<Decision> followers, Verdicts alone, boolean evenIfWaiting) {
     List<RefVerdict> each = new ArrayList<>(alone.each());

@@ -24,7 +24,6 @@ import org.tallyway.log.ref.Named;
 import org.tallyway.log.ref.Past;
 import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 
@@ -117,7 +116,7 @@ final class Relatives {
         .filter(each -> each.asked() && each.outcome() == PaymentOutcome.AT_BANK)
         .filter(
             each ->
-                each.decision().filter(its -> its.kind() == Kind.PAY && its.follows()).isPresent())
+                each.decision().filter(its -> its.kind().paysWorker() && its.follows()).isPresent())
         .distinct()
         .toList();
   }

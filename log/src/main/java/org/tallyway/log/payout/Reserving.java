@@ -58,6 +58,10 @@ final class Reserving {
           "The payment that ref names is held, and a release has yet to be executed.",
           RefVerdict.Cause.UNDER_WAY);
 
+  private static final RefVerdict LATER_HOLD_IN_DOUBT =
+      new RefVerdict.Wait(
+          "A later hold on the payment that ref names is in doubt.", RefVerdict.Cause.UNDER_WAY);
+
   /** A decision's part of one of its sources, which the log can open. */
   record Need(ReservedPart part, Link link, Payout named) {}
 
@@ -443,7 +447,9 @@ final class Reserving {
   /** A payment's holds share it among themselves, as its claw-backs do. */
   private Standings amongHolds(Source source, ReservedPart want, Map<String, Payout> logged) {
     List<Standings.Part> parts = new ArrayList<>();
+    boolean isLater = false;
     for (ReservedPart place : source.rivals()) {
+      isLater |= place.id().equals(want.id());
       Standings.Part stands = standing(source, place, logged);
       Payout payout = logged.get(place.id());
       if (place.id().equals(want.id()) || (payout == null && place.isHold())) {
@@ -452,9 +458,12 @@ final class Reserving {
       } else if (payout != null && isHold(source, place) && !isFreed(source, payout)) {
         Releases.Kept kept = releases.keptBy(payout, source::isStale);
         long leaving = kept.leavingMinor();
-        parts.add(
-            new Standings.Part(
-                place.id(), kept.minor() - leaving, stands.progress(), stands.doubt()));
+        // A rollback casts doubt even on a hold that was waiting for this one.
+        Optional<RefVerdict> doubt =
+            isLater && payout.outcome() == PaymentOutcome.IN_DOUBT
+                ? Optional.of(LATER_HOLD_IN_DOUBT)
+                : stands.doubt();
+        parts.add(new Standings.Part(place.id(), kept.minor() - leaving, stands.progress(), doubt));
         if (leaving > 0) {
           parts.add(
               new Standings.Part(
@@ -481,7 +490,7 @@ final class Reserving {
             source.rivals().stream().map(each -> standing(source, each, logged)).toList())
         .misfits().stream()
             .flatMap(id -> Stream.ofNullable(logged.get(id)))
-            .filter(rival -> rival.decision().filter(RefRule::isTiedToRef).isPresent())
+            .filter(rival -> rival.decision().isPresent())
             .toList();
   }
 

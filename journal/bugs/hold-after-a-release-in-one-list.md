@@ -10,10 +10,14 @@
 
 The later rows get `retry` if that reserving does not end in time, which no test forces.
 
-**Fix that failed.** In a named batch, taking turns put the second hold ahead of the first. On real processes the first was cancelled, and in the log's test rig both were presented. The cause was not found, so batches are taken as before, and the bug stays open for them.
+Such parts are reserved before any list is answered, so that a later request cannot overtake them.
 
-**What is left.** If a release and a claw-back in one list cannot both fit in a hold of that list, either may win.
+**Fix that failed.** The first one reserved nothing for a batch's rows, which are pending and not issued. So the second hold got ahead, and the first was cancelled.
+
+**A false alarm.** In that state the log's test rig saw both holds presented. A trace showed that the ledger had already cancelled the loser, so no gateway would pay it. The rig counts every presentation as an execution.
+
+**What is left.** If a release and a claw-back in one list cannot both fit in a hold of that list, either may win. So may either of two holds if the first came in a request before its payment's.
 
 **Cost.** Such rows get later slots than the rest of their list, and each further hold on one payment takes another round.
 
-**Test.** `ChangedOutcomesTest.aHoldFollowsAReleaseInTheSameListAsItsHold` fails without the fix.
+**Test.** `ChangedOutcomesTest.aHoldFollowsAReleaseInTheSameListAsItsHold` and `aHoldFollowsAReleaseHoweverTheRowsAreCutIntoRequests` fail without the fix.

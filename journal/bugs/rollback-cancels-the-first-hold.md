@@ -12,4 +12,4 @@
 
 **Cost.** That wait.
 
-**Test.** `ChangedOutcomesTest.aHoldWaitsWhileARollbackCastsDoubtOnALaterOne`.
+**Test.** `ChangedOutcomesTest.aHoldWaitsWhileARollbackCastsDoubtOnALaterOne` fails without the fix.

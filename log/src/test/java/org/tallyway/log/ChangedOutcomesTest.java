@@ -173,7 +173,8 @@ class ChangedOutcomesTest {
     log.rig.gateway.script =
         receipt -> {
           long key = StandInGateway.key(receipt.publicPart().lane(), receipt.publicPart().slot());
-          if (!PaymentReport.of(PaymentOutcome.CANCELLED).equals(log.rig.gateway.reports.get(key))) {
+          if (!PaymentReport.of(PaymentOutcome.CANCELLED)
+              .equals(log.rig.gateway.reports.get(key))) {
             payable.add(receipt.open().id());
           }
           return Optional.empty();

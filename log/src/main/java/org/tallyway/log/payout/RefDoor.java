@@ -121,7 +121,8 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
             decide(rest, origin, front, merged);
           } else {
             // A later hold would take the place of one that has yet to get it.
-            merged.accept(rest.stream().map(row -> retry(row.id(), whyNotYet(open.get()))).toList());
+            merged.accept(
+                rest.stream().map(row -> retry(row.id(), whyNotYet(open.get()))).toList());
           }
         });
   }

@@ -132,6 +132,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [object-stores](object-stores.md) | When a local copy may go, and how a read gets past a failing store. |
 | [seeded-log](seeded-log.md) | A complete old log that needs no disk for its objects, and what it measured |
 | [a-billion-decisions](a-billion-decisions.md) | A preload on all cores, the cold statement's three waits, cache misses in the counts, and the old log's missed goals |
+| [floods-tried-again](floods-tried-again.md) | A starved board lets a shard's lease end; two other stalls did not come again |
 | [stalls-on-an-old-log](stalls-on-an-old-log.md) | Fresh memory, a flood that every node answered, and each goal of the old log with its figures |
 | [ids-at-any-age](ids-at-any-age.md) | Tiers of fingerprints against a hash file and RocksDB, at 2 billion ids. |
 | [counts-log-and-sweep](counts-log-and-sweep.md) | Changes to the counts go to a short log, and an even sweep stores them. |

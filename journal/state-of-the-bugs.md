@@ -12,7 +12,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | `reconcile` | Bookings, accounts, gaps, `--record`, `--settle`, lasting findings, charges, rows that are passed over | [No fix is possible](bugs/exports-of-one-day-hid-a-repeat.md) for two exports of one day in which nothing tells a repeat from a copy. |
 | Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows, passbooks across payee banks | |
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check`, payees' names | |
-| Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | [In part](bugs/shifted-watch-lends-false-links.md): counts that are lost after entries were. A flood of demands on a large log was not run again, and the [waits under overload](../docs/performance.md#overload). |
+| Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | [In part](bugs/shifted-watch-lends-false-links.md): counts that are lost after entries were. Open: [a flood of demands on a starved board](floods-tried-again.md) stalls payments. The first four [waits under overload](../docs/performance.md#overload) were not run again. |
 | Mixed releases | A new log beside older gateways | |
 
 ## What the fixes cost

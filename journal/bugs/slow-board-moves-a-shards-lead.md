@@ -19,6 +19,6 @@ The board was making under one block a second, and took ten marks in two minutes
 
 **Wrong guess.** That collections outlasted the election timeout. The nodes' logs said otherwise.
 
-**Test.** `BoardMarkTest.aBoardThatIsSlowToTakeMarksMovesNoLead` sees three leaders without the fix. So slow a board was not run again on real processes.
+**Test.** `BoardMarkTest.aBoardThatIsSlowToTakeMarksMovesNoLead` sees three leaders without the fix. On real processes, a lighter flood then still moved the lead for this reason four times in six minutes.
 
 **Cost.** A leader that is partly cut off, and that lying nodes answer, hands over after 30 s in place of 5. Its shard then pays nothing for about 15 s.

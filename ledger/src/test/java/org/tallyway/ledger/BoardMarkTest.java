@@ -1,6 +1,7 @@
 package org.tallyway.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.HashSet;
@@ -181,6 +182,17 @@ class BoardMarkTest extends WitnessedShard {
 
     assertThat(leadersDuring(25)).hasSize(1);
     assertThat(claim(2)).isEqualTo(GRANTED);
+  }
+
+  /** Expected to fail: only a mark renews the lease, and a mark waits for its turn in a block. */
+  @Test
+  void aBoardThatIsSlowToTakeMarksStopsNoPayment() {
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    board.behindUntil = clock.nanoTime() + Duration.ofSeconds(28).toNanos();
+    clock.runFor(Duration.ofSeconds(16));
+
+    assertThatThrownBy(() -> assertThat(claim(2)).isEqualTo(GRANTED))
+        .isInstanceOf(AssertionError.class);
   }
 
   /** Those that answer this leader may be liars. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,10 +76,9 @@ public final class Refusals {
     int rejected;
 
     /**
-     * Whether a fault of the payer seems to have ended, so that the next refusal may mean that it
-     * is back.
+     * The refusals that may mean that a fault of the payer, which seemed to have ended, is back.
      */
-    boolean mayRelapse;
+    final Set<Fault> signsOfRelapse = EnumSet.noneOf(Fault.class);
 
     /** Since when the payer's own account has seemed to be blocked. */
     OptionalLong suspectedSince = OptionalLong.empty();
@@ -102,6 +102,9 @@ public final class Refusals {
 
   /** Several enquiries may find one refusal, which must count once. */
   private final LinkedHashMap<Attempt, BankAnswer> judged = new LinkedHashMap<>();
+
+  /** What each payment has been refused for. One that is missing may have drawn anything. */
+  private final LinkedHashMap<String, Set<Fault>> drawn = new LinkedHashMap<>();
 
   private final Set<String> deniedRights = new TreeSet<>();
 
@@ -154,7 +157,7 @@ public final class Refusals {
       return doubt(refused.id(), refused.account(), Purse.of(refused), said, now);
     }
     if (isThePayees(refused.id(), Purse.of(refused), fault, now)
-        && admitsRejection(Purse.of(refused), now)) {
+        && admitsRejection(Purse.of(refused), fault, now)) {
       payments.forget(refused.id());
       return BankAnswer.REJECTED;
     }
@@ -374,12 +377,12 @@ public final class Refusals {
   }
 
   /** Counts one more rejection, or else suspects the payer's account anew. */
-  private boolean admitsRejection(Purse purse, long now) {
+  private boolean admitsRejection(Purse purse, Fault fault, long now) {
     Streak streak = streaks.get(purse);
-    if (streak == null || (!streak.mayRelapse && ++streak.rejected <= MOST_REJECTED_IN_A_ROW)) {
+    if (streak == null || (!streak.signsOfRelapse.contains(fault) && ++streak.rejected <= MOST_REJECTED_IN_A_ROW)) {
       return true;
     }
-    streak.mayRelapse = false;
+    streak.signsOfRelapse.clear();
     streak.suspectedSince = OptionalLong.of(now);
     return false;
   }
@@ -405,6 +408,10 @@ public final class Refusals {
    */
   private void waitForRepair(String payment, String payee, Purse purse, Fault fault, long now) {
     var _ = countsAnotherPayee(payment, payee, purse, now);
+    drawn.computeIfAbsent(payment, _ -> EnumSet.noneOf(Fault.class)).add(fault);
+    if (drawn.size() > MOST_ATTEMPTS_REMEMBERED) {
+      drawn.pollFirstEntry();
+    }
     payments.failed(
         payment, now, fault == Fault.UNKNOWN ? LONGEST_WAIT_UNEXPLAINED : LONGEST_WAIT_OF_ONE);
     if (fault == Fault.PAYER && payeesInARow(purse) > 0) {
@@ -469,6 +476,7 @@ public final class Refusals {
         Purse.of(accepted), sentAt, (one, other) -> one - other > 0 ? one : other);
     endPause(now);
     boolean wasRefused = payments.remembers(accepted.id(), now);
+    Set<Fault> itsFaults = drawn.remove(accepted.id());
     payments.forget(accepted.id());
     if (reachesShortage(accepted)) {
       purses.forget(Purse.of(accepted));
@@ -478,10 +486,12 @@ public final class Refusals {
       if (streak.payees >= PAYEES_TO_PAUSE) {
         // So many probably had one cause, which is now gone.
         payments.endWaits(now);
-        streak.mayRelapse = true;
+        streak.signsOfRelapse.addAll(EnumSet.allOf(Fault.class));
       }
-      // Its refusal was not its payee's, so those of the others that wait may not be either.
-      streak.mayRelapse |= wasRefused;
+      // Its refusal was not its payee's, so like ones of the others that wait may not be either.
+      if (wasRefused) {
+        streak.signsOfRelapse.addAll(itsFaults == null ? EnumSet.allOf(Fault.class) : itsFaults);
+      }
       streak.rejected = 0;
       streak.payees = 0;
       streak.lastPayee = "";

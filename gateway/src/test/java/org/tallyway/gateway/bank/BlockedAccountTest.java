@@ -1,6 +1,7 @@
 package org.tallyway.gateway.bank;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,6 +94,49 @@ class BlockedAccountTest {
     refusals.accepted(decision("last", Kind.PAY), nanos(71), nanos(71));
 
     assertThat(payday).noneMatch(each -> refusals.holdsBack(each, nanos(71)));
+  }
+
+  @Test
+  void passingRefusalsOfOthersDoNotSpareABlockedPayee() {
+    Decision blocked = payday.getFirst();
+    Decision other = payday.get(1);
+    var _ = refusals.ofTransfer(blocked, Fault.of("AC06"), "AC06", 0);
+    var _ = refusals.ofTransfer(other, Fault.of("MS03"), "MS03", 0);
+    refusals.accepted(other, nanos(4), nanos(4));
+
+    assertThat(refusals.ofTransfer(blocked, Fault.of("AC06"), "AC06", nanos(5)))
+        .isEqualTo(BankAnswer.REJECTED);
+  }
+
+  @Test
+  void aPassingRefusalDoesNotHideThatAPaidWageWasBlocked() {
+    Decision waiting = payday.getFirst();
+    Decision paid = payday.get(1);
+    var _ = refusals.ofTransfer(paid, Fault.of("MS03"), "MS03", 0);
+    var _ = refusals.ofTransfer(waiting, Fault.of("AC06"), "AC06", nanos(4));
+    var _ = refusals.ofTransfer(paid, Fault.of("AC06"), "AC06", nanos(4));
+    var _ = refusals.ofTransfer(paid, Fault.of("MS03"), "MS03", nanos(11));
+    refusals.accepted(paid, nanos(24), nanos(24));
+
+    assertThat(refusals.ofTransfer(waiting, Fault.of("AC06"), "AC06", nanos(25)))
+        .isEqualTo(BankAnswer.NOT_EXECUTED);
+  }
+
+  /** Expected to fail: each passing refusal looks like a block of the payer that may be back. */
+  @Test
+  void passingRefusalsWithItsOwnCodeDoNotSpareAPayee() {
+    Decision bad = payday.getFirst();
+    var answers = new ArrayList<BankAnswer>();
+    for (int round = 0; round < 20; round++) {
+      int at = 40 * round;
+      answers.add(refusals.ofTransfer(bad, Fault.of("MS03"), "MS03", nanos(at)));
+      Decision other = decision("other" + round, Kind.PAY);
+      var _ = refusals.ofTransfer(other, Fault.of("MS03"), "MS03", nanos(at + 26));
+      refusals.accepted(other, nanos(at + 30), nanos(at + 30));
+    }
+
+    assertThatThrownBy(() -> assertThat(answers).contains(BankAnswer.REJECTED))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -49,6 +49,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 Each was seen once or only read, and has no test.
 
 - Watches took about 8 minutes to pass one lost tile, and payments stop once the audit is 10 minutes behind. In a second run they had fetched every entry and were still behind. By reading, they then search for its 32 lost ordinals, at about ten demands each, and log nothing.
+- By reading, a running gateway asks the ledger about a stuck bank file only once (`Withdrawals.soundButStuck`). After a rollback it may go on naming a file whose transfers are void, until it restarts.
 - The scrub stops at a stream's first bad record, so behind a lost entry only a read finds more damage. In one run on real processes such an entry was not refilled, and it is not known whether a replica had read it.
 - When convictions are too many to read, a watch's list for an account leaves out a missed range that cost nothing, though it held that account's entry.
 - A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.

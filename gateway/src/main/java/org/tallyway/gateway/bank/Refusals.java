@@ -379,7 +379,9 @@ public final class Refusals {
   /** Counts one more rejection, or else suspects the payer's account anew. */
   private boolean admitsRejection(Purse purse, Fault fault, long now) {
     Streak streak = streaks.get(purse);
-    if (streak == null || (!streak.signsOfRelapse.contains(fault) && ++streak.rejected <= MOST_REJECTED_IN_A_ROW)) {
+    if (streak == null
+        || (!streak.signsOfRelapse.contains(fault)
+            && ++streak.rejected <= MOST_REJECTED_IN_A_ROW)) {
       return true;
     }
     streak.signsOfRelapse.clear();

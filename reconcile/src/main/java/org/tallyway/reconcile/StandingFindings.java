@@ -21,6 +21,7 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.runtime.text.Money;
 
 /**
  * Names in every run what is still wrong on any statement, until a statement puts it right or a
@@ -108,7 +109,7 @@ final class StandingFindings {
     Optional<PaymentLines> named = Optional.ofNullable(inHand.get(slot));
     Tally tally = named.map(PaymentLines::tally).orElseGet(() -> history.tally(List.of(), slot));
     String reference = slot.reference(genesis);
-    String shown =
+    String booked =
         tally.all().stream()
             .filter(its -> !its.isWithdrawn())
             .map(Tally.Booked::booking)
@@ -123,10 +124,11 @@ final class StandingFindings {
         || claim == null
         || !(books.logged(slot) instanceof Books.Logged.Sealed(var _, var sealedAt))) {
       if (named.isEmpty()) {
-        report(Finding.Type.UNCHECKED, reference, reference, null, shown);
+        report(Finding.Type.UNCHECKED, reference, reference, null, booked);
       }
       return Optional.empty();
     }
+    String shown = booked + inLedger(claim, decision);
     var verdict = new Verdict(reference, decision, sealedAt, tally, history);
     Optional<Finding.Type> fault = verdict.faultAgainst(claim);
     boolean stands = fault.isPresent() && !isClosed(reference, shown);
@@ -143,6 +145,16 @@ final class StandingFindings {
     return named.isPresent() || !stands || claim.fate().equals(Optional.of(Fate.REJECTED))
         ? Optional.empty()
         : verdict.returnBeyond(claim).map(extent -> Return.onStatement(slot, extent));
+  }
+
+  private static String inLedger(HandOvers.Item claim, Decision decision) {
+    if (claim.fate().equals(Optional.of(Fate.REJECTED))) {
+      return ", and the ledger has it as rejected";
+    }
+    long back = claim.returned() ? decision.amountMinor() : claim.returnedMinor();
+    return back == 0
+        ? ""
+        : ", and the ledger has a return of " + Money.words(back, decision.currency());
   }
 
   private void report(

@@ -198,6 +198,16 @@ class LastingFindingsTest extends InShorthand {
   }
 
   @Test
+  void closingAPaymentHidesNoLaterReturnInTheLedger() throws IOException {
+    closing = List.of(PREFIX + 2);
+    read("053; debit 2; debit 2 amount=0.10");
+    closing = List.of();
+    play("053 day=2", "");
+    cameBack.put(2L, 200L);
+    assertThat(read("053 day=3")).singleElement().asString().endsWith("@2");
+  }
+
+  @Test
   void aDebitThatIsRejectedAfterItWasReadIsNamed() throws IOException {
     ledger.put(2L, Optional.empty());
     play("053; debit 2", "in_doubt @2");

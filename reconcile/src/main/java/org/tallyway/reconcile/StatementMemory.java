@@ -49,6 +49,7 @@ public final class StatementMemory {
   private static final byte UNEXPLAINED = 'x';
   private static final byte CLOSED = 'c';
   private static final byte CURSORS = 'r';
+  private static final byte PENDING = 'n';
   private static final int CHANGES_IN_WRITE = 4096;
 
   private final KeyValue store;
@@ -115,6 +116,17 @@ public final class StatementMemory {
 
   void keepCursor(int lane, String cursor) {
     put(key(CURSORS, Integer.toString(lane).getBytes(UTF_8)), cursor.getBytes(UTF_8));
+  }
+
+  /** Notes that a debit of a payment was still pending after the bookings of a day. */
+  void keepPending(String reference, LocalDate day) {
+    LocalDate latest = pendingAfter(reference).filter(day::isBefore).orElse(day);
+    put(key(PENDING, reference.getBytes(UTF_8)), bytes(out -> out.i64(latest.toEpochDay())));
+  }
+
+  Optional<LocalDate> pendingAfter(String reference) {
+    return Optional.ofNullable(store.get(key(PENDING, reference.getBytes(UTF_8))))
+        .map(kept -> Decoder.parse(kept, Span::day));
   }
 
   /** Notes a person's word that these facts are dealt with. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallyway.protocol.wire.InvalidException;
@@ -43,6 +44,7 @@ final class Strays {
   private final Map<String, Set<String>> files = new HashMap<>();
   private final Map<LocalDate, Map<String, List<Booking>>> byAccountSince = new HashMap<>();
   private final Set<String> pendingDebits = new HashSet<>();
+  private Predicate<String> wasPending = _ -> false;
   private Function<LocalDate, Stream<Booking>> earlier = _ -> Stream.empty();
 
   Strays(Books books) {
@@ -67,13 +69,24 @@ final class Strays {
     }
   }
 
-  /** It counts only in this run, since the next statement has it if it is booked. */
+  /** It counts until a later day's statement is read, which has it if it is booked. */
   void addPendingDebit(String reference) {
     pendingDebits.add(reference);
   }
 
   /** Brings in the other statements' lines. Call it after the last {@link #add}. */
   void recall(StatementMemory memory, Statements statements) {
+    statements
+        .all()
+        .filter(statements::isInHand)
+        .filter(its -> its.span().isDated())
+.map(its -> its.span().last().minusDays(its.isAdvice() ? 1 : 0))
+        .max(LocalDate::compareTo)
+        .ifPresent(day -> pendingDebits.forEach(reference -> memory.keepPending(reference, day)));
+    Predicate<LocalDate> isNewest =
+        day ->
+            statements.all().noneMatch(its -> its.span().whole() && its.span().last().isAfter(day));
+    wasPending = reference -> memory.pendingAfter(reference).filter(isNewest).isPresent();
     earlier =
         since ->
             statements
@@ -105,6 +118,7 @@ final class Strays {
   boolean castDoubtOn(Booking credit, Payment payment) {
     boolean mayBeRepeat = credit.flow() != Booking.Flow.UNDELIVERABLE;
     return pendingDebits.contains(payment.reference())
+|| wasPending.test(payment.reference())
         || near(payment)
             .filter(Strays::mayBeDebit)
             .anyMatch(

@@ -25,6 +25,7 @@ class DoubtfulLinesTest extends InShorthand {
           054; credit 2 reason=AC04 status=PDNG / 053; debit 2 | ''
           table; debit 2; debit 3 status=failed; credit 9 noref status=pending | 2 paid
           table; debit 2 status=pending; debit 2 | 2 paid
+          053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG / 054 day=2; credit 9 noref noaccount | ''
           054; debit 2 status=PDNG / 053; debit 2 | 2 paid
           """)
   void aFailureOrAPendingReturnStopsARuling(String story, String writes) throws IOException {

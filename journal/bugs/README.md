@@ -14,6 +14,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [added-lane-reopens-a-period](added-lane-reopens-a-period.md) | An added lane could put rows into a closed period |
 | [added-voter-unknown-to-followers](added-voter-unknown-to-followers.md) | `member add` gave a vote to a node that the followers could not reach |
 | [advice-after-cut-off-was-merged](advice-after-cut-off-was-merged.md) | A second debit that was advised after a statement's hours passed for the first |
+| [advised-payment-was-never-missing](advised-payment-was-never-missing.md) | A payment that was only advised was never missing |
 | [american-account-had-two-spellings](american-account-had-two-spellings.md) | A stranger's American account passed for the payee's |
 | [amounts-unencrypted-on-the-logs-disks](amounts-unencrypted-on-the-logs-disks.md) | Amounts and sums lay unencrypted on a log node's disks |
 | [ampersands-halt-the-gateways](ampersands-halt-the-gateways.md) | Text full of `&` halted every gateway |
@@ -29,6 +30,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [barred-id-paid-as-its-twin](barred-id-paid-as-its-twin.md) | A table paid the twin of a barred id |
 | [batch-entry-is-called-unbacked](batch-entry-is-called-unbacked.md) | A gateway's own file, booked as one sum, was called unbacked |
 | [batch-in-the-query-pays-at-once](batch-in-the-query-pays-at-once.md) | An unknown parameter was ignored, so `?batch=` paid with no approval |
+| [bic-account-was-called-altered](bic-account-was-called-altered.md) | A sound debit to `BIC/NUMBER` was called altered |
 | [blocked-currency-account-rejects-payday](blocked-currency-account-rejects-payday.md) | A blocked account in one currency had its payday rejected |
 | [blocked-payees-never-end-after-pending](blocked-payees-never-end-after-pending.md) | Blocked payees were not rejected at a bank that answers `pending` |
 | [blocked-payer-in-single-reports](blocked-payer-in-single-reports.md) | A blocked payer had payments rejected or returned, one report at a time |
@@ -51,9 +53,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [camt-without-the-first-debit-records-return](camt-without-the-first-debit-records-return.md) | A payment was recorded as returned from a camt that need not hold its first debit |
 | [cancel-collapse](cancel-collapse.md) | A crowd of long cancellations stopped all other work |
 | [cancellation-in-doubt-is-never-finished](cancellation-in-doubt-is-never-finished.md) | A cancellation in doubt was never finished for what was uncleared or frozen |
+| [cancellations-starve-a-bank-file](cancellations-starve-a-bank-file.md) | Steady cancellations kept a bank file's other transfers from leaving |
 | [cancelled-doubts-were-paid](cancelled-doubts-were-paid.md) | A cancelled batch was paid, if its payouts were in doubt |
 | [cancelled-file-is-fetched](cancelled-file-is-fetched.md) | A cancelled payout left in a bank file that had not yet been fetched |
 | [cancelled-hold-cancels-its-pay](cancelled-hold-cancels-its-pay.md) | Cancelling a hold silently cancelled the `pay` that named it |
+| [cancelled-payout-paid-after-a-ruling](cancelled-payout-paid-after-a-ruling.md) | After a rollback, a ruling freed a payout that had been shown as cancelled |
 | [cancelled-reads-in-doubt](cancelled-reads-in-doubt.md) | A repeat of a cancelled payout read `in_doubt` |
 | [cancelled-reads-rejected-after-rollback](cancelled-reads-rejected-after-rollback.md) | After a rollback, a cancelled payout read `rejected` in look-ups alone |
 | [cancelled-slot-leaves-its-twin-in-doubt](cancelled-slot-leaves-its-twin-in-doubt.md) | After a rollback, the second receipt for a cancelled slot stayed in doubt for ever |
@@ -85,6 +89,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [clawback-of-money-never-paid](clawback-of-money-never-paid.md) | A claw-back took 80.00 after its payment was cancelled |
 | [client-closed-in-a-callback-hangs](client-closed-in-a-callback-hangs.md) | Closing the Java client in a callback stranded its other calls |
 | [clock-step-strands-payouts](clock-step-strands-payouts.md) | After a forward step of the leader's clock, a payout was neither paid nor listed |
+| [closed-stray-hid-a-later-one](closed-stray-hid-a-later-one.md) | A closed stray debit hid an equal one that was advised later |
 | [closing-hid-a-later-stray](closing-hid-a-later-stray.md) | Closing a day hid an equal debit on another statement |
 | [cold-cluster-on-starved-cores](cold-cluster-on-starved-cores.md) | A cold cluster on starved cores pays little while it is flooded |
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
@@ -98,6 +103,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [counts-root-wrong-for-one-seal](counts-root-wrong-for-one-seal.md) | A counts root that is wrong for only one seal convicted nobody |
 | [crash-forgets-unknown-history](crash-forgets-unknown-history.md) | A crash made a replica forget that its state was of an unknown history |
 | [credit-before-a-first-payment-was-a-return](credit-before-a-first-payment-was-a-return.md) | A credit from before a worker's first payment was called a return |
+| [crowd-meets-a-fresh-heap](crowd-meets-a-fresh-heap.md) | A crowd's first seconds paused the log on fresh memory |
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |
 | [csv-dates-ignored-missing-day-passes](csv-dates-ignored-missing-day-passes.md) | A CSV statement that lacked a whole day passed |
 | [cursor-beyond-the-end](cursor-beyond-the-end.md) | A cursor beyond the end read as nothing new |
@@ -130,10 +136,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [doubt-hides-double-debit](doubt-hides-double-debit.md) | One open doubt turned a double debit's exit code from 1 into 3 |
 | [doubt-listed-at-the-next-poll](doubt-listed-at-the-next-poll.md) | A doubt was listed for a person up to 2 s after its time |
 | [doubt-unlisted-after-cold-start](doubt-unlisted-after-cold-start.md) | The first list of doubts after a shard's restart left some out |
+| [doubted-return-read-paid](doubted-return-read-paid.md) | After a rollback, a returned payment read `paid` and was clawed back |
 | [doubtful-payment-gets-tick](doubtful-payment-gets-tick.md) | The bank line of a payment in doubt got a tick |
 | [down-host-skips-the-seal](down-host-skips-the-seal.md) | `down` skipped its seal while nodes without a vote were listed |
 | [dropped-answers-slash-honest-operator](dropped-answers-slash-honest-operator.md) | One board node that dropped answers had an honest operator slashed |
 | [dropped-rows-stayed-on-disk](dropped-rows-stayed-on-disk.md) | Rows that the index had dropped stayed on its disk, in the clear |
+| [dubbeling-is-no-duplicate](dubbeling-is-no-duplicate.md) | A Dutch or Swedish word for a duplicate rejected a payment |
 | [duplicate-batch-reversal-returns-whole-payday](duplicate-batch-reversal-returns-whole-payday.md) | A duplicate batch that the bank took back was recorded as a payday of returns |
 | [duplicate-in-other-words-is-rejected](duplicate-in-other-words-is-rejected.md) | A rejection as "Duplizierte Zahlung" counted as final |
 | [dutch-dates-ignored](dutch-dates-ignored.md) | Dates such as 20270107 were ignored under a Dutch or German heading |
@@ -144,6 +152,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [encrypted-amounts-broke-stored-data](encrypted-amounts-broke-stored-data.md) | Encrypting the amounts made the data of 0.3.0 unreadable |
 | [endless-limit-hangs-call](endless-limit-hangs-call.md) | A call with an endless time limit never ended |
 | [enquiries-ignore-the-longest-list](enquiries-ignore-the-longest-list.md) | Enquiries were longer than the bank allows |
+| [evening-repeat-was-merged](evening-repeat-was-merged.md) | A return was recorded though a later debit was advised |
 | [evidence-omits-broken-receipt](evidence-omits-broken-receipt.md) | Saved evidence left out a broken receipt |
 | [evidence-saved-with-board-down-is-clean](evidence-saved-with-board-down-is-clean.md) | Evidence saved while the board was down verified as clean |
 | [examples-pass-over-a-limit](examples-pass-over-a-limit.md) | The example engines reported success for a payout that waited for a person |
@@ -179,6 +188,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [five-voters-shrink-unremarked](five-voters-shrink-unremarked.md) | `member remove` took five voters down to three without a word |
 | [flawed-replicas-never-mend-each-other](flawed-replicas-never-mend-each-other.md) | Replicas that were damaged in different places never mended each other |
 | [flipped-bit-in-early-file-stops-replica](flipped-bit-in-early-file-stops-replica.md) | A flipped bit in an early file stopped a ledger replica for good |
+| [follower-in-a-file-is-not-recalled](follower-in-a-file-is-not-recalled.md) | A replacement in an unfetched file was paid beside its first |
 | [footnote-mark-is-paid-as-a-digit](footnote-mark-is-paid-as-a-digit.md) | A table paid `125¹` as 1,251.00 |
 | [forced-lane-never-issues-again](forced-lane-never-issues-again.md) | A lane that was forced back to before a change of windows never issued again |
 | [foreign-certificate-halts-log](foreign-certificate-halts-log.md) | Another party's certificate halted the log through its peer port |
@@ -196,6 +206,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [future-certificate-is-taken-up](future-certificate-is-taken-up.md) | Nodes took up a certificate that was not valid yet |
 | [fuzzer-reached-a-fork-by-luck](fuzzer-reached-a-fork-by-luck.md) | The fuzzer reached the end of a fork only by luck |
 | [gap-between-statements-passes](gap-between-statements-passes.md) | Money vanished between two statements, and `reconcile` exited 0 |
+| [gap-between-tables-was-named-once](gap-between-tables-was-named-once.md) | A gap between tables was named only once |
 | [gap-broke-no-run-of-days](gap-broke-no-run-of-days.md) | A return was recorded across a gap |
 | [gateway-keeps-wrong-key-of-added-bank](gateway-keeps-wrong-key-of-added-bank.md) | A gateway kept the wrong key of an added bank |
 | [gateway-slashes-during-fork-alarm](gateway-slashes-during-fork-alarm.md) | A gateway had an honest operator slashed during a fork alarm |
@@ -208,7 +219,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [group-shrinks-to-one](group-shrinks-to-one.md) | `member remove` took a shard down to one voter |
 | [grouped-dinars-paid-a-thousandth](grouped-dinars-paid-a-thousandth.md) | `250.000` dinars were paid as 250 |
 | [half-a-return-reads-as-whole](half-a-return-reads-as-whole.md) | Half a return read as a whole one |
+| [half-return-advised-at-two-times](half-return-advised-at-two-times.md) | Half a return that was advised at two times was recorded as the whole |
 | [held-payouts-told-wrongly](held-payouts-told-wrongly.md) | Three wrong answers about payouts that a limit or a batch held |
+| [hold-after-a-release-in-one-list](hold-after-a-release-in-one-list.md) | In one list, a hold that followed a release was cancelled or barred |
 | [hold-at-its-bank-reads-unsent](hold-at-its-bank-reads-unsent.md) | A hold that was at a slow bank was answered `not_sent` |
 | [holds-delay-backlog-of-pay](holds-delay-backlog-of-pay.md) | Waiting holds delayed a bank's ordinary payouts |
 | [holds-exceed-their-payment-together](holds-exceed-their-payment-together.md) | Several holds on one payment exceeded it together |
@@ -221,12 +234,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [idle-account-halts-the-watches](idle-account-halts-the-watches.md) | A false count for an idle account halted the watches |
 | [idle-gateways-read-stripe-all-at-once](idle-gateways-read-stripe-all-at-once.md) | Hundreds of idle gateways read Stripe all at once, and then not for two days |
 | [in-doubt-not-listed](in-doubt-not-listed.md) | Payouts needed a person by their look-up, and the list was empty |
+| [index-clock-hides-new-rows](index-clock-hides-new-rows.md) | One wrong date on the index hid even new payouts |
 | [instant-rejection-pauses-the-bank](instant-rejection-pauses-the-bank.md) | One rejected cash-out paused its bank |
 | [item-reported-after-its-end](item-reported-after-its-end.md) | The client reported an item after it had ended |
 | [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
 | [journal-is-not-refilled-from-a-watch](journal-is-not-refilled-from-a-watch.md) | A journal of ids that was cut short everywhere stayed so, and stopped every cancellation of a free id |
 | [json-reason-spoils-an-export](json-reason-spoils-an-export.md) | A reason that looked like a receipt broke every reader's export |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
+| [key-rotate-waits-for-a-removed-replica](key-rotate-waits-for-a-removed-replica.md) | `key rotate` told the operator to start a removed replica |
 | [key-rotation-frees-false-receipt](key-rotation-frees-false-receipt.md) | A key rotation disowned a receipt in a window that was never reserved |
 | [keyless-node-refuses-paid-payout](keyless-node-refuses-paid-payout.md) | A log node that lacked a bank's key called a paid payout `invalid` |
 | [lagging-list-loses-a-stripe-return](lagging-list-loses-a-stripe-return.md) | A Stripe reversal was lost if the list of transfers lagged |
@@ -243,6 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [leader-sets-the-date](leader-sets-the-date.md) | One board leader's clock dated every statement |
 | [leaders-wrong-address-blames-the-node](leaders-wrong-address-blames-the-node.md) | `up` blamed a board node for its leader's wrong address |
 | [ledger-and-watches-go-back-together](ledger-and-watches-go-back-together.md) | A shard that went back to snapshots with all of its watches paid again |
+| [ledger-changed-after-its-statement](ledger-changed-after-its-statement.md) | `reconcile` missed what the ledger learnt after the debit was read |
 | [ledger-never-ready-under-unlisted-leader](ledger-never-ready-under-unlisted-leader.md) | A shard never became ready under a leader that the trust files left out |
 | [ledger-restart-unlisted-doubts](ledger-restart-unlisted-doubts.md) | A doubt left the list for a person when the ledger restarted |
 | [limits-lost-in-a-restore](limits-lost-in-a-restore.md) | A restore lost limits and approvals that were given during a pause |
@@ -266,6 +282,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [long-table-filled-the-heap](long-table-filled-the-heap.md) | A long table filled the heap |
 | [look-up-behind-the-answer](look-up-behind-the-answer.md) | A look-up said `at_bank` just after a final outcome was told |
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
+| [loops-exceed-stripes-transfers](loops-exceed-stripes-transfers.md) | A few gateways with many loops had more than 36 transfers out at Stripe |
 | [lost-counts-wait-for-a-store](lost-counts-wait-for-a-store.md) | A lane that had lost its counts waited for an object store before it sealed |
 | [lost-entry-blanks-later-outcomes](lost-entry-blanks-later-outcomes.md) | After one lost entry, every later payment read `unknown` in statements |
 | [lost-entry-blocks-feed-and-backlog](lost-entry-blocks-feed-and-backlog.md) | One lost entry held up other workers' payouts, the feed and the lists |
@@ -273,6 +290,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lost-entry-stops-the-index](lost-entry-stops-the-index.md) | An entry that was lost for good stopped the index for ever |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
 | [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it |
+| [lost-hash-strands-its-list](lost-hash-strands-its-list.md) | An entry that was given up with its hash stranded 255 sound payouts |
 | [lost-outcomes-leave-no-next-step](lost-outcomes-leave-no-next-step.md) | A connection lost while outcomes loaded left no next step |
 | [lost-priority](lost-priority.md) | On three lanes or more, a whole file was treated as cash-outs |
 | [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md) | One lost slot could take every later bond |
@@ -282,12 +300,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lower-case-code-is-final](lower-case-code-is-final.md) | A bank's code in another letter case was a final rejection |
 | [mangled-link-shows-json](mangled-link-shows-json.md) | A link that had lost its `#` showed raw JSON |
 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself in nine places |
+| [many-freezes-keep-the-lane-from-sealing](many-freezes-keep-the-lane-from-sealing.md) | Many freezes kept the lane from sealing |
 | [many-gateways-bury-the-ledger](many-gateways-bury-the-ledger.md) | Hundreds of gateways buried the ledger |
 | [marked-debit-taken-for-funding](marked-debit-taken-for-funding.md) | A row that was marked as a debit was taken for funding |
 | [memory-snapshot-goes-unnoticed](memory-snapshot-goes-unnoticed.md) | A node that was resumed from a snapshot of its memory went on as if nothing had happened |
 | [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |
 | [merge-is-undone-by-older-amendment](merge-is-undone-by-older-amendment.md) | `init merge` reported success, and an older amendment undid it on every node |
 | [misfit-keeps-a-claw-back-waiting](misfit-keeps-a-claw-back-waiting.md) | A claw-back that fitted waited behind one that could never go |
+| [misfit-payment-blocks-a-release](misfit-payment-blocks-a-release.md) | A payment that no longer fitted its hold kept a sound release at `retry` |
 | [missing-payment-was-forgotten](missing-payment-was-forgotten.md) | A missing payment was forgotten, and equal payments were called a repeat |
 | [misspelt-bank-option-is-ignored](misspelt-bank-option-is-ignored.md) | A misspelt option dropped a bank's rate limit |
 | [new-board-leader-leaves-out-an-insisted-seal](new-board-leader-leaves-out-an-insisted-seal.md) | A new board leader left out a seal that it had insisted on itself |
@@ -303,6 +323,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [no-refill-after-a-lost-entry](no-refill-after-a-lost-entry.md) | After one entry was lost for good, no later one was refilled from a watch |
 | [node-takes-files-that-retire-it](node-takes-files-that-retire-it.md) | A running node took up files that retired its own certificate, and the bond was lost |
 | [node-takes-wrong-tls-key](node-takes-wrong-tls-key.md) | A replica took up a damaged TLS key, or another node's |
+| [old-advice-was-called-a-repeat](old-advice-was-called-a-repeat.md) | An advice that 0.3.0 had read was called a repeat of its own booking |
+| [old-claw-back-is-never-listed](old-claw-back-is-never-listed.md) | A claw-back whose payment came back under 0.2.x was never listed |
 | [old-decision-not-cancelled-by-id](old-decision-not-cancelled-by-id.md) | A decision that 0.1.0 logged could not be cancelled by its id |
 | [old-freezes-leave-no-room](old-freezes-leave-no-room.md) | After years of freezes or tokens, no more could be made |
 | [old-ledger-unwitnessed](old-ledger-unwitnessed.md) | A copy of a shard that no watch had heard paid its receipts again |
@@ -327,13 +349,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [one-refusal-drops-gateways](one-refusal-drops-gateways.md) | One payment that could not be carried dropped gateways for its bank |
 | [one-restart-after-site-loss-stops-payments](one-restart-after-site-loss-stops-payments.md) | After a site was lost, one restart of a ledger process stopped all payments |
 | [one-wrong-clock-closes-the-future](one-wrong-clock-closes-the-future.md) | One wrong clock closed periods that had not ended |
+| [open-complaint-bars-its-account](open-complaint-bars-its-account.md) | A complaint that was open when its bond went barred its account for good |
 | [open-page-ticks-returned-payment](open-page-ticks-returned-payment.md) | An open page ticked a payment that had come back |
 | [order-overtakes-a-later-one](order-overtakes-a-later-one.md) | An order that waited for its record undid a later one |
 | [orders-keep-evidence-out](orders-keep-evidence-out.md) | An operator that kept adding to its bond kept all evidence off the board |
+| [ordinal-paid-for-in-advance](ordinal-paid-for-in-advance.md) | A missed demand for a future ordinal made that entry free for good |
 | [ordinary-files-now-refused](ordinary-files-now-refused.md) | Ordinary files were refused |
 | [orphan-makes-lists-fail](orphan-makes-lists-fail.md) | One orphan whose bank was down made the lists of payouts answer 503 |
 | [other-debit-settles-unpaid-payment](other-debit-settles-unpaid-payment.md) | Any debit that mentioned a forgotten payment settled it |
 | [other-directory-frees-sent-transfer](other-directory-frees-sent-transfer.md) | A gateway with another directory freed a transfer that had left |
+| [other-half-of-a-double-payment-returns](other-half-of-a-double-payment-returns.md) | A worker kept nothing of a double payment, and nobody was told |
 | [other-status-column-hides-debits](other-status-column-hides-debits.md) | A `Pending` in any status column hid a booked debit |
 | [over-limit-resume-lost-its-reason](over-limit-resume-lost-its-reason.md) | Resuming a bank's payouts over a limit lost its reason |
 | [over-limit-row-dated-before-its-approval](over-limit-row-dated-before-its-approval.md) | A batch's payout went over a limit before its batch was approved |
@@ -342,6 +367,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [overlong-decision-halts-the-lane](overlong-decision-halts-the-lane.md) | One long payout halted its lane for good |
 | [overtaken-payout-grows-too-old](overtaken-payout-grows-too-old.md) | A payout that only found no room grew too old |
 | [overturned-rejection-reads-rejected](overturned-rejection-reads-rejected.md) | A payout that its bank had settled after all could still read `rejected` |
+| [own-account-without-its-zero](own-account-without-its-zero.md) | An own account without its leading zero counted as a second account |
 | [own-payout-resumed-over-its-limit](own-payout-resumed-over-its-limit.md) | A caller could resume its own payout over a limit |
 | [pack-brings-back-old-account-form](pack-brings-back-old-account-form.md) | A routine pack took an account form back to an earlier one |
 | [pack-refuses-new-seat](pack-refuses-new-seat.md) | `init pack` refused a node that `init seat` had made |
@@ -363,12 +389,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [party-squats-an-address](party-squats-an-address.md) | A party could block another's amendment by listing a node at its address |
 | [passbook-in-the-process-list](passbook-in-the-process-list.md) | The usual way to give a passbook showed it to the machine's other users |
 | [passing-error-strands-stripe-doubt](passing-error-strands-stripe-doubt.md) | One passing error about a Stripe key's account stranded a transfer in doubt |
+| [passing-refusals-spared-a-blocked-payee](passing-refusals-spared-a-blocked-payee.md) | A blocked payee was never rejected while other wages were refused once and then paid |
 | [pasted-line-passes-unchecked](pasted-line-passes-unchecked.md) | `statement --reference` passed lines that it had not checked |
 | [pasted-line-ticked-with-leftovers](pasted-line-ticked-with-leftovers.md) | Wrong bank lines still passed, and most got the page's tick |
 | [pause-leaves-added-lane-running](pause-leaves-added-lane-running.md) | An added lane went on paying after a `pause` that had succeeded |
 | [pause-misses-added-lane](pause-misses-added-lane.md) | `pause` said that all was sealed while an added lane went on |
 | [pause-trusts-a-dead-watch-process](pause-trusts-a-dead-watch-process.md) | `pause` trusted the last report of a watch process that was dead |
 | [pause-trusts-a-watch-that-gave-up-a-window](pause-trusts-a-watch-that-gave-up-a-window.md) | `pause` trusted a watch that had given up entries |
+| [pause-trusts-a-watch-with-other-counts](pause-trusts-a-watch-with-other-counts.md) | `pause` counted on a watch whose counts were not the newest seal's |
 | [pause-trusts-a-watch-without-its-stores](pause-trusts-a-watch-without-its-stores.md) | `pause` trusted a watch that could not read its object stores |
 | [pause-trusts-a-watch-without-journal-or-board](pause-trusts-a-watch-without-journal-or-board.md) | `pause` trusted a watch that lacked the journal, or was cut off from the board |
 | [pause-trusts-watch-without-past-counts](pause-trusts-watch-without-past-counts.md) | `pause` said that a watch could answer demands, though it lacked the log's past counts |
@@ -376,11 +404,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [payee-check-blocks-settlement](payee-check-blocks-settlement.md) | The bank's check of names left every payout in doubt |
 | [payee-named-duplessis-hides-returns](payee-named-duplessis-hides-returns.md) | A payee called Duplessis hid three returns |
 | [payee-named-like-a-duplicate](payee-named-like-a-duplicate.md) | A rejection for "Double Eagle Ltd" was left to a person |
+| [payers-code-recorded-a-return](payers-code-recorded-a-return.md) | `--record` took the payer's codes for the payee's |
 | [payment-over-limit-pauses-bank](payment-over-limit-pauses-bank.md) | One payment over a limit kept its whole bank paused |
 | [payment-state-outwaits-its-limit](payment-state-outwaits-its-limit.md) | A payment's state took 45 s, and not 5 |
 | [payouts-waited-for-the-wrong-gateway](payouts-waited-for-the-wrong-gateway.md) | Payouts waited for a gateway that was dead or had no bank, while another would pay them |
+| [plain-complaint-screens-a-false-count](plain-complaint-screens-a-false-count.md) | A watch's plain complaint kept its forward audit from those windows |
 | [printed-report-holds-passbook](printed-report-holds-passbook.md) | A printed report carried the passbook |
 | [public-callers-exhaust-log-heap](public-callers-exhaust-log-heap.md) | Public callers within every limit filled a node's heap |
+| [python-example-calls-a-return-refused](python-example-calls-a-return-refused.md) | The Python example called a returned payout refused |
 | [query-text-was-changed](query-text-was-changed.md) | A query's value was cut at a semicolon, or its letters changed |
 | [query-that-is-not-utf8-reads-404](query-that-is-not-utf8-reads-404.md) | A query that was not UTF-8 read as 404 |
 | [recalled-duplicate-recorded-as-return](recalled-duplicate-recorded-as-return.md) | A bank's correction was recorded as a return |
@@ -394,21 +425,25 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [refusal-after-pending-skips-the-rule](refusal-after-pending-skips-the-rule.md) | A refusal that followed `pending` skipped the rule of whose fault it is |
 | [refused-after-file-settled-is-silent](refused-after-file-settled-is-silent.md) | Nobody heard when a file bank took back part of a settled file |
 | [refused-copy-pauses-bank](refused-copy-pauses-bank.md) | A refused copy of a settled file paused its bank with an empty note |
+| [refused-demand-ends-a-forward-audit](refused-demand-ends-a-forward-audit.md) | One refused demand ended a forward audit |
 | [refused-follower-is-paid-later](refused-follower-is-paid-later.md) | A decision that was refused for its `ref` could still be paid |
 | [refused-for-retired-bank-then-paid](refused-for-retired-bank-then-paid.md) | An id that was refused for a retired bank was paid later |
 | [refused-resume-called-no-answer](refused-resume-called-no-answer.md) | `payout` said that the log gave no answer, when it had refused |
 | [refused-transfer-paid-by-file-status](refused-transfer-paid-by-file-status.md) | A transfer that was refused by name was paid by its file's status |
 | [refused-withdrawal-takes-effect-later](refused-withdrawal-takes-effect-later.md) | A refused `bond withdraw` could be handed in later, and suspend the operator |
 | [rejection-code-is-lost](rejection-code-is-lost.md) | A rejection after `pending` lost the bank's code |
+| [release-in-unfetched-file](release-in-unfetched-file.md) | A release in an unfetched bank file was not recalled |
 | [released-hold-is-not-listed-again](released-hold-is-not-listed-again.md) | A hold that was released and resumed was not listed when more came back |
 | [reload-drops-demands-answer](reload-drops-demands-answer.md) | A reload before a demand's deadline lost its answer |
 | [removed-replica-shown-catching-up](removed-replica-shown-catching-up.md) | `status` showed a removed replica as catching up |
 | [removed-replicas-form-a-group](removed-replicas-form-a-group.md) | Replicas that missed their removal formed a group with an old disk |
+| [reopened-bank-lets-a-keyless-replica-start](reopened-bank-lets-a-keyless-replica-start.md) | A replica that could not read its lane's amounts started, and then halted |
 | [reopened-cannot-be-ruled-executed](reopened-cannot-be-ruled-executed.md) | A reopened payout with two attempts could not be ruled `executed` |
 | [reopened-page-forgets-demand](reopened-page-forgets-demand.md) | A reopened page showed no sign of an open demand |
 | [repeat-of-a-failed-taker-bars-its-reissue](repeat-of-a-failed-taker-bars-its-reissue.md) | Sending a failed row again got its reissue refused and barred |
 | [repeat-on-a-later-statement](repeat-on-a-later-statement.md) | `reconcile` passed a payment that was debited again on the next statement |
 | [repeat-outwaits-wait-ms](repeat-outwaits-wait-ms.md) | A repeated payout outwaited `wait_ms` |
+| [repeated-blocks-reject-wages](repeated-blocks-reject-wages.md) | A third block of the payer rejected ten wages, and a second one did if few waited |
 | [repeated-funds-report-pauses-bank](repeated-funds-report-pauses-bank.md) | An old refusal for funds paused the bank again |
 | [repeated-resume-hides-a-refund](repeated-resume-hides-a-refund.md) | A repeated resume ended a listing that nobody had seen |
 | [replace-interrupted](replace-interrupted.md) | An interrupted `up --replace` could not be finished |
@@ -425,6 +460,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [resending-proxy-pays-twice](resending-proxy-pays-twice.md) | A proxy that resent a request made a receipt pay twice |
 | [reservations-ignore-what-has-left](reservations-ignore-what-has-left.md) | Reservations did not tell what was executed from what was only wanted |
 | [resets-closed-clients-connection](resets-closed-clients-connection.md) | A client closed its connection once a server had reset 200 streams |
+| [respelt-id-had-no-bare-form](respelt-id-had-no-bare-form.md) | An id with several changes was still paid again |
 | [restart-outlasts-the-seal-deadline](restart-outlasts-the-seal-deadline.md) | With 90 million accounts, a restart could outlast the seal deadline |
 | [restart-revives-undone-return](restart-revives-undone-return.md) | A restart of a gateway revived a return that was undone |
 | [restarted-candidate-forgets-twin](restarted-candidate-forgets-twin.md) | A copy that got its address back could vote away what its twin had confirmed |
@@ -452,17 +488,24 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [retired-token-works-after-chown](retired-token-works-after-chown.md) | A retired token went on working if its successor arrived under another owner |
 | [return-dropped-while-outcome-open](return-dropped-while-outcome-open.md) | A return was dropped while the ledger waited for the bank's answer |
 | [return-recorded-without-such-credit](return-recorded-without-such-credit.md) | Whole returns were recorded that the statement had not booked |
+| [return-straight-after-paid-is-dropped](return-straight-after-paid-is-dropped.md) | A return that came straight after `paid` was not recorded |
 | [return-under-its-key-is-dropped](return-under-its-key-is-dropped.md) | A return that was listed under its idempotency key was dropped |
 | [returned-payment-of-010-reads-paid](returned-payment-of-010-reads-paid.md) | A returned payment of 0.1.0 got only the event `paid` |
 | [returned-payment-reads-paid-in-outage](returned-payment-reads-paid-in-outage.md) | A returned payment read `paid` while the ledger was out of reach |
 | [returned-payment-repeat-reads-executed](returned-payment-repeat-reads-executed.md) | A repeat read `executed` after its return had been recorded |
 | [returned-reads-executed](returned-reads-executed.md) | A returned payout read `executed` |
 | [returns-in-doubt-are-on-no-list](returns-in-doubt-are-on-no-list.md) | A return that a resumption had put in doubt was on no list for a person |
+| [reuse-of-a-withheld-ordinal](reuse-of-a-withheld-ordinal.md) | The reuse of an ordinal goes unpunished if its first use is kept back |
+| [reversal-of-several-was-ignored](reversal-of-several-was-ignored.md) | One reversal of several payments stopped no ruling |
 | [revocation-waits-for-a-watch](revocation-waits-for-a-watch.md) | `token revoke` had no effect while a restored lane waited for a watch |
 | [revoked-token-reads-events](revoked-token-reads-events.md) | A revoked token went on reading payouts |
 | [revoked-tokens-call-fails-though-paid](revoked-tokens-call-fails-though-paid.md) | The Java client failed a call with 401, though its payout may have been made |
+| [roll-call-after-a-missed-seat-change](roll-call-after-a-missed-seat-change.md) | A node that had missed a change of seats stopped the board after a power cut |
+| [rollback-cancels-a-sound-reissue](rollback-cancels-a-sound-reissue.md) | A rollback cancelled the reissue of a returned release |
+| [rollback-cancels-the-first-hold](rollback-cancels-the-first-hold.md) | After a rollback, true rulings cancelled a sound hold |
 | [rollback-claws-back-a-returned-payment](rollback-claws-back-a-returned-payment.md) | After a rollback, a payment that had come back read `paid`, and was clawed back |
 | [rollback-forgets-late-execution](rollback-forgets-late-execution.md) | After a rollback, a payment that its bank had settled after all read `rejected` again |
+| [rollback-leaves-a-file-to-send](rollback-leaves-a-file-to-send.md) | After the ledger's rollback, a file with a cancelled transfer was left for a person to send |
 | [rollback-revives-banks-undone-return](rollback-revives-banks-undone-return.md) | A rollback forgets a bank's return and its undo, and the payout reads `returned` again |
 | [rollback-revives-undone-part](rollback-revives-undone-part.md) | A part that had been undone was told again after a rollback |
 | [rollback-revives-undone-return](rollback-revives-undone-return.md) | A return that had been taken back read `returned` again after a rollback |
@@ -489,8 +532,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [sent-after-ruled-rejected](sent-after-ruled-rejected.md) | A transfer left after it was ruled rejected |
 | [settle-ignored-money-that-came-back](settle-ignored-money-that-came-back.md) | `--settle` ruled paid what had come back |
 | [settled-after-rejected-stays-rejected](settled-after-rejected-stays-rejected.md) | The engine was told `rejected` after the bank had settled |
+| [settled-beside-a-failed-row](settled-beside-a-failed-row.md) | `--settle` ruled a payment paid beside its failure or pending return |
 | [shard-used-before-gateways-reach-it](shard-used-before-gateways-reach-it.md) | `use-shards` was taken though the gateways could not reach the new shards |
 | [share-from-before-upgrade-sends-again](share-from-before-upgrade-sends-again.md) | A transfer that left under 0.2.0 left again when the share was restored after the upgrade |
+| [shifted-watch-lends-false-links](shifted-watch-lends-false-links.md) | With its counts lost after a lost entry, a lane answered `retry` for good |
 | [short-balance-row-is-unreadable](short-balance-row-is-unreadable.md) | A closing balance in a short row was unreadable |
 | [short-balance-without-code](short-balance-without-code.md) | A claw-back from an empty Stripe balance could wait, and pause payments |
 | [short-batch-reconciles-clean](short-batch-reconciles-clean.md) | A batch that debited less than its transfers reconciled clean |
@@ -501,10 +546,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [silent-first-node-stalls-commands](silent-first-node-stalls-commands.md) | One frozen node stalled a cancellation for 30 s |
 | [silent-lane-counts-as-upgraded](silent-lane-counts-as-upgraded.md) | `amend submit` counted a log node that it could not reach as upgraded |
 | [silent-stores-keep-a-replica-out](silent-stores-keep-a-replica-out.md) | Silent stores kept an emptied replica out of its quorum |
+| [simulator-copied-an-emptied-disk](simulator-copied-an-emptied-disk.md) | The simulator halted as it copied a disk that it had just emptied |
+| [simulator-owed-an-end-to-cancelled-doubts](simulator-owed-an-end-to-cancelled-doubts.md) | The simulator asked more of a cancelled doubt than the manual promises |
 | [slash-leaves-a-broken-receipt](slash-leaves-a-broken-receipt.md) | `slash` needed a server for a broken receipt, and stopped at one false statement |
 | [slash-misses-what-statements-prove](slash-misses-what-statements-prove.md) | `slash` said that true evidence proved no offence |
 | [sleeping-gateway-sends-after-ruling](sleeping-gateway-sends-after-ruling.md) | A gateway whose machine had slept could send after a ruling |
 | [slow-backlog-moves-the-lead](slow-backlog-moves-the-lead.md) | A group whose disks were all behind changed its leader for nothing |
+| [slow-board-moves-a-shards-lead](slow-board-moves-a-shards-lead.md) | A slow board sent a shard's lead round its replicas |
 | [slow-clock-resends-expired-key](slow-clock-resends-expired-key.md) | A slow clock sent an expired idempotency key again |
 | [slow-clocks-ended-the-wait-for-the-log](slow-clocks-ended-the-wait-for-the-log.md) | Slow clocks ended the board's wait for the log |
 | [slow-disk-blocks-every-election](slow-disk-blocks-every-election.md) | One slow disk blocked every election, and an honest operator lost the bond |
@@ -553,6 +601,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stripe-reversal-lost-after-a-month](stripe-reversal-lost-after-a-month.md) | A Stripe reversal was lost if no gateway ran for 30 days |
 | [stripe-reversal-of-another-transfer](stripe-reversal-of-another-transfer.md) | The reversal of another Stripe transfer returned a payout |
 | [stripe-test-key-pays-twice](stripe-test-key-pays-twice.md) | A Stripe account's test key made a live transfer pay twice |
+| [successful-recall-answers-in-doubt](successful-recall-answers-in-doubt.md) | A cancellation by id answered `in_doubt` though it had succeeded |
 | [successors-successor-pays-twice](successors-successor-pays-twice.md) | A reissue of a failed reissue was paid, though the original had been paid after all |
 | [suspense-account-hid-a-stray-return](suspense-account-hid-a-stray-return.md) | A return or reversal through the bank's own account stopped nothing |
 | [table-with-hidden-debit-passes](table-with-hidden-debit-passes.md) | A table passed though its column of balances showed a missing debit |
@@ -571,10 +620,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [two-shards-grant-one-slot](two-shards-grant-one-slot.md) | Two shards granted one slot |
 | [two-stray-quotes-swallow-rows](two-stray-quotes-swallow-rows.md) | Two stray quotation marks dropped the rows between them |
 | [two-tokens-get-one-name](two-tokens-get-one-name.md) | Two tokens got one name |
+| [unbacked-day-was-forgotten](unbacked-day-was-forgotten.md) | A day with only unbacked debits was forgotten |
+| [unclear-part-is-dropped-with-another](unclear-part-is-dropped-with-another.md) | An unclear part of a return was dropped once another was recorded |
 | [unclear-returns-are-dropped](unclear-returns-are-dropped.md) | Unclear returns were dropped, hidden or taken for whole ones |
 | [unclear-row-or-lone-page-passes](unclear-row-or-lone-page-passes.md) | `reconcile` passed one page of a camt, and debits that looked like a balance or a total |
 | [uncleared-payout-reads-in-doubt](uncleared-payout-reads-in-doubt.md) | Under a rollback's bar, a look-up and search disagreed on an uncleared payout |
 | [undated-row-counted-as-booked](undated-row-counted-as-booked.md) | A row with no date counted as booked |
+| [undated-stray-was-named-once](undated-stray-was-named-once.md) | A stray line with no date was named only once |
 | [undecided-lines-were-forgotten](undecided-lines-were-forgotten.md) | Undecided sums, charges and credits were forgotten |
 | [undo-after-an-older-refund-is-not-listed](undo-after-an-older-refund-is-not-listed.md) | An undo after a refund that was made under 0.3.0 was not listed |
 | [undo-of-020-stays-returned](undo-of-020-stays-returned.md) | A return that was undone under 0.2.0 stayed in the book |
@@ -594,12 +646,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [unsent-payout-is-sent-by-frozen-process](unsent-payout-is-sent-by-frozen-process.md) | A frozen process could send a payout that was listed as unsent |
 | [upgraded-lane-erases-lost-return](upgraded-lane-erases-lost-return.md) | In any lane that 0.2.0 had run, a new leader turned a lost return into `paid` |
 | [url-without-port-fails-every-handshake](url-without-port-fails-every-handshake.md) | An address without a port failed every handshake |
+| [value-date-was-called-a-repeat](value-date-was-called-a-repeat.md) | A value date was called a repeat |
 | [verify-fails-payouts-own-lines](verify-fails-payouts-own-lines.md) | `verify` called true receipts false in the file that `payout` wrote |
 | [verify-passes-statement-without-conviction](verify-passes-statement-without-conviction.md) | A conviction could be dropped from a saved statement |
 | [waiting-rows-hold-up-their-bank](waiting-rows-hold-up-their-bank.md) | Rows that waited held up their bank's sound ones |
 | [watch-pass-exhausts-log-heap](watch-pass-exhausts-log-heap.md) | A watch's pass lifted the limits on its connection |
 | [watch-write-waits-behind-the-public](watch-write-waits-behind-the-public.md) | A watch's write to the board waited among the public's, once it was relayed |
 | [watches-drop-their-search](watches-drop-their-search.md) | The watches gave up searching a false root |
+| [watches-starved-behind-a-lost-bond](watches-starved-behind-a-lost-bond.md) | An operator that had lost a bond could starve the watches under the next |
 | [whole-statement-called-incomplete](whole-statement-called-incomplete.md) | Whole statements were called incomplete |
 | [windows-1252-return-matched-as-paid](windows-1252-return-matched-as-paid.md) | A return in a Windows-1252 statement was matched as paid |
 | [woken-leader-grants-after-rollback](woken-leader-grants-after-rollback.md) | A frozen leader woke among replicas on old disks, and granted at once |

@@ -80,7 +80,7 @@ final class Strays {
         .all()
         .filter(statements::isInHand)
         .filter(its -> its.span().isDated())
-.map(its -> its.span().last().minusDays(its.isAdvice() ? 1 : 0))
+        .map(its -> its.span().last().minusDays(its.isAdvice() ? 1 : 0))
         .max(LocalDate::compareTo)
         .ifPresent(day -> pendingDebits.forEach(reference -> memory.keepPending(reference, day)));
     Predicate<LocalDate> isNewest =
@@ -118,7 +118,7 @@ final class Strays {
   boolean castDoubtOn(Booking credit, Payment payment) {
     boolean mayBeRepeat = credit.flow() != Booking.Flow.UNDELIVERABLE;
     return pendingDebits.contains(payment.reference())
-|| wasPending.test(payment.reference())
+        || wasPending.test(payment.reference())
         || near(payment)
             .filter(Strays::mayBeDebit)
             .anyMatch(

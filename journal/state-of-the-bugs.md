@@ -44,6 +44,13 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 
 `UpgradeTest` from 0.2.0 failed once, at a load average of 300 on 32 cores: a client's patience ran out in the upgrade's pause. The nodes' logs show that stopping and starting the log took 30 s, and its election 8 s more.
 
+## Open, with no test
+
+- Watches stayed minutes behind one lost tile, in two runs on real processes.
+- A log of 0.2.x pays through today's gateways, since its calls are an engine's.
+- By reading: a hold that is sent before its payment can lose to a later hold; a payer's block that comes back under another code can reject up to nine wages; a cancellation is lost if its answer is lost and its shard is rolled back before the log hears of it.
+- By reading: "double-check" in a bank's remark, without "please", leaves a report's returns to a person; file banks refuse `BIC/NUMBER`.
+
 ## Leads
 
 Each was seen once or only read, and has no test.

@@ -44,6 +44,11 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 
 `UpgradeTest` from 0.2.0 failed once, at a load average of 300 on 32 cores: a client's patience ran out in the upgrade's pause. The nodes' logs show that stopping and starting the log took 30 s, and its election 8 s more.
 
+## Failures beside other load
+
+At a load average of 350 on 32 cores, eleven jobs of cluster tests timed out, mostly on a board that made no blocks or on nodes that were slow to start. None was traced to its end.
+`StatementOutcomesTest` failed twice so, while a shard's leaders handed over because the board did not take their marks. [A flood](floods-tried-again.md) shows the same.
+
 ## Open, with no test
 
 - Watches stayed minutes behind one lost tile, in two runs on real processes.

@@ -106,7 +106,8 @@ class BankFileFuzzTest {
 
   @Test
   void aStatementAsCamt053() throws Exception {
-    Method read = Trial.method("reconcile.Camt", "read", Path.class, Consumer.class);
+    Method read =
+        Trial.method("reconcile.Camt", "read", Path.class, Consumer.class, Consumer.class);
     String transfer =
         """
         <TxDtls><Refs><EndToEndId>TW3FA91C-0-5</EndToEndId></Refs><Amt Ccy="EUR">100.25</Amt>
@@ -120,7 +121,8 @@ class BankFileFuzzTest {
         <NtryDtls>%1$s%1$s</NtryDtls></Ntry></Stmt></BkToCstmrStmt></Document>
         """
             .formatted(transfer);
-    fuzz(statement, input -> read.invoke(null, saved(input), (Consumer<?>) _ -> {}));
+    Consumer<?> ignored = _ -> {};
+    fuzz(statement, input -> read.invoke(null, saved(input), ignored, ignored));
   }
 
   @Test

@@ -67,7 +67,10 @@ public interface LedgerApi extends OutcomeReader {
   /** Tells every replica that this gateway is waiting for these slots' banks. It may be lost. */
   void attend(int shard, List<SlotId> slots);
 
-  /** These slots' claims whose gateways seem to be lost. It only paces enquiries. */
+  /**
+   * These slots' claims whose gateways seem to be lost. It only paces enquiries, and has barred
+   * slots listed as doubts.
+   */
   void unattended(int shard, List<SlotId> slots, Consumer<Optional<List<OpenClaim>>> done);
 
   /** Records a return, if the payment was executed, and says how it stands afterwards. */

@@ -65,6 +65,11 @@ public record MemoryShard(
                         new Command(Command.Type.EARMARK, earmarks))));
   }
 
+  /** Bars the slots of so many windows of the first lane, as after a rollback. */
+  public static void resume(Ledger leader, long windows) {
+    leader.resume(List.of(windows), 0, _ -> {});
+  }
+
   private Pins pins() {
     var counted = new TreeMap<String, PublicKey>();
     var pinned = new HashSet<PublicKey>();

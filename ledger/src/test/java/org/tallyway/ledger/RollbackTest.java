@@ -22,6 +22,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Fate;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.Request;
@@ -373,6 +374,51 @@ class RollbackTest extends WitnessedShard {
     settle(Settlement.ofForgotten(slot(1), Ending.RELEASED));
     assertThat(claim(1)).isEqualTo(GRANTED);
     assertThat(share(1, heldAttempt(1))).isTrue();
+  }
+
+  @Test
+  void aBarredSlotThatTheLogAsksAfterIsListedOnceUntilItsRuling() {
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    startColdOn(old);
+    resume();
+
+    gateway.unattended(0, List.of(slot(2), slot(3), slot(4), slot(LATER_SLOT)), _ -> {});
+    pause();
+    assertThat(doubtsFrom(0)).containsExactly(slot(2), slot(3), slot(4));
+    assertThat(doubtsFrom(3)).containsExactly(slot(3), slot(4));
+
+    assertForgotten(2);
+    settle(Settlement.ofForgotten(slot(3), Ending.RELEASED));
+    pause();
+    assertThat(doubtsFrom(0)).containsExactly(slot(2), slot(4));
+  }
+
+  @Test
+  void aRulingEndsAForgottenCancellationAsCancelledWhateverTheCopyHeld() {
+    assertThat(claim(2)).isEqualTo(GRANTED);
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    startColdOn(old);
+    resume();
+    assertForgotten(3);
+    assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
+
+    for (long number : List.of(2L, 3L, 4L, LATER_SLOT)) {
+      settle(Settlement.ofForgottenCancellation(slot(number)));
+    }
+    pause();
+
+    assertThat(List.of(look(2), look(3), look(4))).containsOnly(CANCELLED);
+    assertThat(look(LATER_SLOT).orElseThrow()).isInstanceOf(SlotState.Held.class);
+  }
+
+  private List<SlotId> doubtsFrom(long first) {
+    var listed = new CompletableFuture<Optional<List<OpenClaim>>>();
+    gateway.doubts(0, new DoubtQuery(List.of(), slot(first), 10), listed::complete);
+    List<OpenClaim> doubts = clock.await(listed).orElseThrow();
+    assertThat(doubts).allMatch(OpenClaim::isForgotten);
+    return doubts.stream().map(OpenClaim::slot).toList();
   }
 
   @Test

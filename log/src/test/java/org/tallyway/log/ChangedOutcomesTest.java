@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.Remarks;
@@ -200,7 +201,71 @@ class ChangedOutcomesTest {
     log.pay("rest", Kind.RELEASE, 40, "hold");
 
     assertThat(log.pay("rest", Kind.RELEASE, 40, "hold")).isEqualTo("paid");
-    assertThat(log.outcome("large")).isEqualTo("cancelled");
+    assertThat(log.outcome("large")).isEqualTo("not_sent");
+
+    log.engine().approve("b", new BatchSums(1, Map.of("EUR", 80L)));
+    log.rig.run(60);
+    assertThat(log.listed()).containsExactly("large awaiting_ref");
+    assertThat(log.executed).containsExactly("wage", "hold", "first", "rest");
+  }
+
+  @Test
+  void aPaymentThatNoLongerFitsKeepsItsPartUntilItIsListedAndNeedsItBackToGo() {
+    log.pay("hold", Kind.HOLD, 100, null);
+    log.pay("first", Kind.RELEASE, 60, "hold");
+    log.giveBack("first");
+    log.turnedAway.add("large");
+    log.pay("large", Kind.PAY, 80, "hold");
+    log.undo("first");
+    log.rig.run(8);
+    assertThat(log.pay("rest", Kind.RELEASE, 40, "hold")).startsWith("Retry");
+    log.rig.run(60);
+    log.turnedAway.clear();
+
+    assertThat(log.pay("rest", Kind.RELEASE, 40, "hold")).isEqualTo("paid");
+    assertThat(log.listed()).containsExactly("large awaiting_ref");
+
+    log.giveBack("first");
+    log.resume("large");
+    log.rig.run(60);
+    assertThat(log.listed()).as("60 are left").containsExactly("large awaiting_ref");
+
+    log.giveBack("rest");
+    log.resume("large");
+    assertThat(log.listed()).isEmpty();
+    assertThat(log.executed).containsExactly("wage", "hold", "first", "rest", "large");
+    assertThat(log.pay("more", Kind.RELEASE, 21, "hold")).isEqualTo("over_ref");
+  }
+
+  @Test
+  void aHoldInDoubtIsNotPresentedAheadOfAnEarlierOne() {
+    log.turnedAway.addAll(List.of("first", "second"));
+    log.pay("first", Kind.HOLD, 100, "wage");
+    log.pay("freed", Kind.RELEASE, 100, "first");
+    log.pay("second", Kind.HOLD, 100, "wage");
+
+    // The gateway takes it while it still reads as in doubt, as when that crosses its ruling.
+    log.rig.gateway.reports.put(log.keyOf("second"), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    log.turnedAway.remove("second");
+    log.rig.run(8);
+    log.rig.gateway.reports.remove(log.keyOf("second"));
+    log.turnedAway.clear();
+    log.rig.run(15);
+
+    assertThat(log.executed).containsExactly("wage", "first", "freed", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLedgerIsToldOfADoubtThatTheLogHoldsBack(boolean forItsRef) {
+    log.turnedAway.add("late");
+    log.pay("late", forItsRef ? Kind.CLAWBACK : Kind.PAY, 10, forItsRef ? "absent" : null);
+    log.rig.run(forItsRef ? 1 : 3.0 * RigNode.MAX_PAYOUT_AGE.toSeconds());
+
+    log.rig.gateway.reports.put(log.keyOf("late"), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    log.rig.run(15);
+
+    assertThat(log.rig.gateway.followed).containsExactly(log.keyOf("late"));
   }
 
   @Test
@@ -238,25 +303,6 @@ class ChangedOutcomesTest {
 
     assertThat(List.of("first", "freed", "second")).map(log::outcome).containsOnly("paid");
     assertThat(log.executed).containsExactly("wage", "first", "freed", "second");
-  }
-
-  /** Expected to fail: the old disks bring its parking back, and only a person lifts that. */
-  @Test
-  void aPayoutThatWasResumedBeforeARollbackNeedsNoSecondResumption() {
-    log.turnedAway.add("late");
-    log.pay("late", Kind.PAY, 100, null);
-    log.rig.run(3.0 * RigNode.MAX_PAYOUT_AGE.toSeconds());
-    assertThat(log.listed()).containsExactly("late too_old");
-    log.resume("late");
-
-    log.rig.gateway.parked.add(log.keyOf("late"));
-    log.turnedAway.clear();
-    log.rig.run(20);
-
-    String outcome = log.outcome("late");
-    assertThatThrownBy(() -> assertThat(outcome).isEqualTo("paid"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("not_sent");
   }
 
   @Test

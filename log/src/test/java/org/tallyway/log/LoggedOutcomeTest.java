@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.LoggedOutcome;
 import org.tallyway.log.node.LoggedOutcomeRoute;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
@@ -14,7 +16,7 @@ import org.tallyway.runtime.json.Json;
 class LoggedOutcomeTest {
   private final Rig rig = new Rig(1, 1);
   private final RigEngine engine = new RigEngine(rig, rig.node(2));
-  private final long slot;
+  private long slot;
 
   LoggedOutcomeTest() {
     rig.gateway.bankDown = true;
@@ -44,7 +46,58 @@ class LoggedOutcomeTest {
   }
 
   @Test
+  void soDoesOneThatGetsNoAnswerWhileTheLedgerGivesNoReports() {
+    rig.gateway.ledgerDown = true;
+    rig.gateway.takesNoCancellations = true;
+
+    var answer = engine.lookUps().cancel(engine.node().loop, List.of("wage"));
+    rig.run(6);
+
+    assertThat(answer).isNotDone();
+    assertThat(outcome()).isEqualTo("cancelled");
+  }
+
+  @Test
+  void soDoesOneThatTheLogMakesForADecisionThatCannotFollowItsRef() {
+    engine.pay(RefRig.decision("back", Kind.CLAWBACK, 1, "late"));
+    slot = engine.lookUp("back").slot();
+    rig.gateway.takesNoCancellations = true;
+
+    new Caller(rig).cancel(engine.node(), "late");
+    rig.run(5);
+
+    assertThat(outcome()).isEqualTo("cancelled");
+  }
+
+  @Test
+  void oneThatIsAnsweredRetryLeavesNothingDone() {
+    rig.gateway.refusesTheToken = true;
+
+    assertThat(rig.clock.await(engine.lookUps().cancel(engine.node().loop, List.of("wage"))))
+        .singleElement()
+        .isInstanceOf(PaymentResult.Retry.class);
+    assertThat(outcome()).isEqualTo("not_sent");
+  }
+
+  @Test
+  void aRestoredLaneThatCannotKeepACancellationPassesNoneOn() {
+    restoreAnOldCopy();
+
+    var answer = new Caller(rig).startCancel(rig.node(2), List.of("wage"));
+    rig.run(15);
+
+    assertThat(answer).isCompletedExceptionally();
+    assertThat(rig.gateway.reports).isEmpty();
+  }
+
+  @Test
   void aRestoredLaneSaysNothingUntilItHasCaughtUp() {
+    restoreAnOldCopy();
+
+    assertThat(ask().status()).isEqualTo(503);
+  }
+
+  private void restoreAnOldCopy() {
     var backups = new Backups(rig);
     List<RigNode> old = backups.take();
     rig.decide(Rig.decision("later"));
@@ -52,8 +105,6 @@ class LoggedOutcomeTest {
     rig.run(2);
     rig.watch.running = false;
     backups.restore(old);
-
-    assertThat(ask().status()).isEqualTo(503);
   }
 
   private String outcome() {

@@ -82,7 +82,10 @@ record RigEngine(Rig rig, RigNode node) {
    * Approves a batch of {@link #decisions}, and says how it stands once it has had time to be paid.
    */
   BatchReport approve(String batch, long count) {
-    var sums = new BatchSums(count, Map.of("EUR", 100 * count));
+    return approve(batch, new BatchSums(count, Map.of("EUR", 100 * count)));
+  }
+
+  BatchReport approve(String batch, BatchSums sums) {
     rig.clock.await(
         node.core.batches().approve(batch, "approver", sums, () -> completedFuture(true)));
     rig.run(3);

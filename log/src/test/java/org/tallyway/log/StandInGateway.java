@@ -49,6 +49,7 @@ final class StandInGateway {
 
   final Set<Long> paidSlots = new HashSet<>();
   final Set<Long> parked = new HashSet<>();
+  final Set<Long> followed = new HashSet<>();
   final Set<Long> inUnfetchedFile = new HashSet<>();
   final Queue<PaymentResult> firstAnswers = new ArrayDeque<>();
 
@@ -156,7 +157,8 @@ final class StandInGateway {
               "results",
               Json.parse(request.body()).list("receipts", this::cancel),
               PaymentReply::write);
-      case "/v1/payments/outcomes", "/v1/payments/follow" -> reportsOn(request, _ -> {});
+      case "/v1/payments/outcomes" -> reportsOn(request, _ -> {});
+      case "/v1/payments/follow" -> reportsOn(request, followed::add);
       case "/v1/payments/park" -> reportsOn(request, parked::add);
       case "/v1/payments/recall" -> reportsOn(request, this::recall);
       case "/v1/payments/unpark" -> reportsOn(request, parked::remove);

@@ -177,6 +177,21 @@ public final class LedgerRule {
     }
   }
 
+  /**
+   * The same for a receipt that was cancelled. It also ends an attempt that is held under the bar.
+   */
+  public static boolean cancelForgotten(Slot slot) {
+    if (look(slot) != Verdict.UNKNOWABLE && !(slot.state() == HELD && slot.isBarred())) {
+      return false;
+    }
+    slot.unbar();
+    if (slot.state().isHeld()) {
+      move(slot, RELEASED);
+    }
+    move(slot, CANCELLED);
+    return true;
+  }
+
   /** Whether an attempt has ended, or may have before a rollback, so that it can be corrected. */
   public static boolean mayCorrect(Slot slot, long attempt) {
     return slot.isBarred() || !(slot.state().isHeld() && slot.attempt() == attempt);

@@ -19,6 +19,7 @@ public record Settlement(SlotId slot, long attempt, Ending ending) implements Wi
   private static final long RULING_ON_FORGOTTEN = Long.MIN_VALUE;
 
   private static final long RULING_ON_FORGOTTEN_RECORD = Long.MIN_VALUE + 1;
+  private static final long RULING_ON_FORGOTTEN_CANCELLATION = Long.MIN_VALUE + 2;
 
   /** A person's word on a slot that a rollback has barred. */
   public static Settlement ofForgotten(SlotId slot, Ending ending) {
@@ -30,12 +31,21 @@ public record Settlement(SlotId slot, long attempt, Ending ending) implements Wi
     return new Settlement(slot, RULING_ON_FORGOTTEN_RECORD, Ending.EXECUTED);
   }
 
+  /** The same for a receipt that was cancelled. All but its fate is as for a rejection. */
+  public static Settlement ofForgottenCancellation(SlotId slot) {
+    return new Settlement(slot, RULING_ON_FORGOTTEN_CANCELLATION, Ending.REJECTED);
+  }
+
+  public boolean isOfForgottenCancellation() {
+    return attempt == RULING_ON_FORGOTTEN_CANCELLATION;
+  }
+
   public boolean isOfForgottenRecord() {
     return attempt == RULING_ON_FORGOTTEN_RECORD;
   }
 
   public boolean isOfForgotten() {
-    return attempt == RULING_ON_FORGOTTEN;
+    return attempt == RULING_ON_FORGOTTEN || isOfForgottenCancellation();
   }
 
   @Override

@@ -110,6 +110,13 @@ class LedgerRuleTest {
                     assertThat(
                             !LedgerRule.share(slot, attempt) || before.state() == ClaimState.HELD)
                         .isTrue()));
+    all.add(
+        slot ->
+            assertThat(
+                    !LedgerRule.cancelForgotten(slot)
+                        || before.barred()
+                        || before.state() == ClaimState.FORGOTTEN)
+                .isTrue());
     all.add(LedgerRuleTest::loseLeader);
     all.add(slot -> slot.underSeal = true);
     all.add(LedgerRuleTest::shrink);

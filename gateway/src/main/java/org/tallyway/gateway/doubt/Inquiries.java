@@ -231,6 +231,24 @@ public final class Inquiries {
       String goneGateway,
       Consumer<Optional<PaymentState>> done,
       Consumer<String> declined) {
+    SlotId slot = ruling.slot();
+    if (ruling.isOfForgottenCancellation()) {
+      var asRejection = new Settlement(slot, AttemptNumber.FORGOTTEN.bits(), Ending.REJECTED);
+      rule(asRejection, ruling, overruleBank, goneGateway, done, declined);
+    } else {
+      Settlement ofSlot = Settlement.ofForgotten(slot, ruling.ending());
+      rule(ruling, ofSlot, overruleBank, goneGateway, done, declined);
+    }
+  }
+
+  /** {@code ofSlot} is what is recorded if the ruling is on the forgotten attempt. */
+  private void rule(
+      Settlement ruling,
+      Settlement ofSlot,
+      boolean overruleBank,
+      String goneGateway,
+      Consumer<Optional<PaymentState>> done,
+      Consumer<String> declined) {
     Runnable answer = () -> state(ruling.slot(), done);
     if (ruling.isOfForgottenRecord()) {
       settler.now(ruling, _ -> answer.run());
@@ -248,12 +266,13 @@ public final class Inquiries {
                       && reply.orElse(null) instanceof SlotState.Held;
               if (reply.isPresent() && onTheSlot && !rejectsHeld) {
                 Runnable record =
-                    () ->
-                        settler.now(
-                            Settlement.ofForgotten(ruling.slot(), ruling.ending()),
-                            _ -> stateAfterRollback(ruling.slot(), done));
+                    () -> settler.now(ofSlot, _ -> stateAfterRollback(ruling.slot(), done));
                 if (reply.get() instanceof SlotState.Forgotten) {
-                  admitForgotten(ruling, forRail(ruling, overruleBank, false), record, declined);
+                  admitForgotten(
+                      ruling,
+                      forRail(ruling, overruleBank, false),
+                      () -> unparkIfFreed(ruling, record, declined),
+                      declined);
                 } else if (reply.get() instanceof SlotState.Unwitnessed
                     && ruling.ending() != Ending.RELEASED) {
                   admitIfReopened(ruling, overruleBank, record, declined);
@@ -271,9 +290,33 @@ public final class Inquiries {
                             .ifPresentOrElse(
                                 obstacle ->
                                     inWords(obstacle, held, wait).ifPresentOrElse(declined, answer),
-                                () -> apply(ruling, overruleBank, held, done, declined)));
+                                () -> apply(ruling, ofSlot, overruleBank, held, done, declined)));
               } else {
                 answer.run();
+              }
+            });
+  }
+
+  /**
+   * Old disks may have brought back a parking that a person has lifted since. The bar still guards
+   * the slot, and the log parks again what it has stopped once that reads as unsent.
+   */
+  private void unparkIfFreed(Settlement ruling, Runnable next, Consumer<String> declined) {
+    if (ruling.ending() != Ending.RELEASED) {
+      next.run();
+      return;
+    }
+    world
+        .ledger()
+        .park(
+            world.ledger().shardOf(ruling.slot()),
+            List.of(ruling.slot()),
+            false,
+            lifted -> {
+              if (lifted) {
+                next.run();
+              } else {
+                declined.accept("This gateway cannot reach the ledger's quorum.");
               }
             });
   }
@@ -374,6 +417,7 @@ public final class Inquiries {
 
   private void apply(
       Settlement ruling,
+      Settlement ofSlot,
       boolean overruleBank,
       OpenClaim held,
       Consumer<Optional<PaymentState>> done,
@@ -388,7 +432,7 @@ public final class Inquiries {
               new Settlement(held.slot(), held.attempt(), proved == null ? ruled : proved);
           Settlement recorded =
               AttemptNumber.isForgotten(ruling.attempt()) && proved != Ending.EXECUTED
-                  ? Settlement.ofForgotten(held.slot(), ruled)
+                  ? ofSlot
                   : settlement;
           Runnable record = () -> settler.now(recorded, _ -> state(held.slot(), done));
           if (proved != null) {

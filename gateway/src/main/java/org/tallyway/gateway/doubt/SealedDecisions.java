@@ -82,6 +82,9 @@ public record SealedDecisions(World world, LogKeys keys) {
           "The log has that payment as "
               + outcome.code()
               + ", so it cannot be freed. Rule that it was rejected.");
+    } else if (outcome == PaymentOutcome.CANCELLED
+        && ruling.ending() == Settlement.Ending.RELEASED) {
+      done.accept(Settlement.ofForgottenCancellation(ruling.slot()));
     } else if (closed) {
       done.accept(new Settlement(ruling.slot(), ruling.attempt(), Settlement.Ending.REJECTED));
     } else if (!insists && OutcomeRule.hasEnded(outcome)) {

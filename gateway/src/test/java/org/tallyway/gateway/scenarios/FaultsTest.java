@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -25,6 +26,7 @@ import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.gateway.doubt.Ruling;
+import org.tallyway.ledger.MemoryShard;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Check;
 import org.tallyway.protocol.crypto.Hash;
@@ -233,6 +235,37 @@ class FaultsTest {
     assertThat(side.pay(2, receipt)).isEqualTo("executed");
     assertThat(awaitOne(payForLog(0))).isEqualTo("already_spent");
     assertThat(park(true)).isNotEqualTo(PaymentOutcome.NOT_SENT);
+  }
+
+  @Test
+  void aRulingThatFreesASlotLiftsAParkingThatOldDisksBroughtBack() {
+    assertThat(park(true)).isEqualTo(PaymentOutcome.NOT_SENT);
+    fallIntoARollbacksDoubt();
+
+    assertThat(rule(Ruling.NOT_EXECUTED, false, "")).isEqualTo("UNCLAIMED");
+
+    assertThat(awaitOne(payForLog(0))).isEqualTo("executed");
+  }
+
+  @Test
+  void aCancellationThatARollbackLostEndsAsCancelled() {
+    fallIntoARollbacksDoubt();
+    var ruling = Settlement.ofForgottenCancellation(SlotId.of(receipt.publicPart()));
+
+    side.clock.await(
+        side.<Optional<PaymentState>>on(
+            1, (core, done) -> core.inquiries().rule(ruling, false, "", done, Assertions::fail)));
+
+    assertThat(side.pay(2, receipt)).isEqualTo("refused cancelled, never spendable");
+  }
+
+  private void fallIntoARollbacksDoubt() {
+    side.sealAndAudit();
+    int shard = side.ledgerAs("reader", Role.GATEWAY).shardOf(SlotId.of(receipt.publicPart()));
+    MemoryShard.resume(Objects.requireNonNull(side.ledgers.get(PaymentSide.replica(shard, 0))), 1);
+    side.runFor(Duration.ofSeconds(4));
+    assertThat(awaitOne(payForLog(0))).startsWith("in_doubt");
+    side.runFor(Duration.ofSeconds(15));
   }
 
   private CompletableFuture<List<PaymentResult>> payForLog(int gateway) {

@@ -208,7 +208,8 @@ class RecordedTest {
 
   @ParameterizedTest
   @CsvSource({
-    "cancelled, RELEASED, false, REJECTED",
+    "cancelled, RELEASED, false, CANCELLED",
+    "cancelled, REJECTED, false, REJECTED",
     "rejected, RELEASED, true, REJECTED",
     "not_sent, RELEASED, false, RELEASED",
     "paid, RELEASED, false, declined",
@@ -236,7 +237,11 @@ class RecordedTest {
                 sealed.asRuled(
                     ruling,
                     insists,
-                    ruled -> results.add(ruled.ending().name()),
+                    ruled ->
+                        results.add(
+                            ruled.isOfForgottenCancellation()
+                                ? "CANCELLED"
+                                : ruled.ending().name()),
                     _ -> results.add("declined")));
     side.runFor(Duration.ofSeconds(1));
 

@@ -37,6 +37,7 @@ public final class OpenClaims {
 
   private final ClaimStore store;
   private final LongSupplier nanoTime;
+  private final AwaitedRulings awaited;
   private final Attendance attendance = new Attendance();
   private final Grace grace = new Grace(attendance);
   private final Map<String, Pending> pendingByBank = new HashMap<>();
@@ -44,6 +45,7 @@ public final class OpenClaims {
   public OpenClaims(ClaimStore store, LongSupplier nanoTime) {
     this.store = store;
     this.nanoTime = nanoTime;
+    awaited = new AwaitedRulings(store);
   }
 
   /** Notes that a gateway is waiting for these slots' banks. */
@@ -51,11 +53,15 @@ public final class OpenClaims {
     attendance.note(slots, nanoTime.getAsLong());
   }
 
-  /** These slots' claims whose gateways seem to be lost, and whose banks may be asked now. */
+  /**
+   * These slots' claims whose gateways seem to be lost, and whose banks may be asked now. Those of
+   * the slots that a rollback has barred are listed for a person from now on.
+   */
   public List<OpenClaim> unattended(List<SlotId> slots) {
     long now = nanoTime.getAsLong();
     List<OpenClaim> found = new ArrayList<>();
     for (SlotId slot : slots) {
+      awaited.add(slot);
       WholeClaim claim = store.page(slot.run()).whole(slot.offset());
       if (claim != null
           && claim.isHeld()
@@ -104,7 +110,9 @@ public final class OpenClaims {
           store.returns().inDoubt().tailSet(query.from()).stream()
               .limit(query.limit())
               .map(slot -> OpenClaim.ofReturn(slot, store.bankOf(slot)));
-      return Stream.of(claims, returns, reopened(query.from()).limit(query.limit()))
+      Stream<OpenClaim> unpresented =
+          awaited.from(query.from(), query.limit()).stream().map(this::onTheSlot);
+      return Stream.of(claims, returns, unpresented, reopened(query.from()).limit(query.limit()))
           .flatMap(Function.identity())
           .sorted(Comparator.comparing(OpenClaim::slot))
           .limit(query.limit())
@@ -214,14 +222,12 @@ public final class OpenClaims {
   private Stream<OpenClaim> reopened(SlotId from) {
     return store.lateAcceptances().all().tailSet(from).stream()
         .filter(slot -> new StoredSlot(store, slot, 0).isReopened())
-        .map(
-            slot ->
-                new OpenClaim(
-                    slot,
-                    store.bankOf(slot),
-                    AttemptNumber.FORGOTTEN.bits(),
-                    0,
-                    OpenClaim.Attention.OVERDUE));
+        .map(this::onTheSlot);
+  }
+
+  private OpenClaim onTheSlot(SlotId slot) {
+    return new OpenClaim(
+        slot, store.bankOf(slot), AttemptNumber.FORGOTTEN.bits(), 0, OpenClaim.Attention.OVERDUE);
   }
 
   /** Under the bar, the first question is what else became of the slot. */

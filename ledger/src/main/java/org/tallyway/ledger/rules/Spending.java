@@ -184,10 +184,14 @@ public final class Spending {
         ruleOnReopened(slot, given.ending());
       }
       Settlement settlement = heedsBar ? LedgerRule.underBar(slot, given) : given;
-      boolean ended =
-          settlement.isOfForgotten()
-              ? LedgerRule.settleForgotten(slot, settlement.ending())
-              : LedgerRule.settle(slot, settlement.attempt(), settlement.ending());
+      boolean ended;
+      if (given.isOfForgottenCancellation()) {
+        ended = LedgerRule.cancelForgotten(slot);
+      } else if (settlement.isOfForgotten()) {
+        ended = LedgerRule.settleForgotten(slot, settlement.ending());
+      } else {
+        ended = LedgerRule.settle(slot, settlement.attempt(), settlement.ending());
+      }
       if (ended && before != null && !settlement.isOfForgotten()) {
         openClaims.ended(settlement, before);
       }

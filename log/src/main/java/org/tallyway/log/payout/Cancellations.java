@@ -3,7 +3,6 @@ package org.tallyway.log.payout;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Problem;
-import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.spend.OutcomeRule;
 
@@ -32,7 +30,6 @@ import org.tallyway.spend.OutcomeRule;
 record Cancellations(Questions questions, Courier courier, Gateways gateways) {
   private static final RpcMethod REMEMBER = RpcMethod.of("log.payouts.cancelling", Role.LOG);
   private static final long RETRY_MILLIS = 1000;
-  private static final Duration NOTING_PATIENCE = Duration.ofSeconds(1);
 
   /** Call it on the loop. */
   CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
@@ -44,54 +41,80 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
               if (ids.stream().anyMatch(found::lacks)) {
                 throw Questions.noLeader();
               }
-              return noteIfPrompt(loop, found, Cancellations::isNotedFirst)
-                  .thenComposeAsync(_ -> spend(loop, found), loop)
-                  .thenCompose(spent -> remember(loop, found, spent))
+              return anyGatewayAnswers(loop, found)
                   .thenComposeAsync(
-                      spent ->
-                          noteIfPrompt(
-                                  loop,
-                                  found,
-                                  payout ->
-                                      payout.outcome() == PaymentOutcome.UNKNOWN
-                                          && result(payout, spent)
-                                              instanceof PaymentResult.Cancelled)
-                              .thenApply(_ -> spent),
+                      reachable ->
+                          reachable
+                              ? noteAndSpend(loop, found)
+                              : CompletableFuture.completedFuture(allToRetry(found)),
                       loop)
                   .thenApply(spent -> ids.stream().map(id -> result(id, found, spent)).toList());
             },
             loop);
   }
 
+  /** "Retry" must leave nothing done, so it has to be known before the book is told. */
+  private CompletableFuture<Boolean> anyGatewayAnswers(Loop loop, FoundIds found) {
+    return !found.payouts().isEmpty()
+            && found.payouts().values().stream()
+                .allMatch(each -> each.outcome() == PaymentOutcome.UNKNOWN)
+        ? gateways.anyAnswers(loop)
+        : CompletableFuture.completedFuture(true);
+  }
+
+  private static Map<String, PaymentResult> allToRetry(FoundIds found) {
+    Map<String, PaymentResult> results = new HashMap<>();
+    found
+        .payouts()
+        .values()
+        .forEach(each -> results.put(each.id(), retry("No gateway answers this log node.")));
+    return results;
+  }
+
+  private static PaymentResult retry(String detail) {
+    return new PaymentResult.Retry(PaymentResult.Delay.LEDGER_UNREACHABLE, detail, RETRY_MILLIS);
+  }
+
+  private CompletableFuture<Map<String, PaymentResult>> noteAndSpend(Loop loop, FoundIds found) {
+    List<SlotId> unpaid =
+        found.payouts().values().stream()
+            .filter(each -> !wasExecuted(each))
+            .map(each -> new SlotId(each.lane(), each.slot()))
+            .toList();
+    return note(questions, unpaid)
+        .exceptionally(
+            _ -> {
+              throw unconfirmed();
+            })
+        .thenComposeAsync(_ -> spend(loop, found), loop)
+        .thenComposeAsync(spent -> stopDoubts(loop, found, spent), loop);
+  }
+
   /**
-   * The book has a cancellation before the ledger does, since a rollback may take it from that. If
-   * the ledger is silent the answer may be "retry", which must leave nothing done.
+   * Puts cancellations in their lanes' books. That must come before the ledger hears of them, since
+   * a rollback may take them from it. It fails as {@link Questions} does.
    */
-  private static boolean isNotedFirst(Payout payout) {
-    return payout.outcome() != PaymentOutcome.UNKNOWN && !OutcomeRule.hasEnded(payout.outcome());
+  static CompletableFuture<?> note(Questions questions, List<SlotId> slots) {
+    return Questions.all(
+        slots.stream().collect(groupingBy(SlotId::lane, TreeMap::new, toList())).entrySet().stream()
+            .map(
+                own ->
+                    questions.ask(
+                        own.getKey(),
+                        REMEMBER,
+                        out -> out.list(own.getValue(), (to, each) -> to.number(each.slot()))))
+            .toList());
   }
 
-  /** A lane that takes no notes, as while it catches up, must not hold up a cancellation. */
-  private CompletableFuture<?> noteIfPrompt(Loop loop, FoundIds found, Predicate<Payout> which) {
-    var over = new CompletableFuture<Boolean>();
-    Loop.Timer timer = loop.schedule(NOTING_PATIENCE, () -> over.complete(true));
-    var _ =
-        Questions.all(
-                byLane(found, which).entrySet().stream()
-                    .map(each -> note(each.getKey(), each.getValue()))
-                    .toList())
-            .whenCompleteAsync(
-                (_, _) -> {
-                  timer.cancel();
-                  over.complete(true);
-                },
-                loop);
-    return over;
+  private static Problem unconfirmed() {
+    return new Problem(
+        503,
+        "unknown",
+        "The ids may be cancelled, but a lane or the ledger has not confirmed it. Send the request again.");
   }
 
-  private CompletableFuture<JsonValue> note(int lane, List<Payout> payouts) {
-    return questions.ask(
-        lane, REMEMBER, out -> out.list(payouts, (to, each) -> to.number(each.slot())));
+  private static boolean wasExecuted(Payout payout) {
+    return payout.outcome().isCarriedOut() || payout.outcome() == PaymentOutcome.RETURNED;
   }
 
   private static Map<Integer, List<Payout>> byLane(FoundIds found, Predicate<Payout> which) {
@@ -100,11 +123,8 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
         .collect(groupingBy(Payout::lane, TreeMap::new, toList()));
   }
 
-  /**
-   * Has the lanes send none again whose cancellation is in doubt, and cancel each if they can.
-   * Gives the results afterwards.
-   */
-  private CompletableFuture<Map<String, PaymentResult>> remember(
+  /** Stops those whose cancellation is in doubt, and gives the results afterwards. */
+  private CompletableFuture<Map<String, PaymentResult>> stopDoubts(
       Loop loop, FoundIds found, Map<String, PaymentResult> spent) {
     Map<Integer, List<Payout>> byLane =
         byLane(found, payout -> result(payout, spent) instanceof PaymentResult.InDoubt);
@@ -124,10 +144,7 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
             })
         .exceptionally(
             _ -> {
-              throw new Problem(
-                  503,
-                  "unknown",
-                  "The ids may be cancelled, but a lane or the ledger has not confirmed it. Send the request again.");
+              throw unconfirmed();
             });
   }
 
@@ -138,8 +155,8 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
    */
   private CompletableFuture<List<Payout>> stop(Loop loop, int lane, List<Payout> payouts) {
     List<Long> slots = payouts.stream().map(Payout::slot).toList();
-    return note(lane, payouts)
-        .thenComposeAsync(_ -> new Parking(gateways, loop, lane).recall(slots), loop)
+    return new Parking(gateways, loop, lane)
+        .recall(slots)
         .thenApply(
             parked -> {
               List<PaymentReport> reports =
@@ -180,12 +197,10 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
   private static PaymentResult result(Payout payout, Map<String, PaymentResult> spent) {
     PaymentResult heard = spent.get(payout.id());
     PaymentOutcome known = payout.outcome();
-    if (heard == null && (known.isCarriedOut() || known == PaymentOutcome.RETURNED)) {
+    if (heard == null && wasExecuted(payout)) {
       return new PaymentResult.AlreadySpent(payout.reference(), known == PaymentOutcome.RECORDED);
     }
-    return heard == null || (heard instanceof PaymentResult.Retry && isNotedFirst(payout))
-        ? new PaymentResult.InDoubt(payout.reference())
-        : heard;
+    return heard == null ? new PaymentResult.InDoubt(payout.reference()) : heard;
   }
 
   /** The gateways' results, by each payout's own id. It omits any whose keys the leader lacks. */
@@ -208,18 +223,23 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
             outcomes -> {
               Map<String, PaymentResult> results = new HashMap<>();
               for (int i = 0; i < signed.size(); i++) {
-                results.put(
-                    signed.get(i).id(),
-                    switch (outcomes.get(i)) {
-                      case Outcome.Answered<PaymentResult>(var result) -> result;
-                      case Outcome.NotSent<PaymentResult>(String detail) ->
-                          new PaymentResult.Retry(
-                              PaymentResult.Delay.LEDGER_UNREACHABLE, detail, RETRY_MILLIS);
-                      case Outcome.Unknown<PaymentResult> _, Outcome.Unverified<PaymentResult> _ ->
-                          new PaymentResult.InDoubt(signed.get(i).reference());
-                    });
+                results.put(signed.get(i).id(), onceNoted(signed.get(i), outcomes.get(i)));
               }
               return results;
             });
+  }
+
+  /** The book has the cancellation of one that has not ended, so "retry" would be false of it. */
+  private static PaymentResult onceNoted(Payout payout, Outcome<PaymentResult> outcome) {
+    var inDoubt = new PaymentResult.InDoubt(payout.reference());
+    PaymentResult heard =
+        switch (outcome) {
+          case Outcome.Answered<PaymentResult>(var result) -> result;
+          case Outcome.NotSent<PaymentResult>(String detail) -> retry(detail);
+          case Outcome.Unknown<PaymentResult> _, Outcome.Unverified<PaymentResult> _ -> inDoubt;
+        };
+    return heard instanceof PaymentResult.Retry && !OutcomeRule.hasEnded(payout.outcome())
+        ? inDoubt
+        : heard;
   }
 }

@@ -25,7 +25,7 @@ import org.tallyway.spend.PayerRule.Step;
  */
 final class Checking implements Errand {
   private static final int AT_ONCE = 2048;
-  private static final long REMINDING_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final Duration REMINDING = Duration.ofSeconds(5);
 
   /** Where and when this leader began. */
   record Takeover(long nextSlot, long utcMs) {
@@ -48,7 +48,7 @@ final class Checking implements Errand {
   private final Group group;
   private final Takeover takeover;
 
-  /** The doubts whose cancellations were repeated since {@link #remindedSince}. */
+  /** The doubts of which the ledger was reminded since {@link #remindedSince}. */
   private final Set<Long> reminded = new HashSet<>();
 
   private long remindedSince;
@@ -120,7 +120,7 @@ final class Checking implements Errand {
     return heard
         .thenApply(
             words -> {
-              cancelAgain(had, words);
+              remind(had, words, readUtcMs);
               List<Note> news = new ArrayList<>();
 
               for (int i = 0; i < had.size(); i++) {
@@ -142,15 +142,17 @@ final class Checking implements Errand {
   }
 
   /**
-   * What is withheld has its batch's rounds. A doubt's cancellation is repeated too: after a
-   * rollback, the ledger lists for a ruling only what is presented.
+   * Repeats cancellations, but for what is withheld, which has its batch's rounds. After a rollback
+   * the ledger lists for a ruling only what it is reminded of, and the log may be holding a doubt
+   * back. So it names those that last.
    */
-  private void cancelAgain(List<Tracked> had, List<PaymentReport> words) {
-    if (world.loop().nanoTime() - remindedSince >= REMINDING_NANOS) {
+  private void remind(List<Tracked> had, List<PaymentReport> words, long readUtcMs) {
+    if (world.loop().nanoTime() - remindedSince >= REMINDING.toNanos()) {
       remindedSince = world.loop().nanoTime();
       reminded.clear();
     }
     List<Tracked> due = new ArrayList<>();
+    List<SlotId> lasting = new ArrayList<>();
     for (int i = 0; i < had.size(); i++) {
       Tracked payout = had.get(i);
       PaymentOutcome heard = words.get(i).outcome();
@@ -159,9 +161,16 @@ final class Checking implements Errand {
           && (heard == PaymentOutcome.NOT_SENT
               || (heard == PaymentOutcome.IN_DOUBT && reminded.add(payout.slot())))) {
         due.add(payout);
+      } else if (payout.asked()
+          && payout.outcome() == PaymentOutcome.IN_DOUBT
+          && heard == PaymentOutcome.IN_DOUBT
+          && readUtcMs - payout.markedUtcMs() >= REMINDING.toMillis()
+          && reminded.add(payout.slot())) {
+        lasting.add(new SlotId(lane.number(), payout.slot()));
       }
     }
     canceller.cancel(due);
+    world.gateways().follow(world.loop(), lasting, _ -> {});
   }
 
   private CompletableFuture<Boolean> enter(List<Tracked> had, List<Note> news) {

@@ -227,7 +227,17 @@ final class Courier {
     return cancel(loop, loads, true);
   }
 
-  /** The same, with no wait for a doubt to end. */
+  /**
+   * The same for the log's own cancellations, which the book does not have yet. If a lane does not
+   * take them, none is made.
+   */
+  CompletableFuture<?> noteAndCancel(Loop loop, List<Load> loads) {
+    return Cancellations.note(refs.questions(), loads.stream().map(Load::slot).toList())
+        .thenComposeAsync(_ -> cancel(loop, loads), loop)
+        .exceptionally(_ -> List.of());
+  }
+
+  /** The same as {@link #cancel}, with no wait for a doubt to end. */
   CompletableFuture<List<Outcome<PaymentResult>>> cancelOnce(Loop loop, List<Load> loads) {
     return cancel(loop, loads, false);
   }

@@ -112,8 +112,7 @@ record FirstReceipts(PayoutWorld world, Questions questions, Notes notes, Courie
   private CompletableFuture<?> cancel(List<Courier.Load> loads) {
     return loads.isEmpty() || !world.gateways().areKnown()
         ? CompletableFuture.completedFuture(true)
-        : CompletableFuture.completedFuture(loads)
-            .thenComposeAsync(all -> courier.cancel(world.loop(), all), world.loop());
+        : courier.noteAndCancel(world.loop(), loads);
   }
 
   /** The leader's side. */

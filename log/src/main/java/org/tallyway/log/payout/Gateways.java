@@ -121,6 +121,17 @@ public final class Gateways {
         .thenApply(end -> end.map(Race.Won::reply).or(last::get));
   }
 
+  /** Whether one takes this node's calls, whatever the state of the ledger. Call it on the loop. */
+  CompletableFuture<Boolean> anyAnswers(Loop loop) {
+    if (!areKnown()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    var heard = new CompletableFuture<Optional<Boolean>>();
+    from(loop)
+        .callGateway("/v1/banks", Optional.empty(), QUERY_PATIENCE, _ -> true, heard::complete);
+    return heard.thenApply(Optional::isPresent);
+  }
+
   /** Call it on that loop, and only if {@link #areKnown}. */
   Sender from(Loop loop) {
     Endpoints.Service now = service.get();

@@ -29,6 +29,7 @@ import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.spend.OutcomeRule;
@@ -151,15 +152,22 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
   /** The next attempt learns what came of it. */
   private void cancel(List<Payout> misfits) {
     List<String> receipts = misfits.stream().map(Payout::receipt).toList();
-    loop.execute(
-        () -> {
-          if (gateways.areKnown()) {
-            gateways
-                .from(loop)
-                .cancelForLog(
-                    receipts, Gateways.QUERY_PATIENCE, new CancelRequest(receipts.size(), false));
-          }
-        });
+    List<SlotId> slots =
+        misfits.stream().map(each -> new SlotId(each.lane(), each.slot())).toList();
+    var _ =
+        Cancellations.note(questions, slots)
+            .thenRunAsync(
+                () -> {
+                  if (gateways.areKnown()) {
+                    gateways
+                        .from(loop)
+                        .cancelForLog(
+                            receipts,
+                            Gateways.QUERY_PATIENCE,
+                            new CancelRequest(receipts.size(), false));
+                  }
+                },
+                loop);
   }
 
   private CompletableFuture<Verdicts> look(List<Decision> followers, List<String> beside) {

@@ -72,7 +72,7 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
       return CompletableFuture.completedFuture(ready);
     }
     // The book has the outcome from the ledger, and what is not cancelled comes round again.
-    return courier.cancel(world.loop(), never).thenApply(_ -> ready);
+    return courier.noteAndCancel(world.loop(), never).thenApply(_ -> ready);
   }
 
   /**

@@ -87,6 +87,9 @@ final class Reserving {
     /** Empty unless the lane answered the last order. */
     Optional<List<ReservedPart>> held = Optional.empty();
 
+    /** What was held when its rivals were last looked up. */
+    Optional<List<ReservedPart>> heldAtLookUp = Optional.empty();
+
     long utcMs;
 
     Source(Payout payout, Link link) {
@@ -131,6 +134,7 @@ final class Reserving {
 
   private Set<String> sought = Set.of();
   private final Set<String> withEngine = new HashSet<>();
+  private Set<String> resting = Set.of();
   private Releases releases = Releases.NONE;
   private Chain chain = FoundIds.NONE.chain();
 
@@ -153,12 +157,7 @@ final class Reserving {
         .thenCompose(_ -> attempt.searchEarlier(asked))
         .thenCompose(_ -> attempt.correctRivals(asked))
         .thenCompose(_ -> attempt.takeStaleParts(asked))
-        .thenRun(
-            () ->
-                asked.stream()
-                    .map(attempt::misfitsInTheWay)
-                    .filter(some -> !some.isEmpty())
-                    .forEach(cancel))
+        .thenCompose(_ -> attempt.clearMisfits(asked, cancel))
         .thenApply(_ -> verdicts.stream().map(Supplier::get).toList());
   }
 
@@ -259,12 +258,18 @@ final class Reserving {
     List<String> ids =
         asked.stream().flatMap(source -> source.rivals().stream()).map(ReservedPart::id).toList();
     sought = Set.copyOf(ids);
+    asked.forEach(source -> source.heldAtLookUp = source.held);
     return questions
         .search()
         .exactly(ids)
         .thenCompose(found -> barStale(asked, found))
         .thenCompose(found -> withChains(ids, found))
         .thenCompose(this::withReceipts)
+        .thenCompose(
+            found ->
+                RestingPayments.among(questions, found)
+                    .thenAccept(all -> resting = all)
+                    .thenApply(_ -> found))
         .thenCompose(found -> withReleases(asked, found))
         .handle((found, _) -> rivals = Optional.ofNullable(found))
         .thenCompose(
@@ -430,7 +435,14 @@ final class Reserving {
               "replaces names a payout that " + others.getFirst().id() + " has replaced",
               false);
     }
-    List<Standings.Part> parts = held.stream().map(each -> standing(source, each, logged)).toList();
+    List<Standings.Part> parts =
+        held.stream()
+            .map(
+                each ->
+                    each.id().equals(want.id())
+                        ? standing(source, each, logged)
+                        : asRival(source, each, logged))
+            .toList();
     boolean hasNoPlace =
         parts.stream().noneMatch(part -> part.id().equals(want.id()))
             && parts.stream().filter(part -> part.doubt().isEmpty()).count()
@@ -438,10 +450,15 @@ final class Reserving {
     if (hasNoPlace) {
       return RefRule.overRef(0, true);
     }
-    return want.isHold()
-        ? amongHolds(source, want, logged)
-            .judge(new ReservedPart(want.id(), want.heldMinor()), CONTESTED)
-        : new Standings(source.limit, parts).judge(want, CONTESTED);
+    if (!want.isHold()) {
+      return new Standings(source.limit, parts).judge(want, CONTESTED);
+    }
+    Standings holds = amongHolds(source, want, logged);
+    var wanted = new ReservedPart(want.id(), want.heldMinor());
+    Payout own = logged.get(want.id());
+    return own != null && own.asked() && own.outcome() == PaymentOutcome.IN_DOUBT
+        ? holds.judgeInTurn(wanted, CONTESTED)
+        : holds.judge(wanted, CONTESTED);
   }
 
   /** A payment's holds share it among themselves, as its claw-backs do. */
@@ -472,6 +489,51 @@ final class Reserving {
       }
     }
     return new Standings(source.limit, parts);
+  }
+
+  /**
+   * Only a person knows whether a {@code pay} is still due, so it is not cancelled. It gives up its
+   * part once it rests, and the leader stops and lists one that does not rest yet.
+   */
+  private CompletableFuture<?> clearMisfits(List<Source> asked, Consumer<List<Payout>> cancel) {
+    for (Source source : asked) {
+      source.dropped.clear();
+      source.corrected.clear();
+      List<Payout> toCancel = new ArrayList<>();
+      for (Payout misfit : misfitsInTheWay(source)) {
+        if (resting.contains(misfit.id())) {
+          source.corrected.add(new ReservedPart(misfit.id(), 0));
+        } else if (!misfit.asked() || !RestingPayments.isPay(misfit)) {
+          toCancel.add(misfit);
+        }
+      }
+      if (!toCancel.isEmpty()) {
+        cancel.accept(toCancel);
+      }
+    }
+    return order(asked.stream().filter(source -> !source.corrected.isEmpty()).toList());
+  }
+
+  /**
+   * A {@code pay} that has lost its part may be on its way under an earlier verdict. That is ruled
+   * out only if it was seen to rest after the parts had become what they are.
+   */
+  private Standings.Part asRival(Source source, ReservedPart part, Map<String, Payout> logged) {
+    Standings.Part stands = standing(source, part, logged);
+    Payout payout = logged.get(part.id());
+    boolean mayBeOnItsWay =
+        part.minor() == 0
+            && payout != null
+            && RestingPayments.isPay(payout)
+            && !OutcomeRule.hasEnded(payout.outcome())
+            && !(resting.contains(part.id()) && source.held.equals(source.heldAtLookUp));
+    return mayBeOnItsWay
+        ? new Standings.Part(
+            part.id(),
+            takenBy(source, part),
+            stands.progress(),
+            stands.doubt().or(() -> Optional.of(CONTESTED)))
+        : stands;
   }
 
   /**

@@ -3,6 +3,7 @@ package org.tallyway.log.ref;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Says which parts of one decision may be used when they come to more than it has, as after a
@@ -46,6 +47,21 @@ public record Standings(long limit, List<Part> parts) {
       }
     }
     return want.minor() > left ? RefRule.overRef(left, true) : waiting;
+  }
+
+  /**
+   * The same for a part in doubt, which must not pass earlier ones. A rollback casts doubt on what
+   * was waiting, and presenting it could cross the ruling that frees it.
+   */
+  public RefVerdict judgeInTurn(ReservedPart want, RefVerdict contested) {
+    RefVerdict verdict = judge(want, contested);
+    if (!(verdict instanceof RefVerdict.Go)) {
+      return verdict;
+    }
+    Stream<Part> earlier = parts.stream().takeWhile(part -> !part.id().equals(want.id()));
+    var unsent = new Part(want.id(), want.minor(), Progress.UNSENT, Optional.empty());
+    return new Standings(limit, Stream.concat(earlier, Stream.of(unsent)).toList())
+        .judge(want, contested);
   }
 
   /** The ids that are logged and unsent, and can never go as things stand. */

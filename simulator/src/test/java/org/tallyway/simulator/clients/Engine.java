@@ -252,7 +252,7 @@ public final class Engine {
       Decision decision = receipt.open();
       // The log may know of a cancellation whose answer never came here.
       boolean closedAgain =
-          refused.reason() == PaymentResult.Refusal.BANK_REJECTED
+          refused.reason() == PaymentResult.Refusal.CANCELLED
               && cancelled.contains(decision.id())
               && referee.transfers.wasRuledNotExecuted(receipt);
       if (closedAgain) {
@@ -262,8 +262,7 @@ public final class Engine {
           switch (refused.reason()) {
             case BANK_REJECTED ->
                 decision.account().equals(Instruction.CLOSED_ACCOUNT)
-                    || referee.transfers.wasRuledRejected(receipt)
-                    || closedAgain;
+                    || referee.transfers.wasRuledRejected(receipt);
             case CANCELLED -> cancelled.contains(decision.id());
             default -> false;
           };

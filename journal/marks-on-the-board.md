@@ -50,6 +50,8 @@ The lost watch may be the only one that saw a grant, and every disk that is left
 Four things keep that remainder small. Only one watch is passed over. It gets 5 s to call, counted from when it alone is missing. A shard that came from `restore --force` passes over none.
 And a grant that two watches have not seen within 200 ms hurries the board, so the window is under half a second on a quiet board. A flood of demands adds a second, one of evidence adds 3 s, and a leader that leaves marks out adds the time to remove it.
 
+The remainder [was reached](bugs/lone-witness-lost-beside-a-rollback.md), and the second option now holds too.
+
 Unpinning used to clear a cold shard. Now the shard counts an unpinned witness as a lost one.
 
 ## A slow witness

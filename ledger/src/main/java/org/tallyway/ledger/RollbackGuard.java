@@ -30,7 +30,7 @@ import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
  * Keeps a shard from granting what a rollback could make it forget. A grant leaves only once the
- * board has a mark past it, or a witness has synced one while the {@link Lease} holds. A mark is
+ * board has a mark past it, or two watches have synced one while the {@link Lease} holds. A mark is
  * given only for what is {@linkplain WarmQuorum sure}. A leader without a warm majority hears the
  * board and the witnesses, begins an era, and opens once they have seen that. Whenever one of them
  * shows a mark that the shard lacks, it stops. On the replica's loop.
@@ -49,7 +49,7 @@ final class RollbackGuard {
   private static final Duration LONG_SILENCE = Duration.ofSeconds(10);
 
   /** A witness in good order takes far less. */
-  private static final long LATE_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long LATE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** One spell of leadership, or what is left of one after its warm majority was lost. */
   private final class Spell {
@@ -108,6 +108,11 @@ final class RollbackGuard {
   private Spell spell;
   private long witnessHeardAt;
 
+  /** When a watch other than {@link #lastWitness} was last heard. */
+  private long otherWatchHeardAt;
+
+  private Optional<PublicKey> lastWitness = Optional.empty();
+
   /**
    * @param history asked only while the replica is serving
    * @param restored whether the disk came from a backup, and has not served since
@@ -138,6 +143,7 @@ final class RollbackGuard {
     spell = new Spell();
     board.forget();
     witnessHeardAt = world.loop().nanoTime();
+    otherWatchHeardAt = witnessHeardAt;
     former.waiting.forEach(call -> call.request.decline("this replica does not lead"));
     former.waiting.clear();
     former.untilSure.abandon();
@@ -194,7 +200,7 @@ final class RollbackGuard {
 
   /** If not, a grant would only wait in vain. */
   boolean hasWitness() {
-    return (lease.holds() && hearsAWitness()) || board.isRecording();
+    return (lease.holds() && hearsEnoughWatches()) || board.isRecording();
   }
 
   /** While there are any, Raft's word that this replica still leads is not enough for a read. */
@@ -265,6 +271,11 @@ final class RollbackGuard {
     current.testimony.heard(request.caller(), call.held, own, now);
     if ((relied.isEmpty() || relied.contains(request.caller()))
         && current.testimony.pace().lag(request.caller(), now).compareTo(WitnessPace.SLOW) < 0) {
+      Optional<PublicKey> watch = own.roster().keyOf(request.caller());
+      if (!watch.equals(lastWitness)) {
+        otherWatchHeardAt = witnessHeardAt;
+        lastWitness = watch;
+      }
       witnessHeardAt = now;
     }
     boolean newcomer = call.held.filter(held -> held.generation() >= own.generation()).isEmpty();
@@ -296,7 +307,7 @@ final class RollbackGuard {
     }
   }
 
-  /** The same for whether a witness has synced it, so that no rollback can forget it unnoticed. */
+  /** The same for whether it is witnessed, so that no rollback can forget it unnoticed. */
   void whenWitnessed(Consumer<Boolean> witnessed) {
     hold(spell.untilWitnessed, witnessed);
   }
@@ -399,31 +410,35 @@ final class RollbackGuard {
   /** The last entry that no rollback could forget unnoticed, unless it fell within one lease. */
   private long witnessedIndex() {
     History own = history.get();
-    long seen = lease.holds() ? spell.testimony.seenByOne(own.roster()) : 0;
+    long seen = lease.holds() ? seenByEnoughWatches(own.roster()) : 0;
     spell.witnessedIndex = Math.max(spell.witnessedIndex, Math.max(seen, board.indexIn(own)));
     return spell.witnessedIndex;
   }
 
-  /**
-   * The board is hurried only for what two watches are late to witness. Then a grant is waiting for
-   * it, or rests on one watch, which a cold shard may pass over.
-   */
+  /** A cold shard may pass over one watch, unless the board keeps no mark to stand in for it. */
+  private long seenByEnoughWatches(Roster roster) {
+    return board.keepsNoMarks()
+        ? spell.testimony.seenByOne(roster)
+        : spell.testimony.seenByTwo(roster);
+  }
+
+  /** The board is hurried only for what the watches are late to witness. */
   private long wantedOfTheBoard(long now) {
     if (!spell.open || !lease.holds()) {
       return Math.max(spell.eraIndex, spell.wantedIndex);
     }
-    History own = history.get();
-    if (Math.max(board.indexIn(own), spell.testimony.seenByTwo(own.roster())) >= spell.owedIndex) {
+    if (witnessedIndex() >= spell.owedIndex) {
       spell.owedIndex = spell.wantedIndex;
       spell.owedSince = now;
     }
-    return !hearsAWitness() || now - spell.owedSince > LATE_NANOS
+    return !hearsEnoughWatches() || now - spell.owedSince > LATE_NANOS
         ? spell.wantedIndex
         : spell.wantedOnTheBoard;
   }
 
-  private boolean hearsAWitness() {
-    return silence().toNanos() < WitnessReplies.PRESENT_NANOS;
+  private boolean hearsEnoughWatches() {
+    long heardAt = board.keepsNoMarks() ? witnessHeardAt : otherWatchHeardAt;
+    return !replica.leading() || world.loop().nanoTime() - heardAt < WitnessReplies.PRESENT_NANOS;
   }
 
   /** A backup is known to be old, so the board's mark is no ground for passing over a watch. */

@@ -135,7 +135,9 @@ final class WitnessReplies {
   /** The last entry that the loss of any one watch would leave on record. */
   long seenByTwo(Roster roster) {
     var furthest = new HashMap<PublicKey, Long>();
-    roster.members().forEach(each -> furthest.merge(each.key(), indexOf(each.name()), Math::max));
+    for (Member member : roster.members()) {
+      furthest.merge(member.key(), member.relied() ? indexOf(member.name()) : 0, Math::max);
+    }
     return furthest.values().stream()
         .sorted(Comparator.reverseOrder())
         .skip(1)

@@ -101,9 +101,8 @@ class BoardMarkTest extends WitnessedShard {
   @Test
   void aWatchThatIsMerelySlowToStartIsHeardBeforeTheBoardStandsIn() {
     down.addAll(MemoryBoard.NAMES);
-    down.add("west");
     MemoryGroup old = group.copy(outside);
-    assertThat(claim(1)).isEqualTo(GRANTED);
+    grantThatOnlyEastRemembers(1);
     start(old);
     down.removeAll(MemoryBoard.NAMES);
     down.add("east");
@@ -119,9 +118,8 @@ class BoardMarkTest extends WitnessedShard {
   @Test
   void aShardThatHasOvertakenTheMarkOfAWatchThatWasPassedOverIsStillFoundOut() {
     down.addAll(MemoryBoard.NAMES);
-    down.add("west");
     MemoryGroup old = group.copy(outside);
-    assertThat(claim(1)).isEqualTo(GRANTED);
+    grantThatOnlyEastRemembers(1);
     start(old);
     down.clear();
     down.add("east");
@@ -235,7 +233,7 @@ class BoardMarkTest extends WitnessedShard {
     assertThat(claim(2)).isEqualTo(GRANTED);
   }
 
-  /** East alone sees the grants. The board's last mark is past the first one only. */
+  /** East alone remembers the grants. The board's last mark is past the first one only. */
   @ParameterizedTest
   @ValueSource(strings = {"gone", "emptied", "unpinned"})
   void aLostWatchHidesNoCopyFromBeforeTheLastLease(String fate) {
@@ -244,7 +242,7 @@ class BoardMarkTest extends WitnessedShard {
     assertThat(claim(1)).isEqualTo(GRANTED);
     clock.runFor(Duration.ofMillis(500));
     down.addAll(MemoryBoard.NAMES);
-    assertThat(claim(2)).isEqualTo(GRANTED);
+    grantThatOnlyEastRemembers(2);
 
     start(old);
     down.remove("west");
@@ -253,14 +251,6 @@ class BoardMarkTest extends WitnessedShard {
     assertThat(claim(1)).as("while the board is away").isEmpty();
     down.removeAll(MemoryBoard.NAMES);
     assertRolledBack();
-  }
-
-  private void loseEast(String fate) {
-    switch (fate) {
-      case "gone" -> down.add("east");
-      case "emptied" -> startWatch("east", new MemoryDirectory());
-      default -> pinned.remove("east");
-    }
   }
 
   @Test

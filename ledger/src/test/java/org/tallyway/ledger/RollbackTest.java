@@ -122,12 +122,17 @@ class RollbackTest extends WitnessedShard {
   }
 
   @Test
-  void aGrantThatIsHeldUpLeavesWhenAWatchReturns() {
+  void aGrantThatIsHeldUpLeavesWhenEnoughWatchesReturn() {
     down.addAll(pinned);
     keepTheBoardFromRecording();
-    outside.schedule(Duration.ofMillis(500), () -> down.remove("west"));
+    outside.schedule(Duration.ofMillis(500), () -> down.removeAll(enoughWatches()));
     assertThat(claim(1)).isEqualTo(GRANTED);
-    assertThat(down).filteredOn(pinned::contains).containsExactly("east");
+    assertThat(down).doesNotContainAnyElementsOf(enoughWatches());
+  }
+
+  /** The fewest whose word lets a grant leave with no new mark on the board. */
+  private List<String> enoughWatches() {
+    return board.keepsMarks ? List.of("east", "west") : List.of("west");
   }
 
   @Test
@@ -244,8 +249,9 @@ class RollbackTest extends WitnessedShard {
   }
 
   @Test
-  void failoversAndRestartsOneAtATimeNeedOneWitnessAndTakeNoTime() {
-    down.add("east");
+  void failoversAndRestartsOneAtATimeTakeNoTime() {
+    down.addAll(pinned);
+    down.removeAll(enoughWatches());
     for (int turn = 0; turn < 6; turn++) {
       String restarted = REPLICAS.get(turn % 3);
       long before = clock.nanoTime();
@@ -291,7 +297,7 @@ class RollbackTest extends WitnessedShard {
     assertThat(present(rival)).isEqualTo(UNWITNESSED);
     assertThat(claim(4)).isEmpty();
 
-    down.remove("west");
+    down.removeAll(enoughWatches());
     pause();
     assertThat(claim(1)).isEqualTo(CANCELLED);
     assertThat(look(2)).contains(new SlotState.Settled(Fate.REJECTED));

@@ -123,6 +123,23 @@ abstract class WitnessedShard {
     startWatch("west", westBefore);
   }
 
+  /** West sees the grant too. It then goes back to a snapshot from before, and is down. */
+  void grantThatOnlyEastRemembers(long slot) {
+    MemoryDirectory westBefore = snapshotOf(disk("west"));
+    down.remove("west");
+    assertThat(claim(slot)).isEqualTo(GRANTED);
+    down.add("west");
+    startWatch("west", westBefore);
+  }
+
+  void loseEast(String fate) {
+    switch (fate) {
+      case "gone" -> down.add("east");
+      case "emptied" -> startWatch("east", new MemoryDirectory());
+      default -> pinned.remove("east");
+    }
+  }
+
   void restart(String replica) {
     Objects.requireNonNull(ledgers.get(replica)).close();
     startReplica(replica);

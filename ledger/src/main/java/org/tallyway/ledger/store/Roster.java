@@ -1,6 +1,7 @@
 package org.tallyway.ledger.store;
 
 import java.util.List;
+import java.util.Optional;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -14,7 +15,7 @@ public record Roster(List<Member> members) implements Wire {
   public static final Roster EMPTY = new Roster(List.of());
 
   /**
-   * @param relied whether its mark alone lets a grant leave
+   * @param relied whether its mark counts towards letting a grant leave
    */
   public record Member(String name, PublicKey key, boolean relied) implements Wire {
     static Member decode(Decoder in) {
@@ -33,6 +34,10 @@ public record Roster(List<Member> members) implements Wire {
 
   public boolean has(String watch) {
     return members.stream().anyMatch(member -> member.name().equals(watch));
+  }
+
+  public Optional<PublicKey> keyOf(String name) {
+    return members.stream().filter(each -> each.name().equals(name)).map(Member::key).findAny();
   }
 
   public List<String> relied() {

@@ -1,0 +1,74 @@
+package org.tallyway.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.spend.SlotState;
+import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.replication.MemoryGroup;
+
+/** A cold shard may pass over one watch, so no grant may rest on one. */
+class LoneWitnessTest extends WitnessedShard {
+  LoneWitnessTest() {
+    super(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gone", "emptied", "unpinned"})
+  void aRollbackAtOnceAfterAGrantIsFoundOutThoughItsOnlyWatchIsLost(String fate) {
+    down.add("west");
+    int writes = board.writes;
+    clock.runUntil(() -> board.writes > writes, Duration.ofSeconds(2));
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+
+    start(old);
+    down.clear();
+    loseEast(fate);
+    clock.runFor(Duration.ofSeconds(6));
+    assertRolledBack();
+  }
+
+  @Test
+  void noGrantLeavesOnOneWatchWhileTheBoardIsOutOfReach() {
+    down.add("west");
+    down.addAll(MemoryBoard.NAMES);
+    assertThat(claim(1)).isNotEqualTo(GRANTED);
+    pause();
+    assertThat(claim(2)).isEmpty();
+    assertThat(look(2)).as("no claim is made in vain").contains(new SlotState.Open());
+
+    down.remove("west");
+    clock.runFor(Duration.ofSeconds(1));
+    assertThat(claim(2)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void twoProcessesOfOneWatchAreNotTwoWatches() {
+    pinned.add("east-part-1");
+    startWatch("east-part-1", new MemoryDirectory());
+    pause();
+    down.add("west");
+    down.addAll(MemoryBoard.NAMES);
+
+    assertThat(claim(1)).isNotEqualTo(GRANTED);
+  }
+
+  @Test
+  void failoversAndRestartsBesideALostWatchCostLittleTime() {
+    down.add("east");
+    for (int turn = 0; turn < 6; turn++) {
+      long before = clock.nanoTime();
+      group.elect(REPLICAS.get((turn + 1) % 3));
+      assertThat(claim(turn)).isEqualTo(GRANTED);
+      assertThat(Duration.ofNanos(clock.nanoTime() - before)).isLessThan(Duration.ofMillis(400));
+
+      restart(REPLICAS.get(turn % 3));
+      clock.runFor(Duration.ofMillis(5));
+      assertThat(ledgers.values()).allMatch(ledger -> ledger.health().ready());
+    }
+  }
+}

@@ -6,8 +6,8 @@
 
 **Cause.** An account may have one demand open that names a seal. On a refusal the search fell back on the newest seal, and waited for the audit to reach it. A forward audit stands still while it searches. A refused demand for the first use of an ordinal was taken for a verdict, and dropped. The tests' paper board lacked that rule.
 
-**Fix.** A forward audit's search repeats the very same demand until the board takes it. Demands for first uses wait in a queue, which gives way to the search. The paper board has the rule.
+**Fix.** A forward audit's search repeats the very same demand until the board takes it. Demands for first uses waited in a queue, until [a count could prove a reuse](reuse-of-a-withheld-ordinal.md). The paper board has the rule.
 
-**Cost.** A search may begin a deadline and a quarter late. The queue holds 1,024 demands, files one at a time, and is lost in a restart. So reuses that cost nothing can still screen one that would, which is part of [an open bug](reuse-of-a-withheld-ordinal.md).
+**Cost.** A search may begin a deadline and a quarter late.
 
-**Tests.** `StarvedWatchTest.aSearchGoesOnAfterARestartWithItsFirstDemandOpen`, `aSearchGoesAheadOfCasesThatCostNothing` and `aReuseIsPursuedThoughAnothersDemandIsOpen`.
+**Tests.** `StarvedWatchTest.aSearchGoesOnAfterARestartWithItsFirstDemandOpen`, `manyReusesBuyAFalseCountNoTimeThoughTheWatchRestarts` and `aReuseIsPursuedThoughAnothersDemandIsOpen`.

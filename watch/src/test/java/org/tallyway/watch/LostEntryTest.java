@@ -243,6 +243,44 @@ class LostEntryTest {
     assertTrue(rig.board.offences().contains(Offence.COUNT_TOO_LOW));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostOrdinalThatIsGivenToANewEntryCostsTheNextBond(boolean onceTheLossIsPassed) {
+    Rig rig = rig(1);
+    rig.lose(rig.log.decide(QUIET));
+    rig.runHonestly(30);
+    rig.board.postBond();
+    rig.runHonestly(2);
+    if (onceTheLossIsPassed) {
+      assertTrue(rig.clock.await(rig.watch.clear()));
+      rig.runHonestly(40);
+      assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+    }
+    rig.log.put(RawEntry.of(rig.log.entry(QUIET, -1)));
+
+    for (int second = 0; second < 400 && rig.board.bondStands(); second += 5) {
+      rig.runHonestly(1);
+      rig.run(4);
+    }
+
+    assertFalse(rig.board.bondStands());
+    assertEquals(List.of(Offence.MISSED_DEMAND, Offence.ORDINAL_MISUSE), rig.board.offences());
+    assertEquals(List.of(), rig.board.groundless);
+  }
+
+  @Test
+  void aLostTileIsPassedWithoutASearchForEachEntry() {
+    Rig rig = rig(1);
+    for (int account = QUIET; account < QUIET + Demand.Range.MAX_SLOTS; account++) {
+      rig.lose(rig.log.decide(account));
+    }
+    convictAndClear(rig);
+
+    rig.runHonestly(40);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+  }
+
   @Test
   void aLossExcusesNoUndercountWhileTheWatchLearns() {
     Rig rig = rig(1);

@@ -134,7 +134,7 @@ class StarvedWatchTest {
   }
 
   @Test
-  void casesThatCostNothingDoNotSetThePace() {
+  void reusesInWindowAfterWindowDoNotSetThePace() {
     rig.runHonestly(1);
     for (int window = 0; window < 10; window++) {
       rig.log.put(RawEntry.of(rig.log.entry(WITHHELD + window, -1)));
@@ -145,7 +145,7 @@ class StarvedWatchTest {
 
     pass(5, 0);
 
-    assertLostTo(Offence.MALFORMED_LEAF);
+    assertLostTo(Offence.ORDINAL_MISUSE);
   }
 
   @Test
@@ -162,17 +162,18 @@ class StarvedWatchTest {
   }
 
   @Test
-  void aSearchGoesAheadOfCasesThatCostNothing() {
+  void manyReusesBuyAFalseCountNoTimeThoughTheWatchRestarts() {
     auditForwardOnly();
     for (int window = 0; window < 60; window++) {
       rig.log.put(RawEntry.of(rig.log.entry(WITHHELD + window, -1)));
       rig.log.seal();
     }
+    rig.crashWatch();
     undercountForOneSeal();
 
-    pass(30, 0);
+    pass(3, 0);
 
-    assertLostTo(Offence.COUNT_TOO_LOW);
+    assertLostTo(Offence.ORDINAL_MISUSE);
   }
 
   @Test
@@ -188,16 +189,26 @@ class StarvedWatchTest {
     assertLostTo(Offence.ORDINAL_MISUSE);
   }
 
-  /**
-   * Expected to fail: only two leaves prove a reuse, and the missed demand for the first costs no
-   * second bond.
-   */
   @Test
   void aReusedOrdinalConvictsThoughItsFirstUseHasCostABond() {
     auditForwardOnly();
     rig.log.put(RawEntry.of(rig.log.entry(WITHHELD, -1)));
 
     pass(8, 0);
+
+    assertLostTo(Offence.ORDINAL_MISUSE);
+  }
+
+  /**
+   * Expected to fail: to the board, this is a new bond putting right a count that was too high,
+   * which must cost nothing.
+   */
+  @Test
+  void aWithheldOrdinalThatIsReusedInTheBondsFirstWindowConvicts() {
+    rig.log.put(RawEntry.of(rig.log.entry(WITHHELD, -1)));
+    auditForwardOnly();
+
+    pass(3, 0);
 
     assertThrows(AssertionError.class, () -> assertFalse(rig.board.bondStands()));
   }

@@ -21,6 +21,7 @@ import org.tallyway.protocol.wire.Level;
 record EvidenceRules(BoardState state, Genesis genesis) {
 
   Ruling check(Report report) {
+    requireKnownAtLevel(report.evidence());
     if (report.reporter() != null) {
       require(
           genesis.account(report.reporter()).isPresent(),
@@ -81,7 +82,16 @@ record EvidenceRules(BoardState state, Genesis genesis) {
   }
 
   private Conviction judge(Evidence evidence) {
+    requireKnownAtLevel(evidence);
     return Conviction.of(evidence, factsFor(evidence), state.now().utcMs(), genesis);
+  }
+
+  /** An older node cannot even read such evidence. */
+  private void requireKnownAtLevel(Evidence evidence) {
+    require(
+        state.level() >= Level.FIFTH
+            || !(evidence instanceof Evidence.OrdinalMisuse(Witness.SealedCount _, _)),
+        "not every board node has been upgraded");
   }
 
   private long costOf(Conviction conviction) {

@@ -188,6 +188,44 @@ class OneBondTest {
     assertThat(bondsLost()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Level.FOURTH, Level.FIFTH})
+  void anOrdinalThatHasCostABondCostsTheOneThatCountsItAndUsesItAgain(int level) {
+    chain.at(level).pledge(0, cast.signing);
+    chain.pledgeToDeliver(cast.signing);
+    miss(TAG, 5);
+    postBond();
+    Witness.SealedCount count = chain.sealCount(TAG, 5);
+    Witness.SealedCount again = chain.sealCount(TAG, 5);
+    Witness.SealedLeaf reuse = sealLeaf(TAG, 5);
+
+    assertThat(chain.report(new Evidence.OrdinalMisuse(count, reuse)))
+        .isEqualTo(level == Level.FIFTH ? "" : "not every board node has been upgraded");
+    chain.order(new AccountOrder.PostBond(Cast.BOND));
+    chain.report(new Evidence.OrdinalMisuse(again, reuse));
+    chain.report(new Evidence.OrdinalMisuse(count, sealLeaf(TAG, 4)));
+
+    assertThat(bondsLost()).isEqualTo(level == Level.FIFTH ? 2 : 1);
+  }
+
+  @Test
+  void aCountIsHeldOnlyAgainstALaterLeafOfItsOwnAccountAndBondThatItHasCounted() {
+    Witness.SealedCount high = chain.upgrade().sealCount(TAG, 5);
+    miss(TAG, 5);
+    postBond();
+    Witness.SealedLeaf mended = sealLeaf(TAG, 5);
+    Witness.SealedCount count = chain.sealCount(TAG, 5);
+
+    assertThat(
+            List.of(
+                new Evidence.OrdinalMisuse(high, mended),
+                new Evidence.OrdinalMisuse(count, mended),
+                new Evidence.OrdinalMisuse(count, sealLeaf(TAG, 6)),
+                new Evidence.OrdinalMisuse(count, sealLeaf(new Hash(0, 0, 0, 2), 1))))
+        .noneMatch(evidence -> chain.report(evidence).isEmpty());
+    assertThat(bondsLost()).isOne();
+  }
+
   /** Such a count cannot be put right, since the sealed leaf would then convict. */
   @ParameterizedTest
   @ValueSource(ints = {Level.SECOND, Level.THIRD})
@@ -425,6 +463,11 @@ class OneBondTest {
     assertThat(chain.seal(Signed.sign(seal, cast.genesis, cast.signing))).isEmpty();
     var proof = WindowProof.of(List.of(new WindowProof.Placed(0, leaf.bytes())), 1, tree);
     return new Answer.Entries(0, window, proof, List.of(body));
+  }
+
+  private Witness.SealedLeaf sealLeaf(Hash tag, long ordinal) {
+    var entry = (Answer.Entries) sealEntry(tag, ordinal);
+    return new Witness.SealedLeaf(0, entry.window(), entry.proof());
   }
 
   private void postBond() {

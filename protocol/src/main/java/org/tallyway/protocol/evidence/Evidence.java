@@ -27,8 +27,8 @@ public sealed interface Evidence extends Wire {
 
   record MalformedLeaf(Witness.OfLeaf leaf) implements Evidence {}
 
-  /** {@code earlier} has the lower slot. */
-  record OrdinalMisuse(Witness.OfLeaf earlier, Witness.OfLeaf later) implements Evidence {}
+  /** {@code earlier} has the lower slot, or is a count under an earlier seal of the same bond. */
+  record OrdinalMisuse(Witness earlier, Witness.OfLeaf later) implements Evidence {}
 
   record CountTooLow(Witness.SealedCount count, Witness higher) implements Evidence {}
 
@@ -74,7 +74,7 @@ public sealed interface Evidence extends Wire {
           out.put(part).optional(sealed);
       case ReceiptOutsideWindow(PublicPart part) -> out.put(part);
       case MalformedLeaf(Witness.OfLeaf leaf) -> out.put(leaf);
-      case OrdinalMisuse(Witness.OfLeaf earlier, Witness.OfLeaf later) ->
+      case OrdinalMisuse(Witness earlier, Witness.OfLeaf later) ->
           out.put(earlier).put(later);
       case CountTooLow(Witness.SealedCount count, Witness higher) -> out.put(count).put(higher);
     }
@@ -91,7 +91,7 @@ public sealed interface Evidence extends Wire {
       case MALFORMED_LEAF -> new MalformedLeaf(Witness.decode(in, Witness.OfLeaf.class));
       case ORDINAL_MISUSE ->
           new OrdinalMisuse(
-              Witness.decode(in, Witness.OfLeaf.class), Witness.decode(in, Witness.OfLeaf.class));
+              Witness.decode(in), Witness.decode(in, Witness.OfLeaf.class));
       case COUNT_TOO_LOW ->
           new CountTooLow(Witness.decode(in, Witness.SealedCount.class), Witness.decode(in));
     };

@@ -37,7 +37,10 @@ public final class Judge {
       case Evidence.ReceiptContradictsSeal(var part, var sealed) -> contradictsSeal(part, sealed);
       case Evidence.ReceiptOutsideWindow(var part) -> outsideWindow(part);
       case Evidence.MalformedLeaf(var leaf) -> malformedLeaf(leaf);
-      case Evidence.OrdinalMisuse(var earlier, var later) -> ordinalMisuse(earlier, later);
+      case Evidence.OrdinalMisuse(Witness.OfLeaf earlier, var later) ->
+          ordinalMisuse(earlier, later);
+      case Evidence.OrdinalMisuse(Witness.SealedCount count, var later) ->
+          countedOrdinalReused(count, later);
       case Evidence.CountTooLow(var count, var higher) -> countTooLow(count, higher);
     };
   }
@@ -130,6 +133,24 @@ public final class Judge {
     require(earlier.leaf().ordinal() >= later.leaf().ordinal(), "the ordinals rise with the slots");
     check(earlier);
     return charge(check(later));
+  }
+
+  /** A new bond may put a false count right, so only the leaf's own bond is held to the count. */
+  private Charge countedOrdinalReused(Witness.SealedCount count, Witness.OfLeaf later) {
+    require(later instanceof Witness.SealedLeaf, "only a sealed leaf is held to a count");
+    long countsBond = charge(check(count)).bond();
+    Charge charge = charge(check(later));
+    require(reuses(later, count), "no earlier seal has counted the leaf's ordinal");
+    require(countsBond == charge.bond(), "the count is from under another bond");
+    return charge;
+  }
+
+  /** Whether a leaf, if it is genuine, has an ordinal that was counted before its window. */
+  public static boolean reuses(Witness.OfLeaf later, Witness.SealedCount count) {
+    return later.lane() == count.lane()
+        && later.window() > count.window()
+        && later.leaf().tag().equals(count.proof().tag())
+        && later.leaf().ordinal() <= count.proof().count();
   }
 
   private Charge countTooLow(Witness.SealedCount count, Witness higher) {

@@ -80,6 +80,7 @@ class JudgeTest {
                   new Evidence.ReceiptOutsideWindow(part),
                   new Evidence.MalformedLeaf(model.pick(leaves)),
                   new Evidence.OrdinalMisuse(model.pick(leaves), model.pick(leaves)),
+                  new Evidence.OrdinalMisuse(model.pick(counts), model.pick(leaves)),
                   new Evidence.CountTooLow(model.pick(counts), model.pick(leaves)),
                   new Evidence.CountTooLow(model.pick(counts), model.pick(counts))))
           .noneMatch(evidence -> Verdicts.accepts(() -> judge.judge(evidence)));

@@ -279,8 +279,11 @@ final class Audit {
     if (loss.explains(window, leaf.tag(), found.previousCount(), leaf.ordinal() - 1)) {
       return;
     }
-    // Nothing can be proven in a window that lacks an entry, or against a leaf that is lost.
-    if (inWholeWindow && (leaf.ordinal() > found.previousCount() || found.previousLink() != 0)) {
+    // Nothing can be proven in a window that lacks an entry, and a lost leaf leaves only its count.
+    if (inWholeWindow
+        && (leaf.ordinal() > found.previousCount()
+            || found.previousLink() != 0
+            || counts.followsItsOwnBond(window))) {
       findings.suspect(Suspect.of(found));
     } else {
       findings.exclude(window);

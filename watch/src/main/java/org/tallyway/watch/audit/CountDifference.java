@@ -1,5 +1,7 @@
 package org.tallyway.watch.audit;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,29 +29,43 @@ sealed interface CountDifference {
    */
   static CountDifference between(
       CountProof theirs, CountProof own, int belowLevel, RandomGenerator random) {
-    for (Hash tag : Stream.concat(tagsIn(own), tagsIn(theirs)).toList()) {
+    List<CountDifference> inBucket = inBucket(theirs, own);
+    if (!inBucket.isEmpty()) {
+      return inBucket.getFirst();
+    }
+    List<Near> beside = besidePath(theirs, own, belowLevel);
+    return beside.isEmpty() ? new None() : beside.get(random.nextInt(beside.size()));
+  }
+
+  /** One for each tag of the bucket that differs. */
+  static List<CountDifference> inBucket(CountProof theirs, CountProof own) {
+    List<CountDifference> found = new ArrayList<>();
+    for (Hash tag : Stream.concat(tagsIn(own), tagsIn(theirs)).distinct().toList()) {
       var theirCount = new CountProof(tag, theirs.rows(), theirs.path());
       long ownCount = new CountProof(tag, own.rows(), own.path()).count();
       try {
         if (theirCount.count() != ownCount) {
-          return new Found(theirCount, ownCount);
+          found.add(new Found(theirCount, ownCount));
         }
       } catch (InvalidException noCountToGive) {
         // The operator cannot answer a demand for this tag's count, so that is the one to file.
-        return new Near(tag, 0);
+        found.add(new Near(tag, 0));
       }
     }
-    int[] levels =
-        IntStream.range(0, belowLevel)
-            .filter(level -> !theirs.path().get(level).equals(own.path().get(level)))
-            .toArray();
-    if (levels.length == 0) {
-      return new None();
-    }
-    int level = levels[random.nextInt(levels.length)];
-    long across = 1L << (Long.SIZE - CountsTree.DEPTH + level);
-    Hash tag = theirs.tag();
-    return new Near(new Hash(tag.w0() ^ across, tag.w1(), tag.w2(), tag.w3()), level);
+    return found;
+  }
+
+  /** One for each subtree beside the bucket's path, and below that level, that differs. */
+  static List<Near> besidePath(CountProof theirs, CountProof own, int belowLevel) {
+    return IntStream.range(0, belowLevel)
+        .filter(level -> !theirs.path().get(level).equals(own.path().get(level)))
+        .mapToObj(level -> new Near(across(theirs.tag(), level), level))
+        .toList();
+  }
+
+  private static Hash across(Hash tag, int level) {
+    long bit = 1L << (Long.SIZE - CountsTree.DEPTH + level);
+    return new Hash(tag.w0() ^ bit, tag.w1(), tag.w2(), tag.w3());
   }
 
   /** The tags that a bucket's rows name and that belong in it. */

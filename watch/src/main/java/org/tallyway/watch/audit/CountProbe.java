@@ -20,6 +20,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Judge;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Bisection;
@@ -41,12 +42,13 @@ final class CountProbe {
   private static final int MAX_OWN_PROOFS = 2048;
 
   /** No tag has this many entries, so only a count can answer. */
-  private static final long BEYOND_ANY_COUNT = Decoder.MAX_NUMBER;
+  static final long BEYOND_ANY_COUNT = Decoder.MAX_NUMBER;
 
   private final AuditWorld world;
   private final Steps steps;
   private final OwnCounts own;
   private final Loss loss;
+  private final LossSweep sweep;
 
   /** The mirror's proof for the tag under each seal that the answer may name, however late. */
   private final NavigableMap<Long, CountProof> ownProofs = new TreeMap<>();
@@ -77,6 +79,7 @@ final class CountProbe {
     this.world = world;
     this.steps = steps;
     this.own = own;
+    sweep = new LossSweep(world, steps, own, loss);
   }
 
   /** Takes each window's verdict, in order. */
@@ -89,6 +92,7 @@ final class CountProbe {
       wrongWindows.add(window);
     }
     keepOwnProof();
+    sweep.checked(window);
     Runnable waiting = afterNextWindow;
     afterNextWindow = null;
     if (waiting != null) {
@@ -265,6 +269,7 @@ final class CountProbe {
       afterNextWindow = () -> compare(answer, belowLevel);
       return;
     }
+    sweep.beginAt(answer);
     CountProof ours = ownProofs.get(answer.window());
     CountDifference difference =
         ours == null
@@ -330,11 +335,25 @@ final class CountProbe {
             report(earlier.get());
           } else if (outcome instanceof Progress.Answered) {
             demandPhantom(
-                entry(about, ordinal, Optional.of(theirs.window())), contradict, this::end);
+                entry(about, ordinal, Optional.of(theirs.window())),
+                contradict,
+                missed -> endOrReportReuse(missed, theirs, Witnesses.given(outcome)));
           } else {
             end(outcome);
           }
         });
+  }
+
+  /** If an earlier bond has paid for the entry, the count's own pays for the ordinal's next use. */
+  private void endOrReportReuse(
+      Progress outcome, Witness.SealedCount count, Optional<Witness.SealedLeaf> given) {
+    long bond = record(count.window()).reserved().bond();
+    boolean wasFree =
+        outcome instanceof Progress.Convicted(var proven) && proven.item().charge().bond() < bond;
+    given
+        .filter(leaf -> wasFree && !world.prosecutor().isGone(bond) && Judge.reuses(leaf, count))
+        .ifPresentOrElse(
+            leaf -> report(new Evidence.OrdinalMisuse(count, leaf)), () -> end(outcome));
   }
 
   private void report(Evidence evidence) {

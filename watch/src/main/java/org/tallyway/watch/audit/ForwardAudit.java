@@ -34,7 +34,6 @@ final class ForwardAudit {
   private final BareCounts counts;
   private final WindowRecord first;
   private final Download download;
-  private final FirstUses firstUses;
   private final List<Bytes> leaves = new ArrayList<>();
   private final List<Suspect> suspects = new ArrayList<>();
   private final Map<Hash, Latest> changed = new LinkedHashMap<>();
@@ -50,7 +49,6 @@ final class ForwardAudit {
     this.lane = lane;
     this.counts = counts;
     this.first = first;
-    firstUses = new FirstUses(world, steps);
     savedWindows = counts.sealedWindows();
     download =
         world.download(
@@ -82,7 +80,6 @@ final class ForwardAudit {
     if (window.agree(newest)) {
       judged();
     } else {
-      firstUses.giveWay();
       new CountProbe(world, steps, window, new Loss()).checked(newest, false);
     }
   }
@@ -138,25 +135,12 @@ final class ForwardAudit {
           .map(this::count)
           .orElse(Optional.of(Suspect.malformed(slot)))
           .filter(_ -> suspects.size() < ForwardFindings.MAX_SUSPECTS)
-          .filter(suspect -> isWorthKeeping(suspect, entry))
           .ifPresent(suspects::add);
     }
     if (chunk.endsWindow()) {
       close(chunk.window());
     }
     steps.soon(this::pump);
-  }
-
-  /**
-   * A first use that the mirror lacks may be lost and paid for, so such suspects crowd out no
-   * other.
-   */
-  private boolean isWorthKeeping(Suspect suspect, RawEntry entry) {
-    if (suspects.isEmpty() || suspect.flaw() != Suspect.Flaw.REUSED_OLD_ORDINAL) {
-      return true;
-    }
-    Leaf leaf = Leaf.at(entry.leaf(), suspect.slot());
-    return mirroredCount(leaf.tag()) >= leaf.ordinal();
   }
 
   /** What the mirror has counted of the windows before the first. */
@@ -216,10 +200,12 @@ final class ForwardAudit {
     Consumer<Optional<Witness.SealedLeaf>> open =
         mirrored -> {
           CompletableFuture<Progress> judged =
-              new ForwardCases(world.prosecutor(), firstUses, window).open(suspect, mirrored);
-          // Such a case may cost nothing, and one in each window would then set the audit's pace.
+              new ForwardCases(world.prosecutor(), window).open(suspect, mirrored);
+          // With no earlier count to go by, such a case may take a deadline and cost nothing.
           boolean mayBeFree =
-              suspect.flaw() == Suspect.Flaw.REUSED_OLD_ORDINAL && mirrored.isEmpty();
+              suspect.flaw() == Suspect.Flaw.REUSED_OLD_ORDINAL
+                  && mirrored.isEmpty()
+                  && suspect.window() == first.window();
           if (mayBeFree) {
             steps.soon(this::judged);
           } else {

@@ -14,9 +14,9 @@ import org.tallyway.watch.board.Prosecutor;
 
 /**
  * Brings a forward audit's suspect leaves before the board. That audit keeps no earlier leaf, so it
- * has the operator give the one that convicts it.
+ * cites the count before, or has the operator give the leaf that convicts it.
  */
-record ForwardCases(Prosecutor prosecutor, FirstUses firstUses, FailedWindow window) {
+record ForwardCases(Prosecutor prosecutor, FailedWindow window) {
   /** {@code mirrored} is the mirror's first leaf with the suspect's tag and ordinal, if any. */
   CompletableFuture<Progress> open(Suspect suspect, Optional<Witness.SealedLeaf> mirrored) {
     Witness.SealedLeaf leaf = window.leaf(suspect.slot());
@@ -26,8 +26,10 @@ record ForwardCases(Prosecutor prosecutor, FirstUses firstUses, FailedWindow win
       case REUSED_OLD_ORDINAL ->
           mirrored
               .filter(earlier -> earlier.slot() < leaf.slot())
-              .map(earlier -> prosecutor.report(new Evidence.OrdinalMisuse(earlier, leaf)))
-              .orElseGet(() -> confront(firstUses.demand(leaf), leaf));
+              .<Evidence>map(earlier -> new Evidence.OrdinalMisuse(earlier, leaf))
+              .or(() -> window.reused(leaf))
+              .map(prosecutor::report)
+              .orElseGet(() -> demand(firstUseOf(leaf), leaf));
       case SKIPPED_ORDINAL ->
           window
               .sealedCount(leaf.leaf().tag(), leaf.window())
@@ -36,6 +38,11 @@ record ForwardCases(Prosecutor prosecutor, FirstUses firstUses, FailedWindow win
               .orElseGet(
                   () -> confront(SuspectCases.demandSkipped(prosecutor, window, leaf), leaf));
     };
+  }
+
+  private static Demand firstUseOf(Witness.SealedLeaf reuse) {
+    return Demand.NthEntry.atSeal(
+        reuse.lane(), reuse.leaf().tag(), reuse.leaf().ordinal(), reuse.window() - 1);
   }
 
   /** The answer comes on another thread, when the counts may be gone, so they are read first. */

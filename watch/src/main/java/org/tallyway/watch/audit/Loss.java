@@ -26,6 +26,11 @@ final class Loss {
     return slots.size() > 0;
   }
 
+  /** How many lost slots have no known ordinal. */
+  long unexplained() {
+    return slots.size() - ordinals;
+  }
+
   /** Whether this is the first reading of a window from the loss on. */
   boolean isLearningAt(long window) {
     return slots.anyUpTo(window) && learntSlots < slots.size();
@@ -38,7 +43,7 @@ final class Loss {
   boolean explains(long window, Hash tag, long after, long last) {
     var gap = new Gap(tag, after);
     long more = Math.max(0, last - lastOrdinals.getOrDefault(gap, after));
-    if (last <= after || !isLearningAt(window) || more > slots.size() - ordinals) {
+    if (last <= after || !isLearningAt(window) || more > unexplained()) {
       return false;
     }
     ordinals += more;

@@ -47,6 +47,18 @@ interface OwnCounts {
         .map(count -> new Evidence.CountTooLow(count, leaf));
   }
 
+  /** The evidence, if the seal before a checked leaf's, under its bond, has counted its ordinal. */
+  default Optional<Evidence> reused(Witness.SealedLeaf leaf) {
+    return sealedCount(leaf.leaf().tag(), leaf.window() - 1)
+        .filter(count -> followsItsOwnBond(leaf.window()) && Judge.reuses(leaf, count))
+        .map(count -> new Evidence.OrdinalMisuse(count, leaf));
+  }
+
+  /** Whether the window before this one is under the same bond. */
+  default boolean followsItsOwnBond(long window) {
+    return window > 0 && record(window - 1).reserved().bond() == record(window).reserved().bond();
+  }
+
   /** Where the search had got to. */
   Optional<SearchStep> search();
 

@@ -17,7 +17,7 @@ record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
     REUSED_ORDINAL,
     SKIPPED_ORDINAL,
 
-    /** The earlier leaf is in a store, so {@code otherSlot} holds the link to it. */
+    /** The earlier leaf is in a store, so {@code otherSlot} holds the link to it, or 0 if it is lost. */
     REUSED_OLD_ORDINAL
   }
 

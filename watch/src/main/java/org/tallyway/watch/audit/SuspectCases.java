@@ -3,6 +3,7 @@ package org.tallyway.watch.audit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.archive.Archive;
@@ -49,8 +50,8 @@ final class SuspectCases {
     CompletableFuture<Progress> judged =
         switch (suspect.flaw()) {
           case MALFORMED -> prosecutor.report(new Evidence.MalformedLeaf(leaf));
-          case REUSED_ORDINAL -> reportReuse(suspect.otherSlot(), leaf);
-          case REUSED_OLD_ORDINAL -> reportReuse(archive.slotOf(suspect.otherSlot()), leaf);
+          case REUSED_ORDINAL -> reportReuse(Witnesses.leaf(archive, suspect.otherSlot()), leaf);
+          case REUSED_OLD_ORDINAL -> reportReuse(linked(suspect.otherSlot()), leaf);
           case SKIPPED_ORDINAL -> demandSkipped(prosecutor, own, leaf);
         };
     steps.after(judged, _ -> close(suspect));
@@ -61,9 +62,16 @@ final class SuspectCases {
     underWay.remove(suspect);
   }
 
-  private CompletableFuture<Progress> reportReuse(long earlierSlot, Witness.SealedLeaf leaf) {
-    return Witnesses.leaf(archive, earlierSlot)
-        .map(earlier -> prosecutor.report(new Evidence.OrdinalMisuse(earlier, leaf)))
+  private Optional<Witness.SealedLeaf> linked(long link) {
+    return link == 0 ? Optional.empty() : Witnesses.leaf(archive, archive.slotOf(link));
+  }
+
+  private CompletableFuture<Progress> reportReuse(
+      Optional<Witness.SealedLeaf> firstUse, Witness.SealedLeaf leaf) {
+    return firstUse
+        .<Evidence>map(earlier -> new Evidence.OrdinalMisuse(earlier, leaf))
+        .or(() -> own.reused(leaf))
+        .map(prosecutor::report)
         .orElseGet(() -> completedFuture(new Progress.Refused("the earlier window lacks entries")));
   }
 

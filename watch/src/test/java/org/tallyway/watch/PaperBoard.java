@@ -378,6 +378,13 @@ final class PaperBoard implements BoardApi, BoardFacts {
     return inNextBlock(() -> filings.stream().map(this::file).toList());
   }
 
+  /** Convicts of a demand that ran out before anybody could answer it. */
+  void miss(Demand demand) {
+    open.put(demand.id(), new OpenDemand(demand, 1, sealedWindows(demand.lane()), 0, 0));
+    judge(new Evidence.MissedDemand(demand.id()));
+    open.remove(demand.id());
+  }
+
   boolean hasNamedDemandOpen() {
     return open.values().stream()
         .anyMatch(its -> its.demand().namedSeal().isPresent() && !its.isOverdue(timeMs(), height));

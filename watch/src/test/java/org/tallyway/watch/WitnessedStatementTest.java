@@ -26,6 +26,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.Prover;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.board.BoardApi;
@@ -51,6 +53,7 @@ import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Entry;
@@ -72,6 +75,7 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.watch.statement.ConvictionIndex;
+import org.tallyway.watch.statement.RangeOwners;
 import org.tallyway.watch.statement.Testimony;
 
 /** Statements that are held against a real watch's census, and carry its word on each outcome. */
@@ -97,9 +101,11 @@ class WitnessedStatementTest {
           rig.board.genesis,
           rig.board,
           () -> Optional.of(rig.board.certificate().status()),
+          this::ownersOf,
           indexing,
           indexing,
           MemoryKeyValue::new);
+  private boolean indexSeesMirror = true;
   private boolean ledgerUp = true;
   private String saved = "";
   private Optional<WatchWord<Pinning>> pinning = pinning(OTHER_KEY, Decoder.MAX_NUMBER, KEY);
@@ -107,6 +113,10 @@ class WitnessedStatementTest {
   private Optional<WatchWord<Pinning>> pinning(SigningKey of, long untilUtcMs, SigningKey by) {
     return Optional.of(
         WatchWord.sign(new Pinning(of.publicKey(), untilUtcMs), rig.board.genesis, by));
+  }
+
+  private Optional<List<Hash>> ownersOf(Demand.Range range) {
+    return RangeOwners.inMirrorsOf(rig.watch).of(range).filter(_ -> indexSeesMirror);
   }
 
   /** The real watch, called directly. */
@@ -331,6 +341,26 @@ class WitnessedStatementTest {
     assertEquals(List.of(), verdict.faults());
     assertEquals(
         List.of(300L), verdict.offences().stream().map(each -> each.proven().index()).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFloodHidesNoMissedRangeThatHeldTheAccountsEntry(boolean isMirrored) throws IOException {
+    floodAround(Hash.ZERO);
+    long own = sealed.getFirst().slot();
+    List<Demand> ranges = List.of(new Demand.Range(0, own + 1, 1), new Demand.Range(0, own, 2));
+    ranges.forEach(rig.board::miss);
+    indexSeesMirror = isMirrored;
+    rig.run(2);
+
+    Verdict verdict = fetch(new Honest(KEY));
+
+    assertEquals(
+        List.of(601L), verdict.offences().stream().map(each -> each.proven().index()).toList());
+    assertEquals(
+        !isMirrored,
+        verdict.convictions().relevant().orElseThrow().message().indexes().contains(600L),
+        "another account's range is given only while the watch cannot tell");
   }
 
   @Test

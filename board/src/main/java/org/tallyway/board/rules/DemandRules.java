@@ -28,7 +28,7 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
   Ruling check(Filing filing) {
     Demand demand = filing.demand();
     Hash id = demand.id();
-    Precedents precedents = new Precedents(state);
+    Precedents precedents = precedents();
     Optional<Evidence> stray = new StrayReceipts(state, genesis).provenBy(demand);
     if (stray.isPresent()
         ? precedents.convictionOf(stray.get()).isPresent()
@@ -121,13 +121,11 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
 
   /** A leaf that is shown in a window that has cost a bond makes its entry cost no other. */
   private void settleShownEntry(Demand answered) {
-    new Precedents(state)
+    Precedents precedents = precedents();
+    precedents
         .entryInPaidWindow(answered)
         .ifPresent(
-            entry ->
-                state.settle(
-                    entry,
-                    Misdeeds.ofMissing(answered).flatMap(state::convictionOf).orElseThrow()));
+            entry -> state.settle(entry, precedents.paymentOfWindow(answered).orElseThrow()));
   }
 
   /**
@@ -137,7 +135,7 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
    */
   private Ruling backdate(Hash id, OpenDemand open, Demand.NthEntry asked, long window) {
     Hash account = Misdeeds.ofAccount(asked);
-    Precedents precedents = new Precedents(state);
+    Precedents precedents = precedents();
     long paid =
         Misdeeds.ofMissing(asked)
             .flatMap(entry -> precedents.bondPaidFor(entry, account))
@@ -165,7 +163,7 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
    */
   private Ruling postdate(Demand.NthEntry missed, Answer.Count count) {
     Optional<Hash> entry = Misdeeds.ofMissing(missed);
-    Optional<Long> paid = entry.flatMap(id -> new Precedents(state).bondPaidFor(id, id));
+    Optional<Long> paid = entry.flatMap(id -> precedents().bondPaidFor(id, id));
     if (paid.isEmpty()
         || count.lane() != missed.lane()
         || !count.proof().tag().equals(missed.tag())
@@ -193,5 +191,9 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
       case Answer.Entries entries -> entries.proof().leaves().size() <= asked;
       case Answer.Count _ -> true;
     };
+  }
+
+  private Precedents precedents() {
+    return new Precedents(state, genesis.timing());
   }
 }

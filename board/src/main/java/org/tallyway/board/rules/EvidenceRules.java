@@ -27,17 +27,17 @@ record EvidenceRules(BoardState state, Genesis genesis) {
           genesis.account(report.reporter()).isPresent(),
           "the reporter has no account on the board");
     }
-    if (new Precedents(state).convictionOf(report.evidence()).isPresent()) {
+    if (precedents().convictionOf(report.evidence()).isPresent()) {
       return Ruling.REPEATED;
     }
     Conviction conviction = judge(report.evidence());
     require(
-        !new Precedents(state).revivesLostBond(report.evidence(), conviction.charge()),
+        !precedents().revivesLostBond(report.evidence(), conviction.charge()),
         "only a sealed leaf from under a forfeited bond counts against a later one");
     // Any other conviction for it, being free, could stand in for a real offence in that slot.
     require(
         report.evidence() instanceof Evidence.ReceiptOutsideWindow
-            || !new Precedents(state).chargesStrayAgain(conviction),
+            || !precedents().chargesStrayAgain(conviction),
         "that receipt lies in no window, and has convicted the operator under an earlier bond");
     // A reward for reporting itself would give the operator part of its bond back.
     boolean isConfession =
@@ -48,15 +48,13 @@ record EvidenceRules(BoardState state, Genesis genesis) {
   /** Whether the evidence charges the bond that stands. Refuses groundless evidence. */
   boolean wouldForfeit(Evidence evidence) {
     return state.treasury().bond() > 0
-        && new Precedents(state).convictionOf(evidence).isEmpty()
+        && precedents().convictionOf(evidence).isEmpty()
         && costOf(judge(evidence)) > 0;
   }
 
   /** Convicts, unless the misdeed has its conviction, and gives that conviction's index. */
   long convict(Evidence evidence) {
-    return new Precedents(state)
-        .convictionOf(evidence)
-        .orElseGet(() -> sentence(judge(evidence), null));
+    return precedents().convictionOf(evidence).orElseGet(() -> sentence(judge(evidence), null));
   }
 
   /** Convicts on evidence that a demand brought to light, and closes the demand with it. */
@@ -96,8 +94,8 @@ record EvidenceRules(BoardState state, Genesis genesis) {
 
   private long costOf(Conviction conviction) {
     return conviction.charge().bond() == state.bondNumber()
-            && !new Precedents(state).chargesStrayAgain(conviction)
-            && !new Precedents(state).chargesMissingAgain(conviction)
+            && !precedents().chargesStrayAgain(conviction)
+            && !precedents().chargesMissingAgain(conviction)
         ? state.treasury().bond()
         : 0;
   }
@@ -117,5 +115,9 @@ record EvidenceRules(BoardState state, Genesis genesis) {
       state.dockets().convict(demandId, index);
     }
     return index;
+  }
+
+  private Precedents precedents() {
+    return new Precedents(state, genesis.timing());
   }
 }

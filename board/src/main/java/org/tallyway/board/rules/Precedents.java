@@ -2,6 +2,7 @@ package org.tallyway.board.rules;
 
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.board.state.BoardState;
 import org.tallyway.board.state.Docket;
@@ -12,14 +13,17 @@ import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Misdeeds;
 import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Level;
 
 /**
  * Finds the record that already settles a piece of evidence or a demand. From the second level, no
  * record that the operator could have had for nothing stands in for one that would cost its bond.
  */
-public record Precedents(BoardState state) {
+public record Precedents(BoardState state, Timing timing) {
   /** The index of the conviction for this misdeed. It may be later than the state's head. */
   public Optional<Long> convictionOf(Evidence evidence) {
     if (state.level() < Level.SECOND) {
@@ -53,12 +57,59 @@ public record Precedents(BoardState state) {
    */
   long bondFor(Demand demand) {
     long bond =
-        Misdeeds.ofMissing(demand).flatMap(id -> bondPaidFor(id, id)).orElse(state.bondNumber());
+        Misdeeds.ofMissing(demand)
+            .flatMap(id -> bondPaidFor(id, id))
+            .or(() -> bondOf(paymentOfStretch(demand)))
+            .orElse(state.bondNumber());
     return demand
         .namedSeal()
         .flatMap(window -> state.window(demand.lane(), window).reservation())
         .map(reserved -> Math.min(bond, reserved.bond()))
         .orElse(bond);
+  }
+
+  /** The conviction that has paid for the window whose slots this demand asks for. */
+  Optional<Long> paymentOfWindow(Demand demand) {
+    return Misdeeds.ofMissing(demand)
+        .flatMap(state::convictionOf)
+        .filter(index -> index < state.convictions().size())
+        .or(() -> paymentOfStretch(demand));
+  }
+
+  /**
+   * One damaged stretch of a disk spans many windows. So from the fifth level, a missed range also
+   * pays for those of its lane that were sealed near it, under that bond or an earlier one.
+   * Nearness keeps one bond from buying a whole history.
+   */
+  private Optional<Long> paymentOfStretch(Demand demand) {
+    return sealOfSlots(demand)
+        .flatMap(
+            asked ->
+                LongStream.rangeClosed(asked.reserved().bond(), state.lostBond())
+                    .boxed()
+                    .flatMap(bond -> state.convictionOf(Misdeeds.ofStretch(bond)).stream())
+                    .filter(index -> holds(index, paid -> isNear(asked, paid)))
+                    .findFirst());
+  }
+
+  private boolean isNear(WindowRecord asked, Conviction paid) {
+    return Misdeeds.missedRangeOf(paid)
+        .flatMap(this::sealOfSlots)
+        .filter(missed -> missed.lane() == asked.lane())
+        .filter(missed -> Math.abs(missed.sealedAtMs() - asked.sealedAtMs()) <= timing.stretchMs())
+        .isPresent();
+  }
+
+  private Optional<WindowRecord> sealOfSlots(Demand demand) {
+    Optional<Long> window =
+        switch (demand) {
+          case Demand.Inclusion(PublicPart part) -> Optional.of(part.window());
+          case Demand.Range range -> Optional.of(Windows.windowOf(range.firstSlot()));
+          case Demand.NthEntry _ -> Optional.empty();
+        };
+    return window
+        .filter(its -> its < state.lane(demand.lane()).sealedWindows())
+        .map(its -> state.sealed(demand.lane(), its));
   }
 
   /**
@@ -67,17 +118,14 @@ public record Precedents(BoardState state) {
    */
   Optional<Hash> entryInPaidWindow(Demand demand) {
     return demand instanceof Demand.Inclusion(PublicPart part)
-            && Misdeeds.ofMissing(demand).flatMap(this::bondChargedFor).isPresent()
+            && paymentOfWindow(demand).isPresent()
         ? Misdeeds.ofEntryOf(part).filter(entry -> !isPaidForGood(entry, demand))
         : Optional.empty();
   }
 
   /** From the fifth level, a payment from before the window's own may yet prove premature. */
   private boolean isPaidForGood(Hash entry, Demand inWindow) {
-    long since =
-        state.level() < Level.FIFTH
-            ? 0
-            : Misdeeds.ofMissing(inWindow).flatMap(state::convictionOf).orElseThrow();
+    long since = state.level() < Level.FIFTH ? 0 : paymentOfWindow(inWindow).orElseThrow();
     return state.convictionOf(entry).filter(index -> index >= since).isPresent();
   }
 

@@ -36,7 +36,7 @@ final class Lookups {
   Lookups(BoardState state, Genesis genesis) {
     this.state = state;
     this.genesis = genesis;
-    precedents = new Precedents(state);
+    precedents = new Precedents(state, genesis.timing());
   }
 
   Optional<Progress> demand(Filing filing, Consumer<Hash> overdue) {

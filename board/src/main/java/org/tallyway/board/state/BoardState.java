@@ -215,6 +215,9 @@ public final class BoardState implements BoardFacts {
           .flatMap(missed -> Misdeeds.paidForBy(missed.demand()).stream())
           .filter(id -> convictionOf(id).orElse(index) <= index)
           .forEach(id -> settle(id, index));
+      if (level >= Level.FIFTH && Misdeeds.missedRangeOf(conviction).isPresent()) {
+        settle(Misdeeds.ofStretch(conviction.charge().bond()), index);
+      }
     }
   }
 

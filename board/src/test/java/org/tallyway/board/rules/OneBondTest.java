@@ -379,6 +379,61 @@ class OneBondTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {Level.FOURTH, Level.FIFTH})
+  void aLostStretchCostsOneBondThoughItSpansWindows(int level) {
+    chain.at(level).pledge(0, cast.signing);
+    chain.pledgeToDeliver(cast.signing);
+    chain.sealedWindow(1);
+    chain.sealedWindow(1);
+    Cast.Filled last = chain.sealedWindow(1);
+    miss(rangeOf(1));
+    miss(rangeOf(0));
+    showLeaf(last, 0);
+
+    postBond();
+    miss(last.receipt(0).leaf().tag(), last.receipt(0).leaf().ordinal());
+    for (Filing filing : List.of(rangeOf(0), rangeOf(2))) {
+      chain.order(new AccountOrder.PostBond(Cast.BOND));
+      miss(filing);
+    }
+
+    assertThat(bondsLost()).isEqualTo(level == Level.FIFTH ? 1 : 4);
+  }
+
+  @Test
+  void aMissedRangeFreesNoWindowThatIsFarFromItOrUnderALaterBond() {
+    chain.upgrade().sealedWindow(1);
+    chain.idle((int) (SHORT.countsReachMs() / 500) + 1, 500);
+    chain.sealedWindow(1);
+    miss(rangeOf(1));
+    postBond();
+    chain.sealedWindow(1);
+
+    miss(rangeOf(2));
+    postBond();
+    miss(rangeOf(0));
+
+    assertThat(bondsLost()).isEqualTo(3);
+  }
+
+  @Test
+  void aBondThatIsLostForAnythingElsePaysForNoStretch() {
+    Cast.Filled window = chain.upgrade().sealedWindow(1);
+    chain.sealedWindow(1);
+    miss(window.demand(0));
+    miss(rangeOf(1));
+    postBond();
+
+    miss(rangeOf(1));
+
+    assertThat(bondsLost()).isEqualTo(2);
+  }
+
+  private Filing rangeOf(long window) {
+    return cast.byUnion(new Demand.Range(0, Windows.firstSlot(window), 1));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {Level.SECOND, Level.THIRD})
   void aReceiptForAnUnreservedWindowCostsNotTheBondThatReservesIt(int level) {
     PublicPart stray = stray();

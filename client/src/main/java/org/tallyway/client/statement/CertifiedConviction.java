@@ -7,6 +7,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Misdeeds;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.receipt.Leaf;
@@ -51,14 +52,8 @@ public record CertifiedConviction(Certificate certificate, Proven<Conviction> pr
       return Optional.of(
           new Slots(charge.lane(), Windows.firstSlot(charge.window()), Windows.SIZE));
     }
-    return conviction()
-        .facts()
-        .demand()
-        .flatMap(
-            open ->
-                open.demand() instanceof Demand.Range(var lane, var first, var count)
-                    ? Optional.of(new Slots(lane, first, count))
-                    : Optional.empty());
+    return Misdeeds.missedRangeOf(conviction())
+        .map(range -> new Slots(range.lane(), range.firstSlot(), range.count()));
   }
 
   /** The accounts that the evidence names. */

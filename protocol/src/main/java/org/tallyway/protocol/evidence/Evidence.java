@@ -74,8 +74,7 @@ public sealed interface Evidence extends Wire {
           out.put(part).optional(sealed);
       case ReceiptOutsideWindow(PublicPart part) -> out.put(part);
       case MalformedLeaf(Witness.OfLeaf leaf) -> out.put(leaf);
-      case OrdinalMisuse(Witness earlier, Witness.OfLeaf later) ->
-          out.put(earlier).put(later);
+      case OrdinalMisuse(Witness earlier, Witness.OfLeaf later) -> out.put(earlier).put(later);
       case CountTooLow(Witness.SealedCount count, Witness higher) -> out.put(count).put(higher);
     }
   }
@@ -90,8 +89,7 @@ public sealed interface Evidence extends Wire {
       case RECEIPT_OUTSIDE_WINDOW -> new ReceiptOutsideWindow(PublicPart.decode(in));
       case MALFORMED_LEAF -> new MalformedLeaf(Witness.decode(in, Witness.OfLeaf.class));
       case ORDINAL_MISUSE ->
-          new OrdinalMisuse(
-              Witness.decode(in), Witness.decode(in, Witness.OfLeaf.class));
+          new OrdinalMisuse(Witness.decode(in), Witness.decode(in, Witness.OfLeaf.class));
       case COUNT_TOO_LOW ->
           new CountTooLow(Witness.decode(in, Witness.SealedCount.class), Witness.decode(in));
     };

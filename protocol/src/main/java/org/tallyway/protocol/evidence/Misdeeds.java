@@ -55,6 +55,22 @@ public final class Misdeeds {
     return Domain.CASE.hash(new Encoder().u8(0xf8).put(entry).toArray());
   }
 
+  public static Optional<Demand.Range> missedRangeOf(Conviction conviction) {
+    return conviction
+        .facts()
+        .demand()
+        .flatMap(
+            open ->
+                open.demand() instanceof Demand.Range range
+                    ? Optional.of(range)
+                    : Optional.empty());
+  }
+
+  /** From the fifth level, notes the missed range that cost this bond, if one did. */
+  public static Hash ofStretch(long bond) {
+    return Domain.CASE.hash(new Encoder().u8(0xf7).number(bond).toArray());
+  }
+
   public static Hash ofAccount(Demand.NthEntry asked) {
     return Domain.CASE.hash(new Encoder().u8(0xfb).number(asked.lane()).put(asked.tag()).toArray());
   }

@@ -49,6 +49,11 @@ public record Timing(
     return 2 * demandMs;
   }
 
+  /** How far apart two windows may be sealed, and yet be lost at the cost of one bond. */
+  public long stretchMs() {
+    return 24 * demandMs;
+  }
+
   /** How long a complaint may stay open before its lane gets no more windows. */
   public long deliveryMs() {
     return 2 * countsReachMs();

@@ -12,8 +12,9 @@ import org.tallyway.protocol.wire.Encoder;
 
 /**
  * A watch's word on which convictions a statement must hold if it cannot hold them all: the first
- * that name its account, and all that cost a bond or are for a missed seal. An operator that has
- * lost its bond can add others for nothing, and without end.
+ * that name its account, the first missed ranges that may hold its entries, and all that cost a
+ * bond or are for a missed seal. An operator that has lost its bond can add others for nothing, and
+ * without end.
  *
  * @param convictions how many of the board's list the watch went through, from the first
  * @param indexes places in that list

@@ -17,7 +17,10 @@ record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
     REUSED_ORDINAL,
     SKIPPED_ORDINAL,
 
-    /** The earlier leaf is in a store, so {@code otherSlot} holds the link to it, or 0 if it is lost. */
+    /**
+     * The earlier leaf is in a store, so {@code otherSlot} holds the link to it, or 0 if it is
+     * lost.
+     */
     REUSED_OLD_ORDINAL
   }
 

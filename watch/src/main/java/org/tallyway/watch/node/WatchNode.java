@@ -58,6 +58,7 @@ import org.tallyway.watch.board.BoardAccount;
 import org.tallyway.watch.statement.ConvictionIndex;
 import org.tallyway.watch.statement.ConvictionRoute;
 import org.tallyway.watch.statement.PinningFeed;
+import org.tallyway.watch.statement.RangeOwners;
 import org.tallyway.watch.statement.Testimony;
 import org.tallyway.watch.statement.TestimonyRoutes;
 import org.tallyway.watch.web.WebRoutes;
@@ -167,6 +168,7 @@ public final class WatchNode {
         node.trust().genesis(),
         BoardClient.overHttp(node::trust, loop, node.httpClient(loop)),
         watch::boardStatus,
+        RangeOwners.inMirrorsOf(watch),
         loop,
         node.newWorker("conviction-index"),
         () -> RocksKeyValue.open(directory));

@@ -1,5 +1,7 @@
 package org.tallyway.watch.statement;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -8,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +20,15 @@ import org.tallyway.client.statement.CertifiedConviction;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Misdeeds;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.statement.RelevantConvictions;
 import org.tallyway.protocol.statement.WatchWord;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.Batch;
@@ -33,6 +39,9 @@ import org.tallyway.runtime.store.KeyValue;
  * The board's convictions by account, so that a flood of them keeps no statement from being
  * complete. It is on disk since the operator chooses how many there are, and is built anew at each
  * start.
+ *
+ * <p>A missed range concerns the accounts whose entries it holds. Until those are known it is
+ * <i>unplaced</i>, and is given to every account.
  */
 public final class ConvictionIndex implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(ConvictionIndex.class.getName());
@@ -42,6 +51,9 @@ public final class ConvictionIndex implements AutoCloseable {
   private static final int PAGE = 256;
 
   private static final byte[] FOR_EVERYONE = {0};
+  private static final byte[] UNPLACED = {2};
+  private static final int NAMING = 1;
+  private static final int HOLDING_UP = 3;
 
   private final Genesis genesis;
   private final BoardApi board;
@@ -49,8 +61,10 @@ public final class ConvictionIndex implements AutoCloseable {
   private final Executor worker;
   private final Supplier<KeyValue> empty;
   private final Supplier<Optional<Status>> newest;
+  private final RangeOwners owners;
   private @Nullable KeyValue store;
   private volatile long indexed;
+  private long nextToPlace;
   private boolean ended;
 
   /**
@@ -62,16 +76,19 @@ public final class ConvictionIndex implements AutoCloseable {
       Genesis genesis,
       BoardApi board,
       Supplier<Optional<Status>> newest,
+      RangeOwners owners,
       Loop loop,
       Executor worker,
       Supplier<KeyValue> empty) {
     this.genesis = genesis;
     this.board = board;
     this.newest = newest;
+    this.owners = owners;
     this.loop = loop;
     this.worker = worker;
     this.empty = empty;
     loop.execute(this::follow);
+    loop.execute(this::placeLater);
   }
 
   /**
@@ -86,7 +103,9 @@ public final class ConvictionIndex implements AutoCloseable {
     long covered = Math.min(wanted, indexed);
     Set<Long> indexes = new TreeSet<>();
     try {
-      indexes.addAll(under(prefixOf(tag), covered, RelevantConvictions.MAX_NAMING));
+      indexes.addAll(under(prefixOf(NAMING, tag), covered, RelevantConvictions.MAX_NAMING));
+      indexes.addAll(under(prefixOf(HOLDING_UP, tag), covered, RelevantConvictions.MAX_NAMING));
+      indexes.addAll(under(UNPLACED, covered, RelevantConvictions.MAX_INDEXES + 1));
       indexes.addAll(under(FOR_EVERYONE, covered, RelevantConvictions.MAX_INDEXES + 1));
     } catch (DamagedException damage) {
       giveUp(damage);
@@ -132,10 +151,13 @@ public final class ConvictionIndex implements AutoCloseable {
     for (Proven<Conviction> proven : page.value()) {
       new CertifiedConviction(page.certificate(), proven)
           .tags()
-          .forEach(tag -> batch.put(key(prefixOf(tag), proven.index()), new byte[0]));
+          .forEach(tag -> batch.put(key(prefixOf(NAMING, tag), proven.index()), new byte[0]));
       if (proven.item().forfeited() > 0
           || proven.item().evidence() instanceof Evidence.MissedSeal) {
         batch.put(key(FOR_EVERYONE, proven.index()), new byte[0]);
+      } else {
+        Misdeeds.missedRangeOf(proven.item())
+            .ifPresent(range -> batch.put(key(UNPLACED, proven.index()), range.toBytes()));
       }
     }
     try {
@@ -149,11 +171,51 @@ public final class ConvictionIndex implements AutoCloseable {
     return true;
   }
 
+  private void placeLater() {
+    loop.schedule(
+        PERIOD,
+        () -> {
+          var _ =
+              CompletableFuture.runAsync(this::placeSome, worker)
+                  .whenCompleteAsync((_, _) -> placeLater(), loop);
+        });
+  }
+
+  /** Tries a page of the unplaced ranges, all in turn. */
+  private synchronized void placeSome() {
+    if (store == null) {
+      return;
+    }
+    try {
+      var batch = new Batch();
+      List<Long> page = between(UNPLACED, nextToPlace, indexed, PAGE);
+      nextToPlace = page.size() < PAGE ? 0 : page.getLast() + 1;
+      for (long index : page) {
+        byte[] key = key(UNPLACED, index);
+        var range = (Demand.Range) Decoder.parse(requireNonNull(store.get(key)), Demand::decode);
+        Optional<List<Hash>> tags = owners.of(range);
+        if (tags.isPresent()) {
+          tags.get().forEach(tag -> batch.put(key(prefixOf(HOLDING_UP, tag), index), new byte[0]));
+          batch.delete(key);
+        }
+      }
+      if (!batch.changes().isEmpty()) {
+        store.write(batch);
+      }
+    } catch (DamagedException damage) {
+      giveUp(damage);
+    }
+  }
+
   private List<Long> under(byte[] prefix, long below, int most) {
+    return between(prefix, 0, below, most);
+  }
+
+  private List<Long> between(byte[] prefix, long from, long below, int most) {
     List<Long> found = new ArrayList<>();
     if (store != null) {
       store.scan(
-          key(prefix, 0),
+          key(prefix, from),
           key(prefix, below),
           (key, _) ->
               found.add(ByteBuffer.wrap(key).getLong(prefix.length)) && found.size() < most);
@@ -167,8 +229,8 @@ public final class ConvictionIndex implements AutoCloseable {
     close();
   }
 
-  private static byte[] prefixOf(Hash tag) {
-    return new Encoder().u8(1).put(tag).toArray();
+  private static byte[] prefixOf(int how, Hash tag) {
+    return new Encoder().u8(how).put(tag).toArray();
   }
 
   private static byte[] key(byte[] prefix, long index) {

@@ -205,8 +205,8 @@ paths:
     post:
       operationId: findRespeltIds
       tags: [engine, log]
-      summary: Which of these ids an earlier table had, for the same worker, with other capitals, dashes, marks or encoding
-      description: The log remembers each other spelling that has `keep`. That refuses no decision. It needs the scope `pay`, and answers 503 until a watch has copied what it keeps.
+      summary: Which of these ids an earlier table or decision had, for the same worker, with other capitals, dashes, marks or encoding
+      description: The log remembers each other spelling that has `keep`. That refuses no decision. For a row with `bank` and `account`, it also reads that account's newest entries. It needs the scope `pay`, and answers 503 until a watch has copied what it keeps.
       security: [log: []]
       requestBody:
         required: true
@@ -216,7 +216,7 @@ paths:
               type: object
               required: [rows]
               properties:
-                rows: {type: array, maxItems: 10000, items: {type: object, required: [id, worker, keep], properties: {id: {type: string}, worker: {type: string}, keep: {type: boolean}}}}
+                rows: {type: array, maxItems: 10000, items: {type: object, required: [id, worker, keep], properties: {id: {type: string}, worker: {type: string}, keep: {type: boolean}, bank: {type: string}, account: {type: string}}}}
             example: {rows: [{id: payRun-7, worker: w-48211, keep: true}]}
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}}}}}}}

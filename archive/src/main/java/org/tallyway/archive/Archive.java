@@ -467,6 +467,12 @@ public final class Archive implements AutoCloseable {
     return byOrdinal.entries(tag, ordinal, ordinal).stream().findFirst();
   }
 
+  /** See {@link OrdinalIndex#newest}. It is empty while the tag's count is being repaired. */
+  public Optional<List<Entry>> newestEntries(Hash tag, int most) {
+    requireAnchors();
+    return unlessUnderRepair(() -> Optional.of(byOrdinal.newest(tag, most)));
+  }
+
   /**
    * Makes a census possible in an archive that an earlier release began. Any other is left as it
    * is.

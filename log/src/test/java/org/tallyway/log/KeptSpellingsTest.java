@@ -1,5 +1,7 @@
 package org.tallyway.log;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -45,6 +47,42 @@ class KeptSpellingsTest {
     assertThat(respelt(changed, "w", false)).isEqualTo(changed);
     assertThat(respelt(List.of("*café-7", "mÃ¼ller-8", "cafè-7", "möller-8"), "w", false))
         .isEmpty();
+  }
+
+  @Test
+  void anIdThatNoTableSentIsFoundAmongItsAccountsEntriesWhateverItsLane() {
+    List<String> ids = IntStream.range(0, 40).mapToObj(n -> "po_1Nv0FGq9RKhg-" + n).toList();
+    List<String> capitals = ids.stream().map(id -> id.toUpperCase(Locale.ROOT)).toList();
+    log(ids);
+
+    assertThat(respeltIn(Rig.BANK, "a1", capitals)).containsExactlyInAnyOrderElementsOf(capitals);
+    assertThat(respeltIn(Rig.BANK, "A1", ids)).isEmpty();
+    assertThat(respeltIn(Rig.BANK, "A1", List.of("PO_1NV0FGQ9RKHG-40"))).isEmpty();
+    assertThat(respeltIn(Rig.BANK, "A2", capitals)).isEmpty();
+    assertThat(respeltIn("no-such-bank", "A1", capitals)).isEmpty();
+    assertThat(rig.decide(Rig.decision(capitals.getFirst()))).isInstanceOf(Issued.class);
+  }
+
+  /** Expected to fail: only an account's newest entries are read. */
+  @Test
+  void anIdThatNoTableSentIsFoundAfterManyLaterPayments() {
+    log(List.of("po_1Nv0FGq9RKhg"));
+    log(IntStream.range(0, 100).mapToObj(n -> "later-" + n).toList());
+    List<String> found = respeltIn(Rig.BANK, "A1", List.of("PO_1NV0FGQ9RKHG"));
+
+    assertThatThrownBy(() -> assertThat(found).isNotEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  private void log(List<String> ids) {
+    assertThat(rig.clock.await(rig.send(rig.node(0), ids.stream().map(Rig::decision).toList())))
+        .allMatch(Issued.class::isInstance);
+    rig.run(3);
+  }
+
+  private List<String> respeltIn(String bank, String account, List<String> ids) {
+    var payee = Optional.of(new Spelling.Payee(bank, account));
+    List<Spelling> rows = ids.stream().map(id -> new Spelling(id, "w", false, payee)).toList();
+    return rig.clock.await(rig.node(1).core.payouts().respeltAmong(rows));
   }
 
   private List<String> respelt(List<String> ids, String worker, boolean keep) {

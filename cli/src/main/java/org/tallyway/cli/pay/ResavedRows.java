@@ -1,5 +1,7 @@
 package org.tallyway.cli.pay;
 
+import java.util.stream.Gatherers;
+import java.util.stream.Collectors;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -22,13 +24,16 @@ import org.tallyway.runtime.http.Problem;
 final class ResavedRows implements Rows<Decision> {
   private static final int ROWS_AT_ONCE = 2000;
 
+  /** The log answers for these in time even if their entries are in an object store. */
+  private static final int ACCOUNTS_AT_ONCE = 256;
+
   /** The log is asked about this many pages while the rows of earlier ones are sent. */
   private static final int PAGES_AHEAD = 4;
 
   /**
    * No rows mark the end.
    *
-   * @param respelt the ids that an earlier table had in another spelling
+   * @param respelt the ids that the log has in another spelling
    * @param own the logged ids among those that have a twin
    */
   private record Page(
@@ -98,14 +103,8 @@ final class ResavedRows implements Rows<Decision> {
         row ->
             table.twins().refusalOf(row).isPresent()
                 || (!twins.isEmpty() && IdTwins.of(row.item().id()).anyMatch(twins::contains));
-    List<Spelling> spellings =
-        sound.stream()
-            .filter(hasTwin.negate())
-            .map(Row.Send::item)
-            .map(its -> new Spelling(its.id(), its.worker(), !IdTwins.isAlwaysGuessed(its.id())))
-            .toList();
     Set<String> respelt =
-        spellings.isEmpty() ? Set.of() : log.ask(() -> respeltAmong.apply(spellings));
+        respelt(sound.stream().filter(hasTwin.negate()).map(Row.Send::item).toList());
     // An id that has a receipt of its own keeps it.
     Set<String> own =
         log.among(
@@ -113,6 +112,27 @@ final class ResavedRows implements Rows<Decision> {
                 .filter(hasTwin.or(row -> respelt.contains(row.item().id())))
                 .map(row -> row.item().id()));
     return new Page(rows, twins, respelt, own);
+  }
+
+  private Set<String> respelt(List<Decision> rows) {
+    Predicate<String> mayBeRandom =
+        LetterCases.mayHaveBeenRandom(rows.stream().map(Decision::id).toList());
+    List<Spelling> all =
+        rows.stream()
+            .map(
+                its ->
+                    new Spelling(
+                        its.id(),
+                        its.worker(),
+                        !IdTwins.isAlwaysGuessed(its.id()),
+                        Optional.of(new Spelling.Payee(its.bank(), its.account()))
+                            .filter(_ -> mayBeRandom.test(its.id()))))
+            .toList();
+    boolean readsAccounts = all.stream().anyMatch(its -> its.payee().isPresent());
+    return all.stream()
+        .gather(Gatherers.windowFixed(readsAccounts ? ACCOUNTS_AT_ONCE : ROWS_AT_ONCE))
+        .flatMap(some -> log.ask(() -> respeltAmong.apply(some)).stream())
+        .collect(Collectors.toSet());
   }
 
   private Row<Decision> sifted(Row.Send<Decision> row, Page page) {
@@ -131,7 +151,7 @@ final class ResavedRows implements Rows<Decision> {
               row.line(),
               id,
               id,
-              "An earlier table had this worker's id with other capitals, dashes, marks or encoding, so it may be paid. Run that table, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line."));
+              "An earlier table or decision had this worker's id with other capitals, dashes, marks or encoding, so it may be paid. Run the file as it first was, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line."));
     }
     Set<String> twins = page.twins();
     return (twins.isEmpty() ? Stream.<String>empty() : IdTwins.of(id))

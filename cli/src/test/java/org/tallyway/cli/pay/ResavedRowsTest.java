@@ -1,5 +1,6 @@
 package org.tallyway.cli.pay;
 
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,6 +40,7 @@ class ResavedRowsTest {
   @TempDir Path directory;
   private final CompletableFuture<Void> firstRowRead = new CompletableFuture<>();
   private final Map<String, String> kept = new ConcurrentHashMap<>();
+  private final List<String> inAccount = new ArrayList<>();
   private final List<String> lookedUp = new ArrayList<>();
 
   @Test
@@ -206,14 +208,50 @@ class ResavedRowsTest {
     }
   }
 
-  /** Expected to fail: no table has had the log keep this spelling, and it cannot be guessed. */
-  @Test
-  void aRandomIdThatNoTableSentIsNotSentInCapitals() throws IOException {
-    String row =
-        read(List.of("PO_1NV0FGQ9RKHG"), logOf("po_1Nv0FGq9RKhg"), Duration.ZERO).getFirst();
+  @ParameterizedTest
+  @ValueSource(strings = {"po_1Nv0FGq9RKhg", "XkQpLmZrTwAb", "kR7xQ2", "run-bT7xKq-001", "#xKqP9"})
+  void aRandomIdThatNoTableSentIsNotSentInCapitals(String paid) throws IOException {
+    inAccount.add(paid);
+    String small = paid.toLowerCase(Locale.ROOT);
+    String titled =
+        Pattern.compile("(?<![a-z])[a-z]")
+            .matcher(small)
+            .replaceAll(letter -> letter.group().toUpperCase(Locale.ROOT));
 
-    assertThatThrownBy(() -> assertThat(row).contains("id_conflict"))
-        .isInstanceOf(AssertionError.class);
+    for (String id : List.of(paid.toUpperCase(Locale.ROOT), small, titled)) {
+      assertThat(read(List.of(id), logOf(paid), Duration.ZERO).getFirst()).contains("id_conflict");
+    }
+    assertThat(read(List.of(paid), logOf(paid), Duration.ZERO)).containsExactly("sent " + paid);
+  }
+
+  @Test
+  void theUsualIdsHaveNoAccountRead() {
+    List<String> ids =
+        List.of(
+            "wk01-000017",
+            "10042",
+            "settlement-1",
+            "settlement2",
+            "pay-2027W01-17",
+            "po_1Nv0FGq9RKhg",
+            "0b1e7c52-9d3a-4f60-8a11-5c2e9f7d4b30");
+
+    assertThat(ids).noneMatch(LetterCases.mayHaveBeenRandom(ids));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"windows-1252", "windows-1250", "windows-1251", "windows-1254", "x-MacRoman"})
+  void aMisreadIdIsNotSentInAnotherLetterCase(String page) throws IOException {
+    for (String paid : List.of("wk-müller-7", "wk-café-7", "wk-sõber-7", "wk-dvořák", "wk-зп-7")) {
+      String misread = new String(paid.getBytes(StandardCharsets.UTF_8), Charset.forName(page));
+      for (String id :
+          List.of(misread.toUpperCase(Locale.ROOT), misread.toLowerCase(Locale.ROOT))) {
+        assertThat(read(List.of(id), logOf(paid), Duration.ZERO).getFirst())
+            .as("%s as %s", paid, id)
+            .contains("id_conflict");
+      }
+    }
   }
 
   @Test
@@ -304,13 +342,22 @@ class ResavedRowsTest {
   private Set<String> respeltAmong(List<Spelling> rows) {
     Set<String> respelt =
         rows.stream()
+            .filter(row -> isKeptOtherwise(row.id()) || isInAccountOtherwise(row))
             .map(Spelling::id)
-            .filter(id -> BareIds.of(id).anyMatch(bare -> !kept.getOrDefault(bare, id).equals(id)))
             .collect(Collectors.toSet());
     rows.stream()
         .filter(row -> row.keep() && !respelt.contains(row.id()))
         .forEach(row -> BareIds.of(row.id()).forEach(bare -> kept.put(bare, row.id())));
     return respelt;
+  }
+
+  private boolean isKeptOtherwise(String id) {
+    return BareIds.of(id).anyMatch(bare -> !kept.getOrDefault(bare, id).equals(id));
+  }
+
+  private boolean isInAccountOtherwise(Spelling row) {
+    return row.payee().equals(Optional.of(new Spelling.Payee("bank-0", "NL91ABNA0417164300")))
+        && inAccount.stream().anyMatch(id -> !id.equals(row.id()) && id.equalsIgnoreCase(row.id()));
   }
 
   private List<String> read(

@@ -1,5 +1,7 @@
 package org.tallyway.client.payout;
 
+import java.util.stream.IntStream;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
@@ -26,6 +28,17 @@ public final class BareIds {
           .map(Charset::forName)
           .toList();
 
+  /** In bytes of UTF-8. */
+  private static final int LONGEST_LETTER = 4;
+
+  /** Each letter that can be read in two ways doubles them, and each is looked up and kept. */
+  private static final int MOST_READINGS = 16;
+
+  /** The first is the capital of the second, but has another small letter. */
+  private static final char GREEK_MU = '\u039c';
+
+  private static final char MICRO = '\u00b5';
+
   private BareIds() {}
 
   /** One for each of its {@link #originals}, since sound text can look misread. */
@@ -39,8 +52,7 @@ public final class BareIds {
     for (int next = 0; next < found.size() && !isAscii(id); next++) {
       String text = found.get(next);
       Stream.of(text, withHyphens(text))
-          .flatMap(its -> Stream.concat(Stream.of(its), beforeRecasing(its)))
-          .flatMap(BareIds::readAgain)
+          .flatMap(its -> CODE_PAGES.stream().flatMap(page -> readAgain(its, page)))
           .filter(its -> !found.contains(its))
           .forEach(found::add);
     }
@@ -62,17 +74,67 @@ public final class BareIds {
     return DASH.matcher(id).replaceAll("-");
   }
 
-  /** A change of case also changes the letters that stand for bytes in Windows-1252. */
-  private static Stream<String> beforeRecasing(String text) {
-    String capitals = text.toUpperCase(Locale.ROOT).replaceAll("Â(?=[€‚„])", "â").replace('Ƒ', 'ƒ');
-    return Stream.of(capitals, capitals.replace('Œ', 'œ').replace('Š', 'š').replace('Ž', 'ž'));
+  /**
+   * A change of case also changes the letters that stand for bytes. Text in mixed case that can be
+   * read as it stands has had none.
+   */
+  private static Stream<String> readAgain(String text, Charset page) {
+    List<String> asItStands =
+        page.newEncoder().canEncode(text)
+            ? decoded(text.getBytes(page)).filter(its -> !its.equals(text)).stream().toList()
+            : List.of();
+    boolean oneCase =
+        text.equals(text.toUpperCase(Locale.ROOT)) || text.equals(text.toLowerCase(Locale.ROOT));
+    return asItStands.isEmpty() || oneCase
+        ? Stream.concat(asItStands.stream(), beforeRecasing(text, page).stream())
+        : asItStands.stream();
   }
 
-  private static Stream<String> readAgain(String text) {
-    return CODE_PAGES.stream()
-        .filter(page -> page.newEncoder().canEncode(text))
-        .map(page -> new String(text.getBytes(page), UTF_8))
-        .filter(its -> its.length() < text.length() && its.indexOf('\ufffd') < 0);
+  /** What the text may have been, if each letter stands for its own byte or its other case's. */
+  private static List<String> beforeRecasing(String text, Charset page) {
+    List<String> readings = List.of("");
+    for (int at = 0; at < text.length() && !readings.isEmpty(); ) {
+      int length = 1;
+      List<String> letters = List.of(text.substring(at, at + 1));
+      if (text.charAt(at) >= 0x80) {
+        letters = List.of();
+        while (letters.isEmpty() && ++length <= LONGEST_LETTER && at + length <= text.length()) {
+          letters = lettersFrom(text.substring(at, at + length), page);
+        }
+      }
+      List<String> next = letters;
+      readings =
+          readings.stream()
+              .flatMap(head -> next.stream().map(head::concat))
+              .limit(MOST_READINGS)
+              .toList();
+      at += length;
+    }
+    return readings.stream().filter(its -> its.length() < text.length()).toList();
+  }
+
+  /** Each single letter whose bytes the page shows as this, in some letter case. */
+  private static List<String> lettersFrom(String shown, Charset page) {
+    Stream<String> cases = Stream.of("");
+    for (int c : shown.chars().toArray()) {
+      int capital = Character.toUpperCase(c);
+      List<String> own =
+          IntStream.of(c, capital, Character.toLowerCase(capital), c == GREEK_MU ? MICRO : c)
+              .distinct()
+              .mapToObj(Character::toString)
+              .toList();
+      cases = cases.flatMap(head -> own.stream().map(head::concat));
+    }
+    return cases
+        .filter(page.newEncoder()::canEncode)
+        .flatMap(its -> decoded(its.getBytes(page)).stream())
+        .filter(its -> its.codePointCount(0, its.length()) == 1)
+        .filter(its -> !Character.isISOControl(its.codePointAt(0)))
+        .toList();
+  }
+
+  private static Optional<String> decoded(byte[] utf8) {
+    return Optional.of(new String(utf8, UTF_8)).filter(its -> its.indexOf('\ufffd') < 0);
   }
 
   private static boolean isAscii(String text) {

@@ -132,6 +132,7 @@ public final class Payouts {
     pages = new LanePages(world, lane, leaders, barring, notes);
     new ReservationDesk(world, barring, notes, answers, leaders.loop()).serveOn(leaders);
     EarlierFollowers.serveOn(leaders, answers, world.operator());
+    RecentSpellings.serveOn(leaders, answers, world.operator());
     new ListingDesk(world, notes, answers).serveOn(leaders);
     firstReceipts = new FirstReceipts(world, questions, notes, courier);
     firstReceipts.serveOn(leaders, answers);
@@ -412,9 +413,18 @@ public final class Payouts {
     return questions.search().exactly(ids);
   }
 
-  /** See {@link KeptSpellings#respeltAmong}. Any thread may ask. */
+  /** Those that {@link RecentSpellings} or {@link KeptSpellings} finds. Any thread may ask. */
   public CompletableFuture<List<String>> respeltAmong(List<Spelling> rows) {
-    return new KeptSpellings(questions.search()).respeltAmong(rows);
+    return new RecentSpellings(questions, working)
+        .respeltAmong(rows)
+        .thenCompose(
+            found -> {
+              Set<String> recent = Set.copyOf(found);
+              return new KeptSpellings(questions.search())
+                  .respeltAmong(rows.stream().filter(row -> !recent.contains(row.id())).toList())
+                  .thenApply(
+                      kept -> Stream.concat(found.stream(), kept.stream()).distinct().toList());
+            });
   }
 
   /** Puts the rule for a {@code ref} before a way to the lanes. */

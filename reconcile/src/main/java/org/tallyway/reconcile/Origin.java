@@ -22,6 +22,13 @@ public record Origin(long statement, String name, Optional<Instant> time, long w
     return !name.isEmpty() && name.equals(other.name);
   }
 
+  /** Whether the names that both have differ, or else the times that both have. */
+  boolean differsFrom(Origin other) {
+    return name.isEmpty() || other.name.isEmpty()
+        ? time.isPresent() && other.time.isPresent() && !time.equals(other.time)
+        : !hasNameOf(other);
+  }
+
   /** Whether two tables with one header say different things of their rows. */
   boolean isWordedOtherwiseThan(Origin other) {
     return wording != other.wording && wording >> Integer.SIZE == other.wording >> Integer.SIZE;

@@ -1,5 +1,6 @@
 package org.tallyway.reconcile;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -58,12 +59,22 @@ public final class PassedRows {
     } else if (row.line.isCredit()) {
       strays.add(row.line);
     }
+    boolean isPendingDebit =
+        row.bank.isEmpty() && !row.hasFailed && !row.line.isCredit() && row.line.fault().isEmpty();
+    if (isPendingDebit && (slots.isEmpty() || mayBeAnothers(slots.getFirst()))) {
+      strays.pending().addUnreferenced(row.line);
+    }
+  }
+
+  private boolean mayBeAnothers(SlotId named) {
+    Books books = opener.books();
+    return books.handOver(named).isEmpty() || CutReferences.mayBeCut(named, books);
   }
 
   /** A failure or a pending credit may be the first news of a return, so it stops a ruling. */
   private void addUnbooked(Row row, SlotId slot) {
     if (!row.hasFailed && !row.line.isCredit()) {
-      strays.addPendingDebit(slot.reference(genesis));
+      strays.pending().add(slot.reference(genesis), row.line);
     } else if (opener.books().handOver(slot).flatMap(HandOvers.Item::fate).isEmpty()) {
       strays.add(
           opener
@@ -71,7 +82,7 @@ public final class PassedRows {
               .map(payment -> row.line.asReturnOf(payment))
               .orElseGet(() -> row.line.as(Booking.Movement.CREDIT, Booking.Flow.DOUBTED)));
     }
-    if (row.hasFailed && row.line.day().isEmpty()) {
+    if (row.hasFailed) {
       doubtful.add(row);
     }
   }
@@ -85,10 +96,10 @@ public final class PassedRows {
         detail =
             "the row names %s, which may be the payee's bank; delete it if it is from that bank's statement, or else give `tallyway profile` that column as text"
                 .formatted(row.bank);
-      } else if (slot != null
-          && !isListed.test(slot)
-          && history.tally(List.of(), slot).counted().count() == 1) {
-        detail = "a row with no date says that it failed, and another statement has it as booked";
+      } else if (slot != null && !isListed.test(slot) && mayUndoItsDebit(row, slot, history)) {
+        detail =
+            "a row with %s date says that it failed, and another statement has it as booked"
+                .formatted(row.line.day().isEmpty() ? "no" : "a later");
       } else {
         continue;
       }
@@ -96,5 +107,15 @@ public final class PassedRows {
       findings.accept(
           new Finding(Finding.Type.UNCHECKED, reference, row.line.line(), null, detail));
     }
+  }
+
+  /** A failure on the debit's own day replaces it, and one on an earlier day is a first try. */
+  private boolean mayUndoItsDebit(Row failed, SlotId slot, History history) {
+    List<Tally.Booked> booked = history.tally(List.of(), slot).counted().toList();
+    LocalDate day = failed.line.day().orElse(null);
+    return booked.size() == 1
+        && (day == null
+            || (booked.getFirst().booking().day().filter(day::isAfter).isPresent()
+                && opener.books().handOver(slot).filter(HandOvers.Item::returned).isEmpty()));
   }
 }

@@ -37,6 +37,9 @@ final class StandingFindings {
   /** The watched payments that the file in hand names. The memory may not keep their lines. */
   private final Map<SlotId, PaymentLines> inHand = new TreeMap<>();
 
+  /** See {@link StatementMemory#changesOf}, which lacks this run's. */
+  private final Map<String, Long> changes = new TreeMap<>();
+
   private final Set<String> toClose = new TreeSet<>();
   private final Set<String> closed = new HashSet<>();
 
@@ -73,7 +76,7 @@ final class StandingFindings {
     for (int lane = 0; lane < opener.books().lanes(); lane++) {
       memory.keepCursor(
           lane,
-          opener.books().forEachChangeOfReturns(lane, memory.cursorOf(lane), this::watchIfListed));
+          opener.books().forEachChangeOfReturns(lane, memory.cursorOf(lane), this::takeChange));
     }
     var returns = new ArrayList<Return>();
     watched.forEach(slot -> checkPayment(slot, history).ifPresent(returns::add));
@@ -98,10 +101,19 @@ final class StandingFindings {
     }
   }
 
-  private void watchIfListed(SlotId slot) {
+  private void takeChange(SlotId slot) {
     if (!memory.bookingsOf(slot).isEmpty() && watched.add(slot)) {
       memory.watch(slot);
     }
+    if (watched.contains(slot)) {
+      String reference = slot.reference(genesis);
+      changes.put(reference, changesOf(reference) + 1);
+      memory.keepChanges(reference, changesOf(reference));
+    }
+  }
+
+  private long changesOf(String name) {
+    return changes.computeIfAbsent(name, memory::changesOf);
   }
 
   private Optional<Return> checkPayment(SlotId slot, History history) {
@@ -169,9 +181,10 @@ final class StandingFindings {
     }
   }
 
-  /** A person closes just what was shown, so one more booking opens it again. */
+  /** A person closes just what was shown, so one more booking opens it again. So does a return that was undone and recorded anew, though it reads the same. */
   private boolean isClosed(String name, String shown) {
-    Hash facts = Sha256.of((name + " " + shown).getBytes(StandardCharsets.UTF_8));
+    String since = changesOf(name) == 0 ? "" : " " + changesOf(name);
+    Hash facts = Sha256.of((name + " " + shown + since).getBytes(StandardCharsets.UTF_8));
     if (toClose.contains(name)) {
       closed.add(name);
       memory.keepClosed(facts);

@@ -50,6 +50,7 @@ public final class StatementMemory {
   private static final byte CLOSED = 'c';
   private static final byte CURSORS = 'r';
   private static final byte PENDING = 'n';
+  private static final byte CHANGES = 'g';
   private static final int CHANGES_IN_WRITE = 4096;
 
   private final KeyValue store;
@@ -118,15 +119,25 @@ public final class StatementMemory {
     put(key(CURSORS, Integer.toString(lane).getBytes(UTF_8)), cursor.getBytes(UTF_8));
   }
 
-  /** Notes that a debit of a payment was still pending after the bookings of a day. */
-  void keepPending(String reference, LocalDate day) {
-    LocalDate latest = pendingAfter(reference).filter(day::isBefore).orElse(day);
-    put(key(PENDING, reference.getBytes(UTF_8)), bytes(out -> out.i64(latest.toEpochDay())));
+  /** Notes that a debit may be booked after a day, under a name from {@link PendingDebits}. */
+  void keepPending(String name, LocalDate day) {
+    LocalDate latest = pendingAfter(name).filter(day::isBefore).orElse(day);
+    put(key(PENDING, name.getBytes(UTF_8)), bytes(out -> out.i64(latest.toEpochDay())));
   }
 
-  Optional<LocalDate> pendingAfter(String reference) {
-    return Optional.ofNullable(store.get(key(PENDING, reference.getBytes(UTF_8))))
+  Optional<LocalDate> pendingAfter(String name) {
+    return Optional.ofNullable(store.get(key(PENDING, name.getBytes(UTF_8))))
         .map(kept -> Decoder.parse(kept, Span::day));
+  }
+
+  /** How many changes to a payment's returns have been read from the ledger. */
+  long changesOf(String reference) {
+    byte[] kept = store.get(key(CHANGES, reference.getBytes(UTF_8)));
+    return kept == null ? 0 : Decoder.parse(kept, Decoder::number);
+  }
+
+  void keepChanges(String reference, long count) {
+    put(key(CHANGES, reference.getBytes(UTF_8)), bytes(out -> out.number(count)));
   }
 
   /** Notes a person's word that these facts are dealt with. */

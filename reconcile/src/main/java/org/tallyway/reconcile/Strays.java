@@ -3,14 +3,12 @@ package org.tallyway.reconcile;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallyway.protocol.wire.InvalidException;
@@ -43,8 +41,7 @@ final class Strays {
   private final Map<Long, List<Booking>> inHand = new HashMap<>();
   private final Map<String, Set<String>> files = new HashMap<>();
   private final Map<LocalDate, Map<String, List<Booking>>> byAccountSince = new HashMap<>();
-  private final Set<String> pendingDebits = new HashSet<>();
-  private Predicate<String> wasPending = _ -> false;
+  private final PendingDebits pending = new PendingDebits();
   private Function<LocalDate, Stream<Booking>> earlier = _ -> Stream.empty();
 
   Strays(Books books) {
@@ -69,24 +66,13 @@ final class Strays {
     }
   }
 
-  /** It counts until a later day's statement is read, which has it if it is booked. */
-  void addPendingDebit(String reference) {
-    pendingDebits.add(reference);
+  PendingDebits pending() {
+    return pending;
   }
 
   /** Brings in the other statements' lines. Call it after the last {@link #add}. */
   void recall(StatementMemory memory, Statements statements) {
-    statements
-        .all()
-        .filter(statements::isInHand)
-        .filter(its -> its.span().isDated())
-        .map(its -> its.span().last().minusDays(its.isAdvice() ? 1 : 0))
-        .max(LocalDate::compareTo)
-        .ifPresent(day -> pendingDebits.forEach(reference -> memory.keepPending(reference, day)));
-    Predicate<LocalDate> isNewest =
-        day ->
-            statements.all().noneMatch(its -> its.span().whole() && its.span().last().isAfter(day));
-    wasPending = reference -> memory.pendingAfter(reference).filter(isNewest).isPresent();
+    pending.recall(memory, statements);
     earlier =
         since ->
             statements
@@ -117,8 +103,7 @@ final class Strays {
    */
   boolean castDoubtOn(Booking credit, Payment payment) {
     boolean mayBeRepeat = credit.flow() != Booking.Flow.UNDELIVERABLE;
-    return pendingDebits.contains(payment.reference())
-        || wasPending.test(payment.reference())
+    return pending.mayFollow(credit, payment)
         || near(payment)
             .filter(Strays::mayBeDebit)
             .anyMatch(
@@ -219,7 +204,7 @@ final class Strays {
   }
 
   /** Empty if it may be any account. */
-  private static String endOf(String account) {
+  static String endOf(String account) {
     String padded =
         "0".repeat(END_CHARS) + PayeeAccounts.numberOf(account).toUpperCase(Locale.ROOT);
     String end = padded.substring(padded.length() - END_CHARS);

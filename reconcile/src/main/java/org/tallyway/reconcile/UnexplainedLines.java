@@ -94,8 +94,8 @@ final class UnexplainedLines {
             .map(line -> place(statements.of(line), line.day().orElseThrow()))
             .collect(Collectors.toSet());
     List<Booking> listed = equal.stream().filter(line -> !statements.of(line).isAdvice()).toList();
-    var bookings = new HashMap<LocalDate, List<List<Statement>>>();
-    var debitsOfFiles = new HashMap<String, List<List<Statement>>>();
+    var bookings = new HashMap<LocalDate, List<List<Booking>>>();
+    var debitsOfFiles = new HashMap<String, List<List<Booking>>>();
     var lines = new TreeMap<String, Line>();
     for (Booking line : equal) {
       Statement own = statements.of(line);
@@ -113,14 +113,14 @@ final class UnexplainedLines {
                           : !own.isAdvice() && statements.supersedes(its, line))) {
         continue;
       }
-      int number = join(own, bookings.computeIfAbsent(day, _ -> new ArrayList<>()));
+      int number = join(line, bookings.computeIfAbsent(day, _ -> new ArrayList<>()), statements);
       // Details explain only one debit of their sum.
       if (isSum
           && line.movement() == Booking.Movement.PAY
           && !memory.transfersIn(line).isEmpty()
           && join(
-                  own,
-                  debitsOfFiles.computeIfAbsent(line.file() + " " + day, _ -> new ArrayList<>()))
+                  line,
+                  debitsOfFiles.computeIfAbsent(line.file() + " " + day, _ -> new ArrayList<>()), statements)
               == 1) {
         continue;
       }
@@ -139,21 +139,30 @@ final class UnexplainedLines {
   /**
    * Gives a line to the first of a day's equal bookings that it can show, or to a new one.
    *
-   * @param bookings each as the statements that show it
+   * @param bookings each as the lines that show it
    * @return the booking's number, from 1
    */
-  private static int join(Statement own, List<List<Statement>> bookings) {
+  private static int join(Booking line, List<List<Booking>> bookings, Statements statements) {
     int index = 0;
     while (index < bookings.size()
         && bookings.get(index).stream()
-            .anyMatch(its -> its.id() == own.id() || its.isApartFrom(own))) {
+            .anyMatch(its -> areTwo(its, line, statements))) {
       index++;
     }
     if (index == bookings.size()) {
       bookings.add(new ArrayList<>());
     }
-    bookings.get(index).add(own);
+    bookings.get(index).add(line);
     return index + 1;
+  }
+
+  /** Each notification lists only its own bookings, so the bank's references and times tell. */
+  private static boolean areTwo(Booking one, Booking other, Statements statements) {
+    Statement its = statements.of(one);
+    Statement others = statements.of(other);
+    return its.id() == others.id()
+        || its.isApartFrom(others)
+        || (its.isAdvice() && its.form() == others.form() && one.origin().differsFrom(other.origin()));
   }
 
   /**

@@ -41,7 +41,21 @@ class DoubtfulLinesTest extends InShorthand {
           """
           053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG | ''
           053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG / 053 day=2 | 2 whole
-          054; debit 2 status=PDNG / 053; debit 2; credit 2 reason=AC04 | 2 whole
+          054; debit 2 status=PDNG / 053; debit 2; credit 2 reason=AC04 | ''
+          054; debit 2 status=PDNG / 053; debit 2; credit 2 reason=AC04 / 053 day=2 | 2 whole
+          053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG / 054 day=2; credit 9 noref noaccount | ''
+          053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG / 053 day=2 own=2 | ''
+          053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG day=4 / 053 day=2 | ''
+          053; debit 2 / 052 day=2 until=18:00:00; credit 2 reason=AC04 id=R; debit 2 status=PDNG / 053 day=2; credit 2 reason=AC04 id=R | ''
+          053; debit 2 / 054 day=3; debit 2 status=PDNG / 053 day=2; credit 2 reason=AC04 | ''
+          053; debit 2 / 054; debit 2 status=PDNG undated / 053 day=2; credit 2 reason=AC04 | ''
+          053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG noref | ''
+          053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG noref noaccount | ''
+          053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG ref=77 | ''
+          053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG noref / 054 day=2 | ''
+          053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG noref / 053 day=2 | 2 whole
+          053; debit 2; credit 2 reason=AC04; debit 3 status=PDNG noref | 2 whole
+          053; debit 2; credit 2 reason=AC04; debit 3 status=PDNG noref noaccount | 2 whole
           """)
   void aPendingDebitBesideAReturnStopsIt(String story, String writes) throws IOException {
     execute(2);

@@ -208,6 +208,59 @@ class LastingFindingsTest extends InShorthand {
   }
 
   @Test
+  void closingAReturnHidesNoLaterOneOfTheSameAmount() throws IOException {
+    play("053; debit 2", "");
+    cameBack.put(2L, 200L);
+    changes.add(2L);
+    closing = List.of(PREFIX + 2);
+    play("053 day=2", "");
+    closing = List.of();
+    play("053 day=3", "");
+
+    changes.addAll(List.of(2L, 2L));
+
+    play("053 day=4", "unconfirmed_return @2");
+    play("053 day=5", "unconfirmed_return @2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          054; debit 9 noref id=B at=15:00 / 054 day=2 | unbacked
+          054; debit 9 noref id=B / 054 day=2 | unbacked
+          054; debit 9 noref id=A at=09:00 / 054 day=2 | ''
+          053 day=2 opening=898; credit 8 noref / 054 day=3 | ''
+          """)
+  void closingAnAdviceHidesNoOtherOfThatDay(String story, String findings) throws IOException {
+    closing = List.of("1970-01-01");
+    read("054; debit 2; debit 9 noref id=A at=09:00");
+    closing = List.of();
+    play(story, findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table; debit 2 / table day=3; debit 2 status=failed | unchecked @2
+          table; debit 2 / table day=3; debit 2 status=failed; credit 9 noref | unchecked @2, credit
+          table day=2; debit 2 / table; debit 2 status=failed | ''
+          """)
+  void aFailureAfterADebitIsNamed(String story, String findings) throws IOException {
+    play(story, findings);
+  }
+
+  @Test
+  void aRepeatOfAnAdviceThatAnEarlierReleaseKeptShowsOnItsOwnStatement() throws IOException {
+    keepBareDebit(List.of());
+    read("053 own=2 opening=50; debit 2");
+    play("053; debit 2", "repeated @2");
+  }
+
+  @Test
   void aDebitThatIsRejectedAfterItWasReadIsNamed() throws IOException {
     ledger.put(2L, Optional.empty());
     play("053; debit 2", "in_doubt @2");

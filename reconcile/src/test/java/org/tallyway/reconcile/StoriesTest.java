@@ -281,6 +281,9 @@ class StoriesTest extends InShorthand {
           053 until=23:00:00; debit 2 / 054; debit 2 at=23:20 / 053 day=2; debit 2 | repeated @2 |
           053 until=23:00:00; debit 2 / 054; debit 2 at=23:20 / 053 day=2 | |
           053 until=23:00:00; debit 2 id=A / 054; debit 2 id=A at=23:20 | |
+          053 until=23:00:00; debit 2 / 054; debit 2 / 053 day=2; debit 2 | repeated @2 |
+          053 until=23:00:00; debit 2 / 054; debit 2 / 054; credit 2 reason=MS03 | altered @2 |
+          053 until=23:00:00; debit 2 / 054; debit 2 / 054 day=2; credit 2 reason=MS03 | altered @2 |
           053 until=23:00:00; debit 2 / 054; debit 2 at=22:00 | |
           """)
   void anAdviceIsNotTakenForALineOfOtherHours(

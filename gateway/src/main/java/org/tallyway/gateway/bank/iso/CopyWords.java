@@ -15,7 +15,9 @@ final class CopyWords {
    */
   static final Pattern DUPLICATE =
       Pattern.compile(
-          "DUPL|DOPP[EI]|(?<!PLEASE )DOUBL|DOBL(?!AS|ER|ING)|DUBB?EL|DUBB?L(?!IN)|DOBBEL");
+          "DUPL|DOPP[EI]|(?<!PLEASE )DOUBL(?!E[- ]?CHECK (THE |YOUR )?"
+              + "(IBAN|BIC|ACCOUNT|BANK DETAILS|DETAILS|BENEFICIARY|PAYEE|RECIPIENT|NAME|ADDRESS))"
+              + "|DOBL(?!AS|ER|ING)|(?<!WIEN.)DOBLING|DUBB?EL|DUBB?L(?!IN)|DOBBEL");
 
   /** The same, unless it is an account that is already closed, or a payee who is already dead. */
   static final Pattern ALREADY =

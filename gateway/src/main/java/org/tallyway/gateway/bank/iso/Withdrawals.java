@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank.iso;
 
+import java.util.HashMap;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -30,6 +32,8 @@ final class Withdrawals {
     NO_ANSWER
   }
 
+  private static final Duration STAYS_SOUND = Duration.ofSeconds(20);
+
   private final Share share;
   private final Records records;
   private final Register register;
@@ -41,8 +45,8 @@ final class Withdrawals {
 
   private final ArrayDeque<Path> unsearched = new ArrayDeque<>();
 
-  /** No transfer is cancelled while its file is stuck, so one question for each is enough. */
-  private final Set<Path> soundButStuck = new HashSet<>();
+  /** Each with when the ledger last said so. A rollback makes its transfers void. */
+  private final Map<Path, Instant> soundButStuck = new HashMap<>();
 
   private Instant unansweredAt = Instant.EPOCH;
 
@@ -90,23 +94,25 @@ final class Withdrawals {
    * @return those that are known to have none
    */
   List<Path> sift(List<Path> stuckFiles) throws IOException {
-    soundButStuck.retainAll(stuckFiles);
+    soundButStuck.keySet().retainAll(stuckFiles);
     for (Path file : stuckFiles) {
-      if (!soundButStuck.contains(file)
-          && Gathering.hasPassed(Gathering.RETRY, unansweredAt, share.clock().instant())) {
-        deleteIfVoid(file);
+      Instant now = share.clock().instant();
+      if (Gathering.hasPassed(STAYS_SOUND, soundButStuck.getOrDefault(file, Instant.EPOCH), now)
+          && Gathering.hasPassed(Gathering.RETRY, unansweredAt, now)) {
+        deleteIfVoid(file, now);
       }
     }
-    return stuckFiles.stream().filter(soundButStuck::contains).toList();
+    return stuckFiles.stream().filter(soundButStuck::containsKey).toList();
   }
 
-  private void deleteIfVoid(Path file) throws IOException {
+  private void deleteIfVoid(Path file, Instant now) throws IOException {
     Set<Attempt> voided = register.voidAmong(readableAttemptsIn(file)).orElse(null);
     if (voided == null) {
       unansweredAt = share.clock().instant();
     } else if (voided.isEmpty()) {
-      soundButStuck.add(file);
+      soundButStuck.put(file, now);
     } else {
+      soundButStuck.remove(file);
       String messageId = Records.messageIdIn(String.valueOf(file.getFileName()));
       if (records.knows(messageId)) {
         var _ = records.join(messageId, Records.NO_FILE);

@@ -262,6 +262,26 @@ class FetchingTest {
   }
 
   @Test
+  void aStuckFileIsNamedUntilARollbackMakesItsTransfersVoid() throws IOException {
+    site.handOver(gateway, 1, 2);
+    Runnable rollBack = ledger.backUp();
+    FileTrees.delete(site.directory.resolve("records"));
+    Files.createDirectory(site.directory.resolve("records"));
+    assertThat(fetchAll(gateway)).isEmpty();
+    assertThat(gateway.concerns("east"))
+        .filteredOn(concern -> concern.contains("no gateway will send"))
+        .singleElement()
+        .asString()
+        .contains(transferFiles().getFirst().toString());
+
+    rollBack.run();
+
+    assertThat(fetchAll(gateway)).isEmpty();
+    assertThat(transferFiles()).isEmpty();
+    assertThat(gateway.concerns("east")).isEmpty();
+  }
+
+  @Test
   void noRulingFreesWhatARolledBackLedgerKnowsToBeFetched() throws IOException {
     site.handOver(gateway, 1);
     site.copyTo(home.resolve("backup"));

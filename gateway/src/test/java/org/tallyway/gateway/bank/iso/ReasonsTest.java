@@ -32,9 +32,16 @@ class ReasonsTest {
     assertThat(saying("Account closed at " + place).nameFault()).isTrue();
   }
 
-  @Test
-  void norIsAdviceToCheckAgain() {
-    assertThat(saying("Account closed. Please double-check the IBAN").nameFault()).isTrue();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Please double-check the IBAN",
+        "Double-check the IBAN",
+        "Kindly double check your beneficiary",
+        "Doublecheck account details"
+      })
+  void norIsAdviceToCheckAgain(String advice) {
+    assertThat(saying("Account closed. " + advice).nameFault()).isTrue();
   }
 
   @Test
@@ -56,6 +63,8 @@ class ReasonsTest {
         "Dublikat",
         "Afgekeurd wegens dubbeling",
         "Dubbelinbetalning",
+        "Avvist pga. dobling",
+        "Double-check the payment, it may be a repeat",
         "Double check failed",
         "Duplizierte Zahlung",
         "Dubbelop aangeleverd",

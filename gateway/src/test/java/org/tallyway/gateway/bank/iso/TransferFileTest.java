@@ -173,6 +173,7 @@ class TransferFileTest {
     "DEUTDEFF, false, false, '', TR330006100519786457841326, debtor_town",
     "DEUTDEFF, false, true, '', 0012345, payee_bic",
     "CHASUS33, false, false, CHASUS33, 0012345, ''",
+    "CHASUS33, false, false, CHASUS33, BOFAUS3N/0012345, letters and digits",
     "DEUTDEFF, false, false, CHASUS33, 0012345, debtor_town"
   })
   void aPaymentThatTheFileCannotCarryIsRefusedWithTheOptionThatItNeeds(

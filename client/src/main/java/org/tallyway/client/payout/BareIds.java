@@ -24,7 +24,11 @@ public final class BareIds {
 
   /** As which a spreadsheet reads UTF-8 that has no byte-order mark, by its system's language. */
   private static final List<Charset> CODE_PAGES =
-      Stream.of("windows-1252", "windows-1250", "windows-1251", "windows-1254", "x-MacRoman")
+      Stream.of(
+              "windows-1252 windows-1250 windows-1251 windows-1253 windows-1254 windows-1255",
+              "windows-1256 windows-1257 windows-1258 x-windows-874 x-MacRoman",
+              "IBM437 IBM850 IBM852 IBM866 GBK windows-31j x-windows-949 x-windows-950")
+          .flatMap(names -> Stream.of(names.split(" ", -1)))
           .map(Charset::forName)
           .toList();
 
@@ -115,6 +119,9 @@ public final class BareIds {
 
   /** Each single letter whose bytes the page shows as this, in some letter case. */
   private static List<String> lettersFrom(String shown, Charset page) {
+    if (shown.chars().anyMatch(c -> c < 0x80)) {
+      return List.of();
+    }
     Stream<String> cases = Stream.of("");
     for (int c : shown.chars().toArray()) {
       int capital = Character.toUpperCase(c);

@@ -116,7 +116,7 @@ def _lints() -> list[Job]:
         Job("lint.python", f"ruff check {python}"),
         Job(
             "lint.python-types",
-            "mypy --strict .ci/*.py board/model examples/python/engine.py scripts/cost-of-a-payment"
+            "mypy --strict .ci/*.py board/model examples/python/*.py scripts/cost-of-a-payment"
             " && mypy --strict scripts/restart-figures"
             " && mypy --config-file promisecheck/pyproject.toml -p promisecheck -p realday",
         ),
@@ -136,6 +136,7 @@ def _other_tests() -> list[Job]:
         Job("board-model", "python3 board/model/forks.py"),
         Job("ci.unit", "python3 -m unittest discover -s .ci"),
         Job("promisecheck.unit", "python3 -m unittest discover -s promisecheck/tests -t ."),
+        Job("examples.unit", "python3 -m unittest discover -s examples/python"),
         Job("realday.unit", "python3 -m unittest discover -s realday/tests -t ."),
         Job(
             "promisecheck.short",

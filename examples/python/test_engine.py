@@ -1,0 +1,30 @@
+"""What the example makes of each answer. The log is left out."""
+
+import contextlib
+import io
+import unittest
+from unittest import mock
+
+import engine
+
+
+def printed(*results: engine.Json) -> list[str]:
+    with (
+        mock.patch("sys.argv", ["engine.py", "trust.json"]),
+        mock.patch("pathlib.Path.read_text", return_value="{}"),
+        mock.patch("engine.pay_out", return_value=results),
+        contextlib.redirect_stdout(io.StringIO()) as out,
+    ):
+        engine.main()
+    return out.getvalue().splitlines()
+
+
+class AnswersTest(unittest.TestCase):
+    def test_a_returned_payout_is_not_called_refused(self) -> None:
+        lines = printed({"status": "returned", "slot": 1}, {"status": "executed", "slot": 2})
+
+        self.assertEqual(lines, ["py-wk01-1 slot 1 returned", "py-wk01-2 slot 2 executed"])
+
+    def test_a_refusal_ends_the_run(self) -> None:
+        with self.assertRaisesRegex(SystemExit, "py-wk01-2 is refused or unanswered: no such bank"):
+            printed({"status": "pending", "slot": 1}, {"status": "refused", "detail": "no such bank"})

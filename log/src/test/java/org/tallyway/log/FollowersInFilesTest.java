@@ -1,6 +1,7 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.log.RefRig.decision;
 import static org.tallyway.log.RefRig.successor;
 
@@ -64,6 +65,35 @@ class FollowersInFilesTest {
     assertThat(log.outcome("again")).isEqualTo("cancelled");
   }
 
+  @Test
+  void aReplacementThatIsClaimedJustAfterTheReviewIsRecalled() {
+    log.pay(WAGE);
+    log.giveBack("wage");
+    log.rig.run(3);
+    log.turnedAway.add("again");
+    log.pay(successor("again", WAGE));
+    log.undo("wage");
+    assertThat(log.listed()).contains("wage paid_and_replaced");
+    assertThat(log.outcome("again")).isEqualTo("not_sent");
+
+    claimForAFile("again");
+
+    assertThat(log.outcome("again")).isEqualTo("cancelled");
+  }
+
+  /** Expected to fail: the log gets no news of a late acceptance, which only reads as unknown. */
+  @Test
+  void aReplacementIsRecalledOnceItsFirstIsAcceptedAfterAll() {
+    log.end(WAGE, PaymentOutcome.REJECTED);
+    putInFile(successor("again", WAGE));
+    log.rig.gateway.reports.put(log.keyOf("wage"), PaymentReport.UNKNOWN);
+    log.rig.run(30);
+    String outcome = log.outcome("again");
+
+    assertThatThrownBy(() -> assertThat(outcome).isNotEqualTo("at_bank"))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private void replaceTheWage() {
     log.pay(WAGE);
     log.giveBack("wage");
@@ -74,10 +104,14 @@ class FollowersInFilesTest {
   private void putInFile(Decision payment) {
     log.turnedAway.add(payment.id());
     log.pay(payment);
-    long key = log.keyOf(payment.id());
+    claimForAFile(payment.id());
+    assertThat(log.outcome(payment.id())).isEqualTo("at_bank");
+  }
+
+  private void claimForAFile(String id) {
+    long key = log.keyOf(id);
     log.rig.gateway.reports.put(key, PaymentReport.of(PaymentOutcome.AT_BANK));
     log.rig.gateway.inUnfetchedFile.add(key);
     log.rig.run(8);
-    assertThat(log.outcome(payment.id())).isEqualTo("at_bank");
   }
 }

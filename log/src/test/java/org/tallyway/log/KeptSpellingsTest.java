@@ -1,11 +1,11 @@
 package org.tallyway.log;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.log.DecisionResult.Issued;

@@ -65,7 +65,11 @@ final class PendingDebits {
 
   private static LocalDate lastDay(Stream<Statement> statements) {
     Optional<LocalDate> last =
-        statements.map(Statement::span).filter(Span::isDated).map(Span::last).max(LocalDate::compareTo);
+        statements
+            .map(Statement::span)
+            .filter(Span::isDated)
+            .map(Span::last)
+            .max(LocalDate::compareTo);
     return last.orElse(LocalDate.MIN);
   }
 

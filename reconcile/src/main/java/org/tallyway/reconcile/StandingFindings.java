@@ -181,7 +181,10 @@ final class StandingFindings {
     }
   }
 
-  /** A person closes just what was shown, so one more booking opens it again. So does a return that was undone and recorded anew, though it reads the same. */
+  /**
+   * A person closes just what was shown, so one more booking opens it again. So does a return that
+   * was undone and recorded anew, though it reads the same.
+   */
   private boolean isClosed(String name, String shown) {
     String since = changesOf(name) == 0 ? "" : " " + changesOf(name);
     Hash facts = Sha256.of((name + " " + shown + since).getBytes(StandardCharsets.UTF_8));

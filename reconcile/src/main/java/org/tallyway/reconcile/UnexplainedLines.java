@@ -120,7 +120,8 @@ final class UnexplainedLines {
           && !memory.transfersIn(line).isEmpty()
           && join(
                   line,
-                  debitsOfFiles.computeIfAbsent(line.file() + " " + day, _ -> new ArrayList<>()), statements)
+                  debitsOfFiles.computeIfAbsent(line.file() + " " + day, _ -> new ArrayList<>()),
+                  statements)
               == 1) {
         continue;
       }
@@ -145,8 +146,7 @@ final class UnexplainedLines {
   private static int join(Booking line, List<List<Booking>> bookings, Statements statements) {
     int index = 0;
     while (index < bookings.size()
-        && bookings.get(index).stream()
-            .anyMatch(its -> areTwo(its, line, statements))) {
+        && bookings.get(index).stream().anyMatch(its -> areTwo(its, line, statements))) {
       index++;
     }
     if (index == bookings.size()) {
@@ -162,7 +162,9 @@ final class UnexplainedLines {
     Statement others = statements.of(other);
     return its.id() == others.id()
         || its.isApartFrom(others)
-        || (its.isAdvice() && its.form() == others.form() && one.origin().differsFrom(other.origin()));
+        || (its.isAdvice()
+            && its.form() == others.form()
+            && one.origin().differsFrom(other.origin()));
   }
 
   /**

@@ -1,14 +1,14 @@
 package org.tallyway.cli.pay;
 
-import java.util.stream.Collectors;
-import java.util.regex.MatchResult;
-import java.util.function.Predicate;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The letter cases under which an id is looked up. The log keeps a table's id in any other. */

@@ -1,7 +1,5 @@
 package org.tallyway.cli.pay;
 
-import java.util.stream.Gatherers;
-import java.util.stream.Collectors;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +10,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.protocol.decision.Decision;

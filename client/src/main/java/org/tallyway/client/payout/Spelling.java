@@ -1,10 +1,11 @@
 package org.tallyway.client.payout;
 
-import static org.tallyway.protocol.wire.InvalidException.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Optional;
+import static org.tallyway.protocol.wire.InvalidException.require;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.json.JsonValue;

@@ -226,6 +226,9 @@ public final class Book {
                 grounds ->
                     keep(change.get(), new Listing.Grounds(grounds.listed(), grounds.listed())));
       }
+    } else if (mayFollow) {
+      // Its claim may have come after the review of what it follows, and a file can be recalled.
+      change.filter(now -> now.outcome() == PaymentOutcome.AT_BANK).ifPresent(this::noteOverturned);
     }
   }
 

@@ -231,10 +231,24 @@ class CountsRepairTest {
     assertThat(log.verifiedStatement(tag(SUBJECTS))).hasSize(2);
   }
 
-  /** Expected to fail: one sum cannot prove two links. */
   @Test
   void twoNeighboursWhoseNewestEntriesAreLostGetTheirCounts() {
     List<Hash> neighbours = List.of(new Hash(0, 0, 0, 1), new Hash(0, 0, 0, 2));
+    Archive past = watchPastTheLossOf(neighbours, 300);
+
+    assertThat(isServedAfterRepair(neighbours.getFirst(), past)).isTrue();
+
+    damageFirstEntries();
+    log.append(neighbours);
+    assertWhole();
+    neighbours.forEach(tag -> assertThat(log.verifiedStatement(tag)).hasSize(2));
+  }
+
+  /** Expected to fail: too many false triples would give a sum of 32 bits. */
+  @Test
+  void threeNeighboursWhoseNewestEntriesAreLostGetTheirCounts() {
+    List<Hash> neighbours =
+        List.of(new Hash(0, 0, 0, 1), new Hash(0, 0, 0, 2), new Hash(0, 0, 0, 3));
     Archive past = watchPastTheLossOf(neighbours, 300);
 
     boolean served = isServedAfterRepair(neighbours.getFirst(), past);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.crypto.Hash;
@@ -27,6 +28,9 @@ public final class Relinking {
   private record Row(Page bucket, int at) {}
 
   private static final int ROWS_IN_STEP = 1 << 16;
+
+  /** Among more lost links, a false pair all but always gives the sum too. */
+  private static final int MAX_LINKS_TO_PAIR = 1 << 17;
 
   private final CountsMap map;
   private final CountsMap counted;
@@ -71,6 +75,8 @@ public final class Relinking {
         .forEach((bucket, rows) -> relinked.put(bucket, recounted(bucket, rows, unknown)));
     if (unknown.size() == 1) {
       findLink(unknown.getFirst(), relinked, held);
+    } else if (unknown.size() == 2) {
+      findLinks(unknown.getFirst(), unknown.getLast(), relinked, held);
     }
     return held.shortfallOf(relinked) != 0
         || relinked.entrySet().stream()
@@ -108,6 +114,30 @@ public final class Relinking {
             .toArray();
     if (fitting.length == 1) {
       rows[row.at() + Rows.LINK] = fitting[0];
+    }
+  }
+
+  /** The same for two rows: the true pair is known if no other pair gives the sum. */
+  private void findLinks(Row first, Row second, Map<Page, long[]> relinked, Held held) {
+    long[] links = lostLinks.get().limit(MAX_LINKS_TO_PAIR + 1).toArray();
+    if (links.length > MAX_LINKS_TO_PAIR) {
+      return;
+    }
+    long[] firsts = relinked.getOrDefault(first.bucket(), Rows.NONE);
+    long[] seconds = relinked.getOrDefault(second.bucket(), Rows.NONE);
+    int shortfall = held.shortfallOf(relinked);
+    Map<Integer, List<Long>> byTerm =
+        LongStream.of(links)
+            .boxed()
+            .collect(Collectors.groupingBy(link -> held.sums().term(firsts, first.at(), link)));
+    List<long[]> fitting = new ArrayList<>();
+    for (long link : links) {
+      int rest = shortfall - held.sums().term(seconds, second.at(), link);
+      byTerm.getOrDefault(rest, List.of()).forEach(other -> fitting.add(new long[] {other, link}));
+    }
+    if (fitting.size() == 1) {
+      firsts[first.at() + Rows.LINK] = fitting.getFirst()[0];
+      seconds[second.at() + Rows.LINK] = fitting.getFirst()[1];
     }
   }
 }

@@ -6,6 +6,8 @@
 
 **Fix.** An advice from outside those hours is a `possible_repeat`, unless it has the line's bank reference or time. The next statement then shows the second debit, or that there was none. Calling them two at once would be wrong, since an advice may give the time of its sending.
 
+An advice with no time still passes for the line. Nothing in it shows otherwise, and doubting each would stop every day's writes at a bank whose statements end before midnight. Three rows of the test show that no return is recorded meanwhile, and that the next statement names the repeat.
+
 **Cost.** A bank that writes an advice's time with no offset may cause a `possible_repeat` near the end of its day, until the next statement.
 
 **Test.** `StoriesTest.anAdviceIsNotTakenForALineOfOtherHours`. Four rows failed without the fix.

@@ -6,10 +6,10 @@
 
 **Cause.** [The exception for Dublin](duplicate-in-other-words-is-rejected.md) also spared `DUBBELIN`.
 
-**Fix.** It spares only `DUBLIN`. "Double" after "please" is no word for a duplicate.
+**Fix.** It spares only `DUBLIN`. "Double" after "please" is no word for a duplicate, nor is "double-check" before the IBAN, the account or the like. The Norwegian "dobling" is one, unless "Wien" stands before it. Reading the first fix showed those two cases.
 
-**Not chosen.** Sparing every "double check", which may be a bank's name for its check of duplicates. The Norwegian "dobling" is still taken for Döbling.
+**Not chosen.** Sparing every "double check", which may be a bank's name for its check of duplicates.
 
-**Cost.** None.
+**Cost.** A remark that names Döbling without Wien leaves its transfer to a person.
 
 **Tests.** `ReasonsTest.aWordForADuplicateFreesNothing` and `norIsAdviceToCheckAgain`.

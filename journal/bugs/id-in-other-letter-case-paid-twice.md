@@ -18,7 +18,7 @@ Independent testing also paid `wk01–7` beside `wk01-7`, so a dash counts as an
 | Refuse new ids in mixed case | Many engines make them. |
 | Mark every decision | Each would wait for a second lane. |
 
-Still open: an irregular id that was logged as JSON, or before 0.4.0, has no marks.
+An irregular id that was logged as JSON, or before 0.4.0, has no marks. [Its account's entries](json-id-paid-again-in-capitals.md) find most of those.
 
 **Cost.** A new route, `POST /v1/payouts/spellings`, and one more request for each 2,000 rows. An irregular id takes three entries in the id index, and waits until a watch has copied its marks.
 A word of six letters adds 6 to 18 guesses. None of this was timed. A spelling is kept even if its row is then refused. A log of 0.3.0 keeps none, and the table goes on without.

@@ -8,7 +8,7 @@
 
 **Fix.** The old memory does have each statement's account and days. A line replaces no old one if all old statements of that day are of other accounts. The two are a `possible_repeat` until the old statement is read again.
 
-An old line with no statement of its day, as from a notification, is still replaced by any account's. Its own account's statement then shows the repeat.
+An old line with no statement of its day, as from a notification, is still replaced by any account's. Its own account's statement then shows the repeat, as `LastingFindingsTest.aRepeatOfAnAdviceThatAnEarlierReleaseKeptShowsOnItsOwnStatement` checks. The old memory has nothing that could tell sooner.
 
 **Cost.** None.
 

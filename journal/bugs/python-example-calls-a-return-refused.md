@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None is in the suite.
+**Test.** `examples/python/test_engine.py` fails without the fix.

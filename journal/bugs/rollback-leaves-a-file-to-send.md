@@ -10,7 +10,7 @@
 
 **A fix that failed.** The advice to send no file from before a rollback left that judgement to a person.
 
-**What is left.** A stuck file that cannot be read is not checked. One that was stuck before the rollback is checked again only at a gateway's restart, since nothing in it could be cancelled meanwhile.
+**What is left.** A stuck file that cannot be read is not checked. One that was stuck before the rollback [is checked again too](stuck-file-outlives-a-rollback.md).
 
 **Cost.** A ledger write for each stuck file at each gateway. `status` names no new stuck file while the ledger is silent.
 

@@ -24,7 +24,7 @@ Two other ways were weighed.
 
 ## Cost
 
-An engine that gives a `payee_bank` beside a bare number must drop it, or write it into the account. The second needs a bank that takes that spelling, a new form, and a new passbook for the worker. `reconcile` knows `BIC/NUMBER` only as it is written.
+An engine that gives a `payee_bank` beside a bare number must drop it, or write it into the account. The second needs a bank that takes that spelling, a new form, and a new passbook for the worker. Bank files refuse `BIC/NUMBER`, as they have always refused a number at another bank than `payee_bic`.
 An engine must give a hold, release or claw-back the `payee_bank` of the older decision that it names.
 
 ## Test

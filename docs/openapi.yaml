@@ -963,7 +963,7 @@ paths:
       operationId: postRelevantConvictions
       tags: [watch]
       summary: The watch's signed word on which convictions an account's statement must hold, if it cannot read them all
-      description: Among the board's first `convictions`, or as many as the watch has read, these are the first 64 that name the account, and all that cost a bond or are for a missed seal.
+      description: Among the board's first `convictions`, or as many as the watch has read, these are the first 64 that name the account, the first 64 missed ranges with its entries, any whose entries the watch cannot read, and all that cost a bond or are for a missed seal.
       requestBody:
         required: true
         content:

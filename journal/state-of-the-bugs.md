@@ -8,7 +8,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | A shard's rollback loses the orders that the log [could not copy](bugs/rollback-takes-orders-from-the-audit-feed.md), and the feed says so. |
 | An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and six ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. |
 | Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | [In part](bugs/id-in-other-letter-case-paid-twice.md): irregular ids that no table of 0.4.0 sent, if they are old or do not look random. [In part](bugs/follower-in-a-file-is-not-recalled.md): a replacement whose first is only accepted again. A hold that is paid to another account [still shows as held](bugs/still-held-disagrees-with-the-log.md). |
-| Hidden decisions | Idle accounts, dropped searches, roots after a loss, `slash`, starved watches, ordinals paid for in advance, and receipts of an unknown lane or a retired key | [The reuse of a withheld ordinal](bugs/reuse-of-a-withheld-ordinal.md) has a fix left to try. |
+| Hidden decisions | Idle accounts, dropped searches, roots after a loss, `slash`, starved watches, ordinals paid for in advance, and receipts of an unknown lane or a retired key | [No fix is possible](bugs/reuse-of-a-withheld-ordinal.md) for the reuse of a withheld ordinal in a bond's first window. |
 | `reconcile` | Bookings, accounts, gaps, `--record`, `--settle`, lasting findings, charges, rows that are passed over | [No fix is possible](bugs/exports-of-one-day-hid-a-repeat.md) for two exports of one day in which nothing tells a repeat from a copy. |
 | Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows, passbooks across payee banks | |
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check`, payees' names | |
@@ -51,7 +51,6 @@ At a load average of 350 on 32 cores, eleven jobs of cluster tests timed out, mo
 
 ## Open, with no test
 
-- Watches stayed minutes behind one lost tile, in two runs on real processes.
 - A log of 0.2.x pays through today's gateways, since its calls are an engine's.
 - By reading: a hold that is sent before its payment can lose to a later hold; a payer's block that comes back under another code can reject up to nine wages; a cancellation is lost if its answer is lost and its shard is rolled back before the log hears of it.
 
@@ -59,9 +58,9 @@ At a load average of 350 on 32 cores, eleven jobs of cluster tests timed out, mo
 
 Each was seen once or only read, and has no test.
 
-- Watches took about 8 minutes to pass one lost tile, and payments stop once the audit is 10 minutes behind. In a second run they had fetched every entry and were still behind. By reading, they then search for its 32 lost ordinals, at about ten demands each, and log nothing.
+- By reading, a mirror gives up lost entries 8 windows at a time, each time after a missed demand. So a long lost stretch holds the audit up for many deadlines.
 - The scrub stops at a stream's first bad record, so behind a lost entry only a read finds more damage. In one run on real processes such an entry was not refilled, and it is not known whether a replica had read it.
-- When convictions are too many to read, a watch's list for an account leaves out a missed range that cost nothing, though it held that account's entry.
+- By reading, if a worker's demand for a lost entry takes the bond before any watch's does, a watch's range demand for it can take the next.
 - A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
 - After a rollback, what the log holds back reads `in_doubt`, but `doubts` lists only what is presented. By reading, a ruling by its reference ends that, as the manual now says.
 - One run of `reconcile` ended without its summary.

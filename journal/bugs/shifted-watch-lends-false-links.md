@@ -8,11 +8,11 @@
 And a recount lacks the count of an account whose newest entry is lost, so no source had both that count and its link.
 
 **Fix.** The map remembers which links have failed [their sum](lost-counts-wait-for-a-store.md), and the recount goes on until they pass. `Relinking` then gives every borrowed bucket the recount's links.
-For a lost newest entry it tries each lost position, and takes the only one that gives the sum.
+For a lost newest entry it tries each lost position, and takes the only one that gives the sum. For two under one sum it does the same with pairs.
 
 **Cost.** One pass over the map after the recount, and one short hash for each lost byte and such account.
 
-**Still open.** One sum covers a 32,768th of the accounts, and has 32 bits. If two of those have each lost their newest entry, no search is made, since false pairs soon fit. The other accounts under that sum wait too.
+**Still open.** One sum covers a 32,768th of the accounts, and has 32 bits. With 64 KB of entries lost, one false pair is expected to fit too, and then none is taken. For three accounts no search is made, since false triples fit at 2 KB. The other accounts under that sum wait too.
 A made-up link would do only if every replica took the same, which needs a replicated command.
 
-**Tests.** `CountsRepairTest.oneRecountPutsRightAllTheLinksOfAWatchThatHasGonePastALostEntry` and the next. `twoNeighboursWhoseNewestEntriesAreLostGetTheirCounts` is expected to fail.
+**Tests.** `CountsRepairTest.oneRecountPutsRightAllTheLinksOfAWatchThatHasGonePastALostEntry` and the next two. `threeNeighboursWhoseNewestEntriesAreLostGetTheirCounts` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a failed row with no date was questioned, and only one with the debit's date replaced it.
 
-**Fix.** It is `unchecked`, unless the ledger has the return. Like the row with no date, it is named only in its own run.
+**Fix.** It is `unchecked`, unless the ledger has the return. Like the row with no date, it is named only in its own run, and only if it has the whole reference.
 
 **Cost.** A repeat that the bank refused on a later day is questioned too.
 

@@ -122,6 +122,14 @@ final class AccountDays {
         .min(LocalDate::compareTo);
   }
 
+  /** Whether a statement is lacking that may have bookings after those of a day. */
+  boolean haveGapAfter(LocalDate day) {
+    return joints.stream()
+        .filter(joint -> !joint.gap().isEmpty())
+        .anyMatch(
+            joint -> joint.after().first().isAfter(day) || !joint.before().last().isBefore(day));
+  }
+
   /** Whether these days are covered, and every debit on them bears a reference. */
   boolean showEveryDebit(LocalDate from, LocalDate to) {
     return withNoStrays.cover(from, to) && firstGap(from, to).isEmpty();

@@ -76,6 +76,11 @@ record History(
         && bookings.stream().allMatch(its -> isInSight(accountOf(its.booking()), first, last));
   }
 
+  /** Whether its account is known to lack a statement that may come after a line. */
+  boolean hasGapAfter(Booking line) {
+    return line.day().filter(days.of(accountOf(line))::haveGapAfter).isPresent();
+  }
+
   /** A numbered statement that names no period may be its day's second, unless the eve joins it. */
   private boolean isInSight(String account, LocalDate first, LocalDate last) {
     List<Statement> ofThatDay =

@@ -56,13 +56,22 @@ public final class PassedRows {
       }
     } else if (!slots.isEmpty()) {
       addUnbooked(row, slots.getFirst());
-    } else if (row.line.isCredit()) {
-      strays.add(row.line);
     }
-    boolean isPendingDebit =
-        row.bank.isEmpty() && !row.hasFailed && !row.line.isCredit() && row.line.fault().isEmpty();
-    if (isPendingDebit && (slots.isEmpty() || mayBeAnothers(slots.getFirst()))) {
-      strays.pending().addUnreferenced(row.line);
+    if (row.bank.isEmpty() && (slots.isEmpty() || mayBeAnothers(slots.getFirst()))) {
+      addUnreferenced(row, slots.isEmpty());
+    }
+  }
+
+  /** Only its account and amount say whose it is. */
+  private void addUnreferenced(Row row, boolean namesNone) {
+    Booking line = row.line;
+    if (line.isCredit() && namesNone) {
+      strays.add(line);
+    } else if (line.fault().isEmpty() && (row.hasFailed || line.isCredit())) {
+      strays.add(
+          line.as(Booking.Movement.CREDIT, Booking.Flow.DOUBTED).withAccount(line.account()));
+    } else if (line.fault().isEmpty()) {
+      strays.pending().addUnreferenced(line);
     }
   }
 

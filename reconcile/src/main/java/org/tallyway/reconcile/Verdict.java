@@ -94,8 +94,11 @@ final class Verdict {
   /** Whether the payee surely lacks what came back. Ask once all stray lines are known. */
   boolean provesReturn() {
     List<Booking> credits = bookings().filter(Booking::cameBack).toList();
+    boolean seesAll = history.seesAllSince(sealedAt, tally.all());
     return isClear()
-        && back.isBanksWord(history.seesAllSince(sealedAt, tally.all()))
+        && back.isBanksWord(seesAll)
+        && (seesAll || credits.stream().noneMatch(this::mayPrecedeASecondTry))
+        && credits.stream().noneMatch(history::hasGapAfter)
         && credits.stream().noneMatch(this::isFollowedByADebit)
         && credits.stream().noneMatch(credit -> history.strays().castDoubtOn(credit, forStrays));
   }
@@ -117,6 +120,14 @@ final class Verdict {
   private boolean isFollowedByADebit(Booking credit) {
     return bookings().anyMatch(its -> !its.cameBack() && credit.isBefore(its))
         || tally.mayYetBeBooked().anyMatch(its -> !its.cameBack() && !its.isBefore(credit));
+  }
+
+  /** A day's entries may stand in any order, and the first debit on a statement not yet read. */
+  private boolean mayPrecedeASecondTry(Booking credit) {
+    LocalDate sealed = history.profile().dayOf(sealedAt);
+    return bookings()
+        .filter(its -> !its.cameBack() && !its.isBefore(credit))
+        .anyMatch(debit -> debit.day().filter(sealed::isBefore).isPresent());
   }
 
   private Stream<Booking> bookings() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +24,11 @@ class DoubtfulLinesTest extends InShorthand {
           table day=2; credit 2 status=pending; credit 9 noref / table; debit 2 | ''
           053; debit 2; credit 2 reason=AC04 status=PDNG | ''
           054; credit 2 reason=AC04 status=PDNG / 053; debit 2 | ''
+          table; debit 2; debit 2 status=failed day=3 noref | ''
+          table; debit 2; debit 2 status=failed day=3 noref noaccount | ''
+          table; debit 2; debit 2 status=failed day=3 ref=77 | ''
+          053; debit 2; credit 2 reason=AC04 status=PDNG ref=77 | ''
+          table; debit 2; debit 3 status=failed noref | 2 paid
           table; debit 2; debit 3 status=failed; credit 9 noref status=pending | 2 paid
           table; debit 2 status=pending; debit 2 | 2 paid
           053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG / 054 day=2; credit 9 noref noaccount | ''
@@ -60,6 +66,33 @@ class DoubtfulLinesTest extends InShorthand {
   void aPendingDebitBesideAReturnStopsIt(String story, String writes) throws IOException {
     execute(2);
     play(story, writes);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          053 unread; debit 2 / 053 day=2; credit 2 reason=AC01; debit 2 | ''
+          053 day=0 / 053 unread; debit 2 / 053 day=2; credit 2 reason=AC01; debit 2 | ''
+          053 / 053 day=2; credit 2 reason=AC01; debit 2 | 2 whole
+          053 day=2; debit 2 at=09:00; credit 2 reason=AC01 at=15:00 | 2 whole
+          """)
+  void aDebitOnTheReturnsDayMayBeASecondTry(String story, String writes) throws IOException {
+    execute(2);
+    play(story, writes);
+  }
+
+  @Test
+  void aGapAfterAReturnStopsItUntilItIsFilled() throws IOException {
+    execute(2);
+    read("053; debit 2 / 053 day=2; credit 2 reason=AC04".split(" / ", -1));
+    written.clear();
+    String skipped = print("053 day=3; credit 9 noref noaccount");
+
+    play("053 day=4", "");
+    reconcile(skipped);
+    assertThat(written).containsExactly("2 whole");
   }
 
   @ParameterizedTest

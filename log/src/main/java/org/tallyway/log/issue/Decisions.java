@@ -9,6 +9,9 @@ import org.tallyway.protocol.decision.Decision;
 
 /** Something that answers decisions. */
 public interface Decisions {
+  /** The reason of an "unknown" that may have no slot. */
+  String LEADER_CHANGED = "leader_changed";
+
   /**
    * The reason of an unknown result for a payout that is to be looked up and not presented: it
    * waits for a person, or a gateway has had it.

@@ -21,7 +21,6 @@ import org.tallyway.runtime.json.Codes;
 final class NoReceiptResults {
   private static final long SOON_MILLIS = 50;
   private static final long LATER_MILLIS = 250;
-  private static final String LEADER_CHANGED = "leader_changed";
   private static final String TERMS_AWAITED =
       "The lane is taking up the standing or the account form of the decision's bank.";
 
@@ -168,7 +167,7 @@ final class NoReceiptResults {
 
   static DecisionResult leaderChanged(String id) {
     return new DecisionResult.Unknown(
-        id, LEADER_CHANGED, "The lane's leader did not answer. Send the same decision again.");
+        id, Decisions.LEADER_CHANGED, "The lane's leader did not answer. Send the same decision again.");
   }
 
   /** "Nothing was done" cannot be said while an earlier leader may have taken the decision. */
@@ -191,6 +190,6 @@ final class NoReceiptResults {
     return (result instanceof DecisionResult.Retry retry
             && (retry.reason() == Delay.NO_LEADER || retry.detail().equals(TERMS_AWAITED)))
         || (result instanceof DecisionResult.Unknown unknown
-            && unknown.reason().equals(LEADER_CHANGED));
+            && unknown.reason().equals(Decisions.LEADER_CHANGED));
   }
 }

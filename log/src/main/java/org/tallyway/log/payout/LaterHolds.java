@@ -45,25 +45,4 @@ final class LaterHolds {
     }
     return places;
   }
-
-  /**
-   * The rows by whose parts a later hold is judged, and which can get none until the list is
-   * logged: holds on its payments, and releases of its holds on any payment.
-   */
-  static List<Decision> awaitedIn(List<Decision> list) {
-    Map<String, Decision> byId = new HashMap<>();
-    list.forEach(row -> byId.putIfAbsent(IdForms.composed(row.id()), row));
-    return list.stream()
-        .filter(
-            row -> {
-              Decision named = row.ref() == null ? null : byId.get(IdForms.composed(row.ref()));
-              return named != null
-                  && (holdsAPayment(row) || (row.kind().paysWorker() && holdsAPayment(named)));
-            })
-        .toList();
-  }
-
-  private static boolean holdsAPayment(Decision row) {
-    return row.kind() == Kind.HOLD && row.ref() != null;
-  }
 }

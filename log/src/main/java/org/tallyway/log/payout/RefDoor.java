@@ -127,7 +127,10 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
         });
   }
 
-  /** Gives the results, and why some part that a later hold is judged by may be missing. */
+  /**
+   * A row that names another of its list can get its part only once that is logged. This gives the
+   * results, and why some part that a later hold is judged by may be missing.
+   */
   private void logAndReserve(
       List<Decision> decisions,
       Origin origin,
@@ -139,24 +142,19 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
         front,
         0,
         results -> {
-          List<Decision> awaited =
-              LaterHolds.awaitedIn(
-                  IntStream.range(0, decisions.size())
-                      .filter(i -> mayBeLogged(results.get(i)))
-                      .mapToObj(decisions::get)
-                      .toList());
+          var rows = new LinkedRows(decisions, results);
+          List<Decision> awaited = rows.namingLoggedRows();
+          Optional<RefVerdict> unlogged =
+              Optional.<RefVerdict>of(LinkedRows.NOT_ALL_LOGGED).filter(_ -> rows.anyLeftOpen());
           if (awaited.isEmpty()) {
-            done.accept(results, Optional.empty());
+            done.accept(rows.answers(), unlogged);
           } else {
             refs.reserveLogged(awaited, PATIENCE.plus(PATIENCE_FOR_RESERVING))
                 .thenApply(all -> all.each().stream().filter(RefVerdict::isUndecided).findFirst())
-                .thenAcceptAsync(open -> done.accept(results, open), front);
+                .thenAcceptAsync(
+                    open -> done.accept(rows.answers(), open.or(() -> unlogged)), front);
           }
         });
-  }
-
-  private static boolean mayBeLogged(DecisionResult result) {
-    return !(result instanceof DecisionResult.Refused || result instanceof DecisionResult.Retry);
   }
 
   private void judge(

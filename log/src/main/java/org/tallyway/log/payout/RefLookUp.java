@@ -55,9 +55,18 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
     }
   }
 
+  /** Whether one that must wait reserves too, and the ids that count as executed. */
+  private record Terms(boolean evenIfWaiting, Set<String> gone) {}
+
   /** Takes as long as the lanes do. It also finds the ids in {@code beside}. */
   CompletableFuture<Verdicts> judge(List<Decision> followers, List<String> beside) {
     return look(followers, beside).thenCompose(alone -> reserve(followers, alone, false));
+  }
+
+  /** The same, where the decisions with the ids in {@code gone} can no longer be stopped. */
+  CompletableFuture<Verdicts> judgeAfter(Set<String> gone, List<Decision> followers) {
+    return look(followers, List.of())
+        .thenCompose(alone -> reserve(followers, alone, new Terms(false, gone)));
   }
 
   /** The same for an engine that may just have been told that a named decision was executed. */
@@ -89,6 +98,11 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
 
   private CompletableFuture<Verdicts> reserve(
       List<Decision> followers, Verdicts alone, boolean evenIfWaiting) {
+    return reserve(followers, alone, new Terms(evenIfWaiting, Set.of()));
+  }
+
+  private CompletableFuture<Verdicts> reserve(
+      List<Decision> followers, Verdicts alone, Terms terms) {
     List<RefVerdict> each = new ArrayList<>(alone.each());
     FoundIds found = alone.found().orElse(FoundIds.NONE);
     List<List<String>> sources = followers.stream().map(found.chain()::sourcesOf).toList();
@@ -99,14 +113,14 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
             followers,
             found,
             each,
-            evenIfWaiting);
+            terms);
     // Nearest first, so that two rivals do not each get one of the parts that both need.
     for (int step = 0; step < sources.stream().mapToInt(List::size).max().orElse(0); step++) {
       int up = step;
       IntFunction<@Nullable String> source =
           i -> up < sources.get(i).size() ? sources.get(i).get(up) : null;
       done =
-          done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, evenIfWaiting));
+          done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, terms));
     }
     return done.thenApply(_ -> new Verdicts(each, alone.found()));
   }
@@ -118,7 +132,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
       List<Decision> followers,
       FoundIds found,
       List<RefVerdict> verdicts,
-      boolean evenIfWaiting) {
+      Terms terms) {
     Chain chain = found.chain();
     Map<Integer, Reserving.Need> needs = new LinkedHashMap<>();
     for (int i = 0; i < followers.size(); i++) {
@@ -127,7 +141,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
       Payout named = id == null ? null : found.payouts().get(id);
       boolean wanted =
           verdict instanceof RefVerdict.Go
-              || (evenIfWaiting && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
+              || (terms.evenIfWaiting() && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
       if (wanted && named != null && named.hasWholeReceipt() && !found.isVain(followers.get(i))) {
         Decision follower = followers.get(i);
         long taken = chain.takenBy(follower, link, named.decision().orElseThrow());
@@ -136,7 +150,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
             i, new Reserving.Need(new ReservedPart(follower.id(), taken, 0, held), link, named));
       }
     }
-    return Reserving.reserve(questions, List.copyOf(needs.values()), this::cancel)
+    return Reserving.reserve(questions, List.copyOf(needs.values()), terms.gone(), this::cancel)
         .thenAccept(
             results -> {
               Iterator<RefVerdict> next = results.iterator();

@@ -138,6 +138,9 @@ final class Reserving {
   private Releases releases = Releases.NONE;
   private Chain chain = FoundIds.NONE.chain();
 
+  /** The ids that a recall has failed to stop, which count as executed. */
+  private Set<String> gone = Set.of();
+
   private Reserving(Questions questions) {
     this.questions = questions;
   }
@@ -148,8 +151,9 @@ final class Reserving {
    * @param cancel is given the rivals that can never go, and would keep one of these waiting
    */
   static CompletableFuture<List<RefVerdict>> reserve(
-      Questions questions, List<Need> needs, Consumer<List<Payout>> cancel) {
+      Questions questions, List<Need> needs, Set<String> gone, Consumer<List<Payout>> cancel) {
     var attempt = new Reserving(questions);
+    attempt.gone = gone;
     List<Supplier<RefVerdict>> verdicts = needs.stream().map(attempt::add).toList();
     List<Source> asked = List.copyOf(attempt.sources.values());
     return attempt
@@ -540,20 +544,37 @@ final class Reserving {
    * Nothing else judges one that is unapproved, over a limit or stopped, so it could stay for ever.
    */
   private List<Payout> misfitsInTheWay(Source source) {
-    if (rivals.isEmpty()
-        || source.key.link() != Link.REF
-        || ReservedPart.sum(source.rivals()) <= source.limit
-        || !isContested(source)) {
+    if (rivals.isEmpty() || source.key.link() != Link.REF) {
       return List.of();
     }
     Map<String, Payout> logged = rivals.get().payouts();
-    return new Standings(
-            source.limit,
-            source.rivals().stream().map(each -> standing(source, each, logged)).toList())
-        .misfits().stream()
-            .flatMap(id -> Stream.ofNullable(logged.get(id)))
-            .filter(rival -> rival.decision().isPresent())
-            .toList();
+    List<String> ids = new ArrayList<>();
+    if (ReservedPart.sum(source.rivals()) > source.limit && isContested(source)) {
+      List<Standings.Part> parts =
+          source.rivals().stream().map(each -> standing(source, each, logged)).toList();
+      ids.addAll(new Standings(source.limit, parts).misfits());
+    }
+    if (source.wanted.stream()
+        .anyMatch(want -> want.isHold() && verdict(source, want).equals(CONTESTED))) {
+      source.rivals().stream()
+          .filter(place -> isMisfitHold(source, place, logged))
+          .forEach(place -> ids.add(place.id()));
+    }
+    return ids.stream()
+        .flatMap(id -> Stream.ofNullable(logged.get(id)))
+        .filter(rival -> rival.decision().isPresent())
+        .toList();
+  }
+
+  private boolean isMisfitHold(Source source, ReservedPart place, Map<String, Payout> logged) {
+    Standings.Part stands = standing(source, place, logged);
+    return place.isHold()
+        && isHold(source, place)
+        && stands.progress() == Progress.UNSENT
+        && stands.doubt().isEmpty()
+        && amongHolds(source, place, logged)
+                .judge(new ReservedPart(place.id(), place.heldMinor()), CONTESTED)
+            instanceof RefVerdict.Never;
   }
 
   private Standings.Part standing(Source source, ReservedPart part, Map<String, Payout> logged) {
@@ -574,7 +595,7 @@ final class Reserving {
               withEngine.contains(id) ? Progress.OUT_OF_REACH : Progress.UNSENT,
               Optional.empty());
       case AT_BANK, IN_DOUBT ->
-          new Standings.Part(id, part.minor(), Progress.OUT_OF_REACH, Optional.empty());
+          new Standings.Part(id, part.minor(), gone.contains(id) ? Progress.EXECUTED : Progress.OUT_OF_REACH, Optional.empty());
       // It has a part only if it was wanted as it failed, and the next attempt frees that.
       case CANCELLED, REJECTED, RETURNED ->
           new Standings.Part(

@@ -8,7 +8,7 @@
 
 **Fix.** A hold waits while a later one in its way is in doubt.
 
-**What is left.** The later hold is still presented while in doubt, so by reading it can win if that crosses its ruling.
+**Second fix.** The later hold was still presented while in doubt, and won if that crossed its ruling, in 5 of 150 stories on real processes. A hold in doubt is now also judged behind the earlier ones, as if it were unsent.
 
 **Cost.** That wait.
 

@@ -700,7 +700,7 @@ paths:
       operationId: postPaymentsFollow
       tags: [gateway]
       summary: The outcomes of payments in flight, after asking the banks about those whose gateway is lost
-      description: The log makes this call by itself, for repeated cash-outs. `at_bank` then means that a gateway or the bank is at work on it.
+      description: The log makes this call by itself, for repeated cash-outs and lasting doubts. `at_bank` then means that a gateway or the bank is at work on it. A slot that a rollback has barred is then listed in `/v1/doubts`.
       security: [gateway: []]
       requestBody:
         required: true

@@ -7,7 +7,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Halts | Long payouts, lists and texts; settings that pile up; older watches | |
 | Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | A shard's rollback loses the orders that the log [could not copy](bugs/rollback-takes-orders-from-the-audit-feed.md), and the feed says so. |
 | An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and six ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. |
-| Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | [In part](bugs/id-in-other-letter-case-paid-twice.md): irregular ids that no table of 0.4.0 sent, if they are old or do not look random. [In part](bugs/follower-in-a-file-is-not-recalled.md): a replacement whose first is only accepted again. A hold that is paid to another account [still shows as held](bugs/still-held-disagrees-with-the-log.md). |
+| Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | [In part](bugs/id-in-other-letter-case-paid-twice.md): irregular ids that no table of 0.4.0 sent, if they are old or do not look random. [In part](bugs/follower-in-a-file-is-not-recalled.md): a replacement whose first is only accepted again. In part: [a decision that comes before its `ref`](bugs/later-request-takes-an-acknowledged-part.md), and [a cancellation at a gateway just before a rollback](bugs/cancellation-reaches-the-ledger-first.md). A hold that is paid to another account [still shows as held](bugs/still-held-disagrees-with-the-log.md). |
 | Hidden decisions | Idle accounts, dropped searches, roots after a loss, `slash`, starved watches, ordinals paid for in advance, and receipts of an unknown lane or a retired key | [No fix is possible](bugs/reuse-of-a-withheld-ordinal.md) for the reuse of a withheld ordinal in a bond's first window. |
 | `reconcile` | Bookings, accounts, gaps, `--record`, `--settle`, lasting findings, charges, rows that are passed over | [No fix is possible](bugs/exports-of-one-day-hid-a-repeat.md) for two exports of one day in which nothing tells a repeat from a copy. |
 | Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows, passbooks across payee banks | |
@@ -30,6 +30,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | --- | --- |
 | 920035 `--site`, 930037 `--freezes` | [A ruling freed a cancelled payout](bugs/cancelled-payout-paid-after-a-ruling.md). |
 | 920023 and 920029 `--rivals`, 930029 `--keys` | [The checks asked too much of a cancelled doubt](bugs/simulator-owed-an-end-to-cancelled-doubts.md). |
+| 940013, 940035, 940090 and 940098 `--brakes` | [A lost cancellation ended as `rejected`](bugs/lost-cancellation-ends-rejected.md). |
 | 920097 `--site` | [The simulator copied a folder that it had removed](bugs/simulator-copied-an-emptied-disk.md). |
 
 ## Failures with no known cause
@@ -52,7 +53,7 @@ At a load average of 350 on 32 cores, eleven jobs of cluster tests timed out, mo
 ## Open, with no test
 
 - A log of 0.2.x pays through today's gateways, since its calls are an engine's.
-- By reading: a hold that is sent before its payment can lose to a later hold; a payer's block that comes back under another code can reject up to nine wages; a cancellation is lost if its answer is lost and its shard is rolled back before the log hears of it.
+- By reading: a payer's block that comes back under another code can reject up to nine wages.
 
 ## Leads
 
@@ -62,7 +63,6 @@ Each was seen once or only read, and has no test.
 - The scrub stops at a stream's first bad record, so behind a lost entry only a read finds more damage. In one run on real processes such an entry was not refilled, and it is not known whether a replica had read it.
 - By reading, if a worker's demand for a lost entry takes the bond before any watch's does, a watch's range demand for it can take the next.
 - A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
-- After a rollback, what the log holds back reads `in_doubt`, but `doubts` lists only what is presented. By reading, a ruling by its reference ends that, as the manual now says.
 - One run of `reconcile` ended without its summary.
 
 ## Promises that no record has checked

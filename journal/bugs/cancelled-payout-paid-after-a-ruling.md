@@ -11,7 +11,7 @@ The log now notes a cancellation by id before it tells the ledger. If the ledger
 
 **Wrong guess.** The first reading blamed the simulator's steward for not heeding the feed. The steward is unchanged.
 
-**What is left.** A cancellation that goes straight to a gateway, or meets such a silent ledger, or a lane that takes no note within a second, can be rolled back before the log hears of it. If its answer is lost too, only its sender knows of it. The manual therefore counts any cancellation that was sent.
+**Later fixes** have [every cancellation of the log's noted first](cancellation-reaches-the-ledger-first.md), and [end a lost one as cancelled](lost-cancellation-ends-rejected.md).
 
 **Cost.** `not_executed` after a rollback needs the log, unless the person overrules. A cancellation by id takes one more command in its lane, and is `in_doubt` where a gateway said `retry`.
 

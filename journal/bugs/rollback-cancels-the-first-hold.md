@@ -12,4 +12,4 @@
 
 **Cost.** That wait.
 
-**Test.** `ChangedOutcomesTest.aHoldWaitsWhileARollbackCastsDoubtOnALaterOne` fails without the fix.
+**Test.** `ChangedOutcomesTest.aHoldWaitsWhileARollbackCastsDoubtOnALaterOne` and `aHoldInDoubtIsNotPresentedAheadOfAnEarlierOne` fail without their fixes.

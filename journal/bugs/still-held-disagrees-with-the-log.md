@@ -23,6 +23,14 @@ A saved statement keeps its version, so that older pages still open the usual on
 A verifier of 0.3.0 refuses a new file whose sum differs from its own. A CSV has an extra row for a hold that was paid out in another currency, and `held` can read `unknown`.
 A hold that is paid to another account still shows as held, since no passbook opens both. Mending that needs a new kind of entry in the old account, which older verifiers could not read: a release there would be paid, and a claw-back would be false.
 
+Three smaller ways were weighed against the code, and none was built:
+
+| Way | Why not |
+| --- | --- |
+| Refuse such a `pay` | It is the only way to release money to a worker whose account has closed. |
+| Have the log add a `recorded` release to the old account | Older verifiers could read that, but any gateway would pay its receipt until it is recorded. |
+| Have the statement ask the log for the hold's takers | A statement comes from a watch, with the log down if need be, and the operator's word would be its one unproved part. Both verifiers work `still_held` out from the entries, so a saved statement would need a new version. This is the way to try. |
+
 ## Test
 
 The holds in `docs/vectors.json`, and `web/test/holds.test.ts` in a browser.

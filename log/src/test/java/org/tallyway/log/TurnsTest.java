@@ -13,13 +13,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Origin;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.genesis.IdLanes;
-import org.tallyway.client.payout.Priority;
 
 /** Which of the decisions that name one other comes first. */
 class TurnsTest {
@@ -68,7 +68,8 @@ class TurnsTest {
             decision(ids.get(2), Kind.RELEASE, 100, ids.get(1)),
             decision(ids.get(3), Kind.HOLD, 60, ids.get(0)));
     log.turnedAway.addAll(ids);
-    log.rig.network.setReachable((from, to) -> !isAcrossLanes(from, to) && !isAcrossLanes(to, from));
+    log.rig.network.setReachable(
+        (from, to) -> !isAcrossLanes(from, to) && !isAcrossLanes(to, from));
     List<Decision> left = notLogged(rows);
     assertThat(left).contains(rows.get(unlucky));
 
@@ -127,7 +128,8 @@ class TurnsTest {
     RigNode node = log.rig.node(2);
     node.core
         .payouts()
-        .pay(node.loop, Origin.OPERATOR, rows, Priority.BULK.urgency(), Duration.ZERO, results::put);
+        .pay(
+            node.loop, Origin.OPERATOR, rows, Priority.BULK.urgency(), Duration.ZERO, results::put);
     assertThat(log.rig.clock.runUntil(() -> results.size() == rows.size(), Duration.ofSeconds(60)))
         .isTrue();
     return IntStream.range(0, rows.size())

@@ -167,7 +167,9 @@ final class NoReceiptResults {
 
   static DecisionResult leaderChanged(String id) {
     return new DecisionResult.Unknown(
-        id, Decisions.LEADER_CHANGED, "The lane's leader did not answer. Send the same decision again.");
+        id,
+        Decisions.LEADER_CHANGED,
+        "The lane's leader did not answer. Send the same decision again.");
   }
 
   /** "Nothing was done" cannot be said while an earlier leader may have taken the decision. */

@@ -100,7 +100,8 @@ final class LinkedRows {
   private boolean isOpen(int place) {
     return answers.get(place) instanceof DecisionResult.Retry
         || (answers.get(place) instanceof DecisionResult.Unknown unknown
-            && (unknown.reason().equals(Decisions.LEADER_CHANGED) || unknown.reason().equals(AGAIN)));
+            && (unknown.reason().equals(Decisions.LEADER_CHANGED)
+                || unknown.reason().equals(AGAIN)));
   }
 
   private boolean isLogged(int place) {

@@ -108,19 +108,13 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
     List<List<String>> sources = followers.stream().map(found.chain()::sourcesOf).toList();
     CompletableFuture<?> done =
         reserve(
-            Link.REPLACES,
-            i -> Link.REPLACES.in(followers.get(i)),
-            followers,
-            found,
-            each,
-            terms);
+            Link.REPLACES, i -> Link.REPLACES.in(followers.get(i)), followers, found, each, terms);
     // Nearest first, so that two rivals do not each get one of the parts that both need.
     for (int step = 0; step < sources.stream().mapToInt(List::size).max().orElse(0); step++) {
       int up = step;
       IntFunction<@Nullable String> source =
           i -> up < sources.get(i).size() ? sources.get(i).get(up) : null;
-      done =
-          done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, terms));
+      done = done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, terms));
     }
     return done.thenApply(_ -> new Verdicts(each, alone.found()));
   }
@@ -141,7 +135,9 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
       Payout named = id == null ? null : found.payouts().get(id);
       boolean wanted =
           verdict instanceof RefVerdict.Go
-              || (terms.evenIfWaiting() && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
+              || (terms.evenIfWaiting()
+                  && verdict instanceof RefVerdict.Wait
+                  && !verdict.isUndecided());
       if (wanted && named != null && named.hasWholeReceipt() && !found.isVain(followers.get(i))) {
         Decision follower = followers.get(i);
         long taken = chain.takenBy(follower, link, named.decision().orElseThrow());

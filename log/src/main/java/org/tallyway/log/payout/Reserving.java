@@ -595,7 +595,11 @@ final class Reserving {
               withEngine.contains(id) ? Progress.OUT_OF_REACH : Progress.UNSENT,
               Optional.empty());
       case AT_BANK, IN_DOUBT ->
-          new Standings.Part(id, part.minor(), gone.contains(id) ? Progress.EXECUTED : Progress.OUT_OF_REACH, Optional.empty());
+          new Standings.Part(
+              id,
+              part.minor(),
+              gone.contains(id) ? Progress.EXECUTED : Progress.OUT_OF_REACH,
+              Optional.empty());
       // It has a part only if it was wanted as it failed, and the next attempt frees that.
       case CANCELLED, REJECTED, RETURNED ->
           new Standings.Part(

@@ -19,9 +19,19 @@ import org.tallyway.spend.OutcomeRule;
  * What the lanes hold of some ids. An id that is in neither part was free when it was looked up.
  *
  * @param payouts by the id that was asked for, which may be another Unicode form of the payout's
+ * @param givenUp the own ids of the payouts whose entries are lost for good
  */
-public record FoundIds(Map<String, Payout> payouts, Set<String> barred) {
-  static final FoundIds NONE = new FoundIds(Map.of(), Set.of());
+public record FoundIds(Map<String, Payout> payouts, Set<String> barred, Set<String> givenUp) {
+  static final FoundIds NONE = new FoundIds(Map.of(), Set.of(), Set.of());
+
+  FoundIds withoutBars() {
+    return new FoundIds(payouts, Set.of(), givenUp);
+  }
+
+  /** A leader that lacks a key gives no receipt. That passes, unlike the loss of an entry. */
+  boolean isUnreadForNow(Payout payout) {
+    return payout.receipt().isEmpty() && !givenUp.contains(payout.id());
+  }
 
   boolean lacks(String id) {
     return !payouts.containsKey(id) && !barred.contains(id);
@@ -72,7 +82,9 @@ public record FoundIds(Map<String, Payout> payouts, Set<String> barred) {
     allPayouts.putAll(more.payouts);
     var allBarred = new HashSet<>(barred);
     allBarred.addAll(more.barred);
-    return new FoundIds(allPayouts, allBarred);
+    var allGivenUp = new HashSet<>(givenUp);
+    allGivenUp.addAll(more.givenUp);
+    return new FoundIds(allPayouts, allBarred, allGivenUp);
   }
 
   /** What was found under the forms of these ids, by the ids themselves. */
@@ -89,6 +101,6 @@ public record FoundIds(Map<String, Payout> payouts, Set<String> barred) {
         ownBarred.add(id);
       }
     }
-    return new FoundIds(own, ownBarred);
+    return new FoundIds(own, ownBarred, givenUp);
   }
 }

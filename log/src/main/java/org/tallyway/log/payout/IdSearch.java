@@ -23,6 +23,9 @@ record IdSearch(Questions questions, WorkingLanes working) {
   /** The ids in a leader's answer that are barred in its lane. */
   static final String BARRED = "barred";
 
+  /** Those whose entries are lost for good. */
+  static final String GIVEN_UP = "given_up_ids";
+
   /** Each id as it is written. */
   CompletableFuture<FoundIds> exactly(List<String> ids) {
     return ask(LaneAnswers.FIND, ids);
@@ -43,7 +46,7 @@ record IdSearch(Questions questions, WorkingLanes working) {
    */
   CompletableFuture<FoundIds> orBar(List<String> ids) {
     return inAnyForm(ids)
-        .thenApply(found -> new FoundIds(found.payouts(), Set.of()))
+        .thenApply(FoundIds::withoutBars)
         .thenCompose(found -> askOfRest(found, ids, LaneAnswers.BAR, IdSearch::formToBar));
   }
 
@@ -102,6 +105,7 @@ record IdSearch(Questions questions, WorkingLanes working) {
     return new FoundIds(
         Questions.listed(pages, "payouts", Payout::read).stream()
             .collect(Collectors.toMap(Payout::id, payout -> payout)),
-        Set.copyOf(Questions.listed(pages, BARRED, JsonValue::text)));
+        Set.copyOf(Questions.listed(pages, BARRED, JsonValue::text)),
+ Set.copyOf(Questions.listed(pages, GIVEN_UP, JsonValue::text)));
   }
 }

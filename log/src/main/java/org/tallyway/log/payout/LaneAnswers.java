@@ -98,6 +98,8 @@ final class LaneAnswers {
     }
   }
 
+  private record Found(List<Stored> stored, List<String> givenUp) {}
+
   private record Listed(List<Stored> stored, List<Long> givenUp, OptionalLong next) {}
 
   private final PayoutWorld world;
@@ -200,19 +202,20 @@ final class LaneAnswers {
                       (store, booked) -> {
                         List<Stored> stored =
                             found(store, ids, places, booked.entries().iterator());
-                        return method.equals(LOOK_UP)
-                            ? withParticulars(store, stored, booked)
-                            : stored;
+                        return new Found(
+                            method.equals(LOOK_UP) ? withParticulars(store, stored, booked) : stored,
+                            givenUp(store, stored));
                       },
-                      stored ->
+                      found ->
                           withOutcomes(
-                              stored,
+                              found.stored(),
                               method,
                               payouts ->
                                   reply(
                                       request,
                                       out -> {
                                         Json.writeList(out, "payouts", payouts, Payout::write);
+Json.writeList(out, IdSearch.GIVEN_UP, found.givenUp(), JsonGenerator::writeString);
                                         Json.writeList(
                                             out,
                                             IdSearch.BARRED,
@@ -306,6 +309,15 @@ final class LaneAnswers {
           .ifPresent(at -> stored.add(new Stored(id, at.slot(), texts.next(), tracked.next())));
     }
     return stored;
+  }
+
+  private List<String> givenUp(LaneStore store, List<Stored> stored) {
+    var receipts = new StoredReceipts(store, world.operator());
+    return stored.stream()
+        .filter(each -> each.receipt().isEmpty() && each.tracked().isPresent())
+        .filter(each -> receipts.isGivenUp(each.slot()))
+        .map(Stored::id)
+        .toList();
   }
 
   private List<Stored> withParticulars(LaneStore store, List<Stored> stored, Booked<?> booked) {

@@ -39,6 +39,8 @@ final class Relatives {
   private final Map<String, Named.Logged> opened = new HashMap<>();
 
   private final Set<String> asked = new HashSet<>();
+  private final Set<String> unread = new HashSet<>();
+  private final Set<String> nearLoss = new HashSet<>();
   private final Map<String, List<ReservedPart>> reserved = new HashMap<>();
   private final Map<String, Set<String>> neighbours = new HashMap<>();
   private final Chain chain = new Chain(id -> named(id).map(Named.Logged::decision));
@@ -58,13 +60,17 @@ final class Relatives {
    * known.
    */
   Optional<Set<String>> around(String id) {
+    return Optional.of(linkedTo(id))
+        .filter(all -> all.stream().map(payouts::get).allMatch(this::isKnown));
+  }
+
+  private Set<String> linkedTo(String id) {
     Set<String> ids = new TreeSet<>(Set.of(id));
     var next = new ArrayDeque<>(ids);
     while (!next.isEmpty()) {
       neighbours.getOrDefault(next.remove(), Set.of()).stream().filter(ids::add).forEach(next::add);
     }
-    return Optional.of(ids)
-        .filter(all -> all.stream().map(payouts::get).allMatch(Relatives::isKnown));
+    return ids;
   }
 
   /**
@@ -96,6 +102,9 @@ final class Relatives {
     for (Named.Logged member : members) {
       if (member.outcome().isCarriedOut()) {
         Excess excess = family.excessOf(member);
+        if (!excess.isAny() && hasLostRelative(member)) {
+          continue;
+        }
         long changedAtMs =
             Stream.concat(chain.sourcesOf(member.decision()).stream(), excess.paidToo().stream())
                 .map(past)
@@ -107,6 +116,11 @@ final class Relatives {
       }
     }
     return byLane;
+  }
+
+  /** A lost entry may hide an excess, so finding none must then end no listing. */
+  private boolean hasLostRelative(Named.Logged member) {
+    return nearLoss.contains(member.decision().id());
   }
 
   /** The log's own payments among these that name another, and may still lie in a bank's file. */
@@ -145,10 +159,11 @@ final class Relatives {
       return CompletableFuture.completedFuture(true);
     }
     return questions
-        .find(fresh)
+        .search().inAnyForm(fresh)
         .thenCompose(
             found -> {
-              List<Payout> more = keep(new TreeMap<>(found));
+              found.payouts().values().stream().filter(found::isUnreadForNow).forEach(each -> unread.add(each.id()));
+              List<Payout> more = keep(new TreeMap<>(found.payouts()));
               List<String> next = new ArrayList<>();
               more.forEach(
                   each -> next.addAll(named(each.id()).orElseThrow().decision().namedIds()));
@@ -203,14 +218,20 @@ final class Relatives {
                 .map(ReservedPart::id)
                 .filter(taker -> payouts.containsKey(taker) && !opened.containsKey(taker))
                 .forEach(neighbours.computeIfAbsent(id, _ -> new HashSet<>())::add));
+    neighbours.forEach(
+        (id, others) -> {
+          if (!nearLoss.contains(id)
+              && others.stream().anyMatch(other -> payoutOf(other).receipt().isEmpty())) {
+            nearLoss.addAll(linkedTo(id));
+          }
+        });
     return this;
   }
 
-  /** A leader that lacks a key gives no receipt at all. */
-  private static boolean isKnown(@Nullable Payout payout) {
+  private boolean isKnown(@Nullable Payout payout) {
     return payout != null
         && payout.outcome() != PaymentOutcome.UNKNOWN
-        && !payout.receipt().isEmpty();
+        && !unread.contains(payout.id());
   }
 
   private List<Named.Logged> executed(Set<String> ids) {

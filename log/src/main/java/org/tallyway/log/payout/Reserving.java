@@ -316,8 +316,11 @@ final class Reserving {
             questions.search(), all -> logged.stream().map(all.chain()::above).flatMap(Set::stream))
         .thenAccept(
             all -> {
-              // A leader that lacks a key gives no receipt, and so would seem to break a chain.
-              if (all.payouts().values().stream().anyMatch(each -> each.receipt().isEmpty())) {
+              // One that cannot be read would seem to break a chain. A lost one may only end it.
+              if (all.payouts().values().stream().anyMatch(all::isUnreadForNow)
+                  || logged.stream().map(all.chain()::above).flatMap(Set::stream)
+                      .flatMap(id -> Stream.ofNullable(all.payouts().get(id)))
+                      .anyMatch(link -> link.receipt().isEmpty())) {
                 throw Questions.noLeader();
               }
               chain = all.chain();
@@ -371,7 +374,7 @@ final class Reserving {
                                         && source.isStale(each))))
             .map(ReservedPart::id)
             .toList();
-    return questions.search().orBar(ids).thenApply(new FoundIds(found.payouts(), Set.of())::and);
+    return questions.search().orBar(ids).thenApply(found.withoutBars()::and);
   }
 
   /** An id that is logged in another Unicode form can get no slot. */
@@ -476,6 +479,9 @@ final class Reserving {
       if (place.id().equals(want.id()) || (payout == null && place.isHold())) {
         parts.add(
             new Standings.Part(place.id(), place.heldMinor(), stands.progress(), stands.doubt()));
+      } else if (payout != null && payout.receipt().isEmpty() && place.isHold() && !isFreed(source, payout)) {
+        // Its entry is lost, and with it what was released of it.
+        parts.add(new Standings.Part(place.id(), place.heldMinor(), stands.progress(), stands.doubt()));
       } else if (payout != null && isHold(source, place) && !isFreed(source, payout)) {
         Releases.Kept kept = releases.keptBy(payout, source::isStale);
         long leaving = kept.leavingMinor();

@@ -8,10 +8,10 @@
 
 **Fix.** A look-up says which entries were given up. A lost decision counts by its reserved part, and the others are listed as far as their own amounts show.
 
-**Wrong guess.** The first version passed over every lost entry. By reading, that would have ended true listings, and freed the part of a claw-back whose hold was lost. So finding no excess beside a loss ends no listing, and a chain with a lost link still waits.
+**Wrong guess.** The first version passed over every lost entry. That ended true listings, and by reading freed the part of a claw-back whose hold was lost. So finding no excess beside a loss ends no listing, and a chain with a lost link still waits.
 
 **What is left.** The lost decision itself is not listed. What names a decision is stored under its entry's key, so the claw-backs of a lost payment cannot be found from it. A new decision that names it waits until its age limit.
 
 **Cost.** A listing beside a lost entry ends only when a person resumes it.
 
-**Tests.** The first two of `LostRelativeTest` fail without the fix, and its last shows what is left.
+**Tests.** The first three of `LostRelativeTest` fail without their parts of the fix, and its last shows what is left.

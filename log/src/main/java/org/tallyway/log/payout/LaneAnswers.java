@@ -203,7 +203,9 @@ final class LaneAnswers {
                         List<Stored> stored =
                             found(store, ids, places, booked.entries().iterator());
                         return new Found(
-                            method.equals(LOOK_UP) ? withParticulars(store, stored, booked) : stored,
+                            method.equals(LOOK_UP)
+                                ? withParticulars(store, stored, booked)
+                                : stored,
                             givenUp(store, stored));
                       },
                       found ->
@@ -215,7 +217,11 @@ final class LaneAnswers {
                                       request,
                                       out -> {
                                         Json.writeList(out, "payouts", payouts, Payout::write);
-Json.writeList(out, IdSearch.GIVEN_UP, found.givenUp(), JsonGenerator::writeString);
+                                        Json.writeList(
+                                            out,
+                                            IdSearch.GIVEN_UP,
+                                            found.givenUp(),
+                                            JsonGenerator::writeString);
                                         Json.writeList(
                                             out,
                                             IdSearch.BARRED,

@@ -159,10 +159,13 @@ final class Relatives {
       return CompletableFuture.completedFuture(true);
     }
     return questions
-        .search().inAnyForm(fresh)
+        .search()
+        .inAnyForm(fresh)
         .thenCompose(
             found -> {
-              found.payouts().values().stream().filter(found::isUnreadForNow).forEach(each -> unread.add(each.id()));
+              found.payouts().values().stream()
+                  .filter(found::isUnreadForNow)
+                  .forEach(each -> unread.add(each.id()));
               List<Payout> more = keep(new TreeMap<>(found.payouts()));
               List<String> next = new ArrayList<>();
               more.forEach(

@@ -318,7 +318,9 @@ final class Reserving {
             all -> {
               // One that cannot be read would seem to break a chain. A lost one may only end it.
               if (all.payouts().values().stream().anyMatch(all::isUnreadForNow)
-                  || logged.stream().map(all.chain()::above).flatMap(Set::stream)
+                  || logged.stream()
+                      .map(all.chain()::above)
+                      .flatMap(Set::stream)
                       .flatMap(id -> Stream.ofNullable(all.payouts().get(id)))
                       .anyMatch(link -> link.receipt().isEmpty())) {
                 throw Questions.noLeader();
@@ -479,9 +481,13 @@ final class Reserving {
       if (place.id().equals(want.id()) || (payout == null && place.isHold())) {
         parts.add(
             new Standings.Part(place.id(), place.heldMinor(), stands.progress(), stands.doubt()));
-      } else if (payout != null && payout.receipt().isEmpty() && place.isHold() && !isFreed(source, payout)) {
+      } else if (payout != null
+          && payout.receipt().isEmpty()
+          && place.isHold()
+          && !isFreed(source, payout)) {
         // Its entry is lost, and with it what was released of it.
-        parts.add(new Standings.Part(place.id(), place.heldMinor(), stands.progress(), stands.doubt()));
+        parts.add(
+            new Standings.Part(place.id(), place.heldMinor(), stands.progress(), stands.doubt()));
       } else if (payout != null && isHold(source, place) && !isFreed(source, payout)) {
         Releases.Kept kept = releases.keptBy(payout, source::isStale);
         long leaving = kept.leavingMinor();

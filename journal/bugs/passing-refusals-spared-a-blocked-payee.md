@@ -10,8 +10,15 @@
 
 **A fix that failed.** Counting only the codes that can be the payer's changes nothing, since `MS03` is one.
 
-**Cost.** If fewer than ten wait, a block that comes back under a code of another kind can reject them.
+**What that broke.** [A block that came back under another code](block-back-under-another-code.md) rejected wages.
 
-**Still open.** A payee whose code is of the same kind as the passing ones waits until those pause. A cap on how often a payment is spared would reject sound wages under repeated blocks.
+**A second fix.** A payee whose code was of the same kind as the passing ones still waited until those paused. So each payment now counts its rounds: the times that it was refused again after an execution. It is spared no more once it has ten, and four more for each round of the paid payment that had most. Blocks of the payer hold a whole backlog up alike, so each wage of it that is paid raises the bar.
 
-**Tests.** `BlockedAccountTest.passingRefusalsOfOthersDoNotSpareABlockedPayee` and the two after it.
+| Not chosen | Why |
+| --- | --- |
+| A fixed cap on how often a payment is spared | It rejects the end of a backlog that drains by one between blocks. |
+| Counting tries | One long block would do. |
+
+**Cost.** Such a payee waits for ten executions at least. A sound wage can be rejected if the payer's block lifts ten times, each time too briefly for any of the backlog, and lets a newer payment through. The bank then answers just as it would for a blocked payee.
+
+**Tests.** In `BlockedAccountTest`: `passingRefusalsOfOthersDoNotSpareABlockedPayee` and the four after it.

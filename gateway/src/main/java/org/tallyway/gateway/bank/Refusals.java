@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.gateway.bank.Undecided.Interest;
 import org.tallyway.gateway.bank.Undecided.Sent;
@@ -40,6 +42,15 @@ public final class Refusals {
 
   /** One execution is evidence against no more payees than this. */
   private static final int MOST_REJECTED_IN_A_ROW = 10;
+
+  /**
+   * A payment stands out once it has outlasted this many executions, and {@link
+   * #ROUNDS_FOR_EACH_OF_A_PAID_ONE} more for each that any paid one outlasted. A fault of the payer
+   * that comes and goes would have held those up about as long.
+   */
+  private static final int ROUNDS_TO_STAND_OUT = 10;
+
+  private static final int ROUNDS_FOR_EACH_OF_A_PAID_ONE = 4;
 
   private static final int MOST_ATTEMPTS_REMEMBERED = 20_000;
 
@@ -80,6 +91,9 @@ public final class Refusals {
      */
     final Set<Fault> signsOfRelapse = EnumSet.noneOf(Fault.class);
 
+    /** The most {@link Drawn#rounds} of any payment that was executed in the end. */
+    int mostRoundsOfThePaid;
+
     /** Since when the payer's own account has seemed to be blocked. */
     OptionalLong suspectedSince = OptionalLong.empty();
   }
@@ -104,7 +118,7 @@ public final class Refusals {
   private final LinkedHashMap<Attempt, BankAnswer> judged = new LinkedHashMap<>();
 
   /** What each payment has been refused for. One that is missing may have drawn anything. */
-  private final LinkedHashMap<String, Set<Fault>> drawn = new LinkedHashMap<>();
+  private final LinkedHashMap<String, Drawn> drawn = new LinkedHashMap<>();
 
   private final Set<String> deniedRights = new TreeSet<>();
 
@@ -157,7 +171,7 @@ public final class Refusals {
       return doubt(refused.id(), refused.account(), Purse.of(refused), said, now);
     }
     if (isThePayees(refused.id(), Purse.of(refused), fault, now)
-        && admitsRejection(Purse.of(refused), fault, now)) {
+        && admitsRejection(refused.id(), Purse.of(refused), fault, now)) {
       payments.forget(refused.id());
       return BankAnswer.REJECTED;
     }
@@ -367,7 +381,7 @@ public final class Refusals {
   /** The wait since its first refusal has shown whether others are refused too. */
   private boolean isThePayees(String payment, Purse purse, Fault fault, long now) {
     boolean othersArePaid =
-        fault == Fault.UNKNOWN_PAYEE ? hasPaidByRail : hasPaidSinceRefusing(payment, purse);
+        fault == Fault.UNKNOWN_PAYEE ? hasPaidByRail : hasPaidSinceRefusing(payment, purse, fault);
     if (!fault.isEitherSides() || !othersArePaid) {
       return false;
     }
@@ -377,10 +391,10 @@ public final class Refusals {
   }
 
   /** Counts one more rejection, or else suspects the payer's account anew. */
-  private boolean admitsRejection(Purse purse, Fault fault, long now) {
+  private boolean admitsRejection(String payment, Purse purse, Fault fault, long now) {
     Streak streak = streaks.get(purse);
     if (streak == null
-        || (!streak.signsOfRelapse.contains(fault)
+        || (!mayBeARelapse(streak, drawn.get(payment), fault)
             && ++streak.rejected <= MOST_REJECTED_IN_A_ROW)) {
       return true;
     }
@@ -389,10 +403,30 @@ public final class Refusals {
     return false;
   }
 
-  private boolean hasPaidSinceRefusing(String payment, Purse purse) {
+  /** A block that held this payment up before may be back under any code. */
+  private static boolean mayBeARelapse(Streak streak, @Nullable Drawn its, Fault fault) {
+    if (its == null) {
+      return !streak.signsOfRelapse.isEmpty();
+    }
+    int usualRounds =
+        ROUNDS_TO_STAND_OUT + ROUNDS_FOR_EACH_OF_A_PAID_ONE * streak.mostRoundsOfThePaid;
+    return its.rounds() < usualRounds
+        && (streak.signsOfRelapse.contains(fault)
+            || !Collections.disjoint(streak.signsOfRelapse, its.faults()));
+  }
+
+  private boolean hasPaidSinceRefusing(String payment, Purse purse, Fault fault) {
+    OptionalLong sentAt = lastGoodSendingFrom(purse);
+    Drawn its = drawn.get(payment);
+    return its != null
+        && its.hadDrawn(fault, sentAt)
+        && payments.failingSince(payment).stream()
+            .anyMatch(refusedAt -> sentAt.getAsLong() - refusedAt >= 0);
+  }
+
+  private OptionalLong lastGoodSendingFrom(Purse purse) {
     Long sentAt = lastGoodSending.get(purse);
-    return sentAt != null
-        && payments.failingSince(payment).stream().anyMatch(refusedAt -> sentAt - refusedAt >= 0);
+    return sentAt == null ? OptionalLong.empty() : OptionalLong.of(sentAt);
   }
 
   private void waitForFunds(Decision refused, long now) {
@@ -410,7 +444,7 @@ public final class Refusals {
    */
   private void waitForRepair(String payment, String payee, Purse purse, Fault fault, long now) {
     var _ = countsAnotherPayee(payment, payee, purse, now);
-    drawn.computeIfAbsent(payment, _ -> EnumSet.noneOf(Fault.class)).add(fault);
+    drawn.computeIfAbsent(payment, _ -> new Drawn()).add(fault, lastGoodSendingFrom(purse), now);
     if (drawn.size() > MOST_ATTEMPTS_REMEMBERED) {
       drawn.pollFirstEntry();
     }
@@ -478,7 +512,7 @@ public final class Refusals {
         Purse.of(accepted), sentAt, (one, other) -> one - other > 0 ? one : other);
     endPause(now);
     boolean wasRefused = payments.remembers(accepted.id(), now);
-    Set<Fault> itsFaults = drawn.remove(accepted.id());
+    Drawn itsOwn = drawn.remove(accepted.id());
     payments.forget(accepted.id());
     if (reachesShortage(accepted)) {
       purses.forget(Purse.of(accepted));
@@ -492,7 +526,10 @@ public final class Refusals {
       }
       // Its refusal was not its payee's, so like ones of the others that wait may not be either.
       if (wasRefused) {
-        streak.signsOfRelapse.addAll(itsFaults == null ? EnumSet.allOf(Fault.class) : itsFaults);
+        streak.signsOfRelapse.addAll(itsOwn == null ? EnumSet.allOf(Fault.class) : itsOwn.faults());
+      }
+      if (itsOwn != null) {
+        streak.mostRoundsOfThePaid = Math.max(streak.mostRoundsOfThePaid, itsOwn.rounds());
       }
       streak.rejected = 0;
       streak.payees = 0;

@@ -1,13 +1,14 @@
 package org.tallyway.gateway.bank;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 
@@ -122,7 +123,6 @@ class BlockedAccountTest {
         .isEqualTo(BankAnswer.NOT_EXECUTED);
   }
 
-  /** Expected to fail: each passing refusal looks like a block of the payer that may be back. */
   @Test
   void passingRefusalsWithItsOwnCodeDoNotSpareAPayee() {
     Decision bad = payday.getFirst();
@@ -135,8 +135,72 @@ class BlockedAccountTest {
       refusals.accepted(other, nanos(at + 30), nanos(at + 30));
     }
 
-    assertThatThrownBy(() -> assertThat(answers).contains(BankAnswer.REJECTED))
-        .isInstanceOf(AssertionError.class);
+    assertThat(answers).contains(BankAnswer.REJECTED);
+    assertThat(answers.subList(0, 10)).containsOnly(BankAnswer.NOT_EXECUTED);
+  }
+
+  @Test
+  void aBacklogThatDrainsByOneBetweenBlocksLosesNone() {
+    refuseAllAt(0);
+    for (int paid = 1; paid < payday.size(); paid++) {
+      long now = nanos(40 * paid);
+      refusals.accepted(payday.get(paid - 1), now, now);
+
+      assertThat(payday.stream().skip(paid))
+          .map(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", now + 1))
+          .containsOnly(BankAnswer.NOT_EXECUTED);
+    }
+  }
+
+  @Test
+  void manyTriesDuringOneBlockCountAsOne() {
+    Decision early = payday.getFirst();
+    Decision late = payday.get(1);
+    for (int second = 0; second <= 900; second += 30) {
+      var _ = refusals.ofTransfer(early, Fault.of("AC06"), "AC06", nanos(second));
+    }
+    var _ = refusals.ofTransfer(late, Fault.of("AC06"), "AC06", nanos(920));
+    refusals.accepted(late, nanos(930), nanos(930));
+
+    assertThat(refusals.ofTransfer(early, Fault.of("AC06"), "AC06", nanos(931)))
+        .isEqualTo(BankAnswer.NOT_EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"d0", "new"})
+  void aBlockThatComesBackUnderAnotherCodeRejectsNone(String paidInBetween) {
+    List<Decision> few = payday.subList(0, 9);
+    few.forEach(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", 0));
+    refusals.accepted(decision(paidInBetween, Kind.PAY), nanos(40), nanos(40));
+
+    assertThat(few.stream().skip(1))
+        .map(each -> refusals.ofTransfer(each, Fault.of("MS03"), "MS03", nanos(41)))
+        .containsOnly(BankAnswer.NOT_EXECUTED);
+  }
+
+  @Test
+  void norOneThatHadDrawnThatCodeInPassing() {
+    Decision waiting = payday.getFirst();
+    Decision paid = payday.get(1);
+    var _ = refusals.ofTransfer(waiting, Fault.of("MS03"), "MS03", 0);
+    var _ = refusals.ofTransfer(waiting, Fault.of("AC06"), "AC06", nanos(4));
+    var _ = refusals.ofTransfer(paid, Fault.of("AC06"), "AC06", nanos(4));
+    refusals.accepted(paid, nanos(24), nanos(24));
+
+    assertThat(refusals.ofTransfer(waiting, Fault.of("MS03"), "MS03", nanos(25)))
+        .isEqualTo(BankAnswer.NOT_EXECUTED);
+  }
+
+  @Test
+  void aPayeeWhoseCodeChangesIsRejectedOneExecutionLater() {
+    Decision bad = payday.getFirst();
+    var _ = refusals.ofTransfer(bad, Fault.of("AC06"), "AC06", 0);
+    refusals.accepted(payday.get(1), nanos(4), nanos(4));
+    var _ = refusals.ofTransfer(bad, Fault.of("MS03"), "MS03", nanos(5));
+    refusals.accepted(payday.get(2), nanos(12), nanos(12));
+
+    assertThat(refusals.ofTransfer(bad, Fault.of("MS03"), "MS03", nanos(13)))
+        .isEqualTo(BankAnswer.REJECTED);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package org.tallyway.board.lead;
 
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.tallyway.board.block.Block;
 import org.tallyway.board.block.ItemPacker;
 import org.tallyway.board.block.WriteKind;
@@ -40,20 +42,26 @@ final class Bundler {
   private final Intake intake;
   private final Shares shares = new Shares();
   private long lastAnswersHeight;
-  private long lastMarksAtMs;
+  private OptionalLong lastMarksAtNanos = OptionalLong.empty();
 
   Bundler(Genesis genesis, Intake intake) {
     this.genesis = genesis;
     this.intake = intake;
   }
 
-  /** Empty if nothing that waits can go into a block {@code gapMs} after the store's head. */
-  Optional<Bundle> next(BoardStore store, long gapMs) {
+  /**
+   * Empty if nothing that waits can go into a block {@code gapMs} after the store's head.
+   *
+   * @param nowNanos the leader's clock. A shard's lease runs in real time, and a slow board's time
+   *     falls behind that.
+   */
+  Optional<Bundle> next(BoardStore store, long gapMs, long nowNanos) {
     Head head = store.head();
-    boolean marksAreDue = head.status().timeMs() + gapMs - lastMarksAtMs >= marksGapMs();
+    long marksGapNanos = TimeUnit.MILLISECONDS.toNanos(marksGapMs());
+    boolean marksAreDue = lastMarksAtNanos.stream().allMatch(at -> nowNanos - at >= marksGapNanos);
     return shares
         .take(kind -> (kind != WriteKind.MARKS || marksAreDue) && wantsTurn(kind, head))
-        .map(kind -> fill(kind, store, gapMs));
+        .map(kind -> fill(kind, store, gapMs, nowNanos));
   }
 
   private int marksGapMs() {
@@ -81,11 +89,11 @@ final class Bundler {
         || !wantsTurn(WriteKind.DEMANDS, head);
   }
 
-  private Bundle fill(WriteKind kind, BoardStore store, long gapMs) {
+  private Bundle fill(WriteKind kind, BoardStore store, long gapMs, long nowNanos) {
     if (kind == WriteKind.ANSWERS) {
       lastAnswersHeight = store.head().height();
     } else if (kind == WriteKind.MARKS) {
-      lastMarksAtMs = store.head().status().timeMs() + gapMs;
+      lastMarksAtNanos = OptionalLong.of(nowNanos);
     }
     Execution trial = Execution.trial(store, gapMs, genesis);
     try (ItemPacker packer = new ItemPacker()) {

@@ -116,7 +116,7 @@ public final class Proposer {
     // The block that raises the level is empty, since a trial of items would use the old rules.
     boolean raises = replica.raiseIsDue(current.head());
     Optional<Bundler.Bundle> work =
-        raises ? Optional.of(Bundler.Bundle.EMPTY) : bundler.next(current, gapMs);
+        raises ? Optional.of(Bundler.Bundle.EMPTY) : bundler.next(current, gapMs, now);
     if (work.isPresent() || owesFirstBlock || hasPassed(IDLE_GAP_MS, now)) {
       owesFirstBlock = false;
       Bundler.Bundle bundle = work.orElse(Bundler.Bundle.EMPTY);

@@ -2,6 +2,7 @@ package org.tallyway.board.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -48,6 +49,7 @@ public final class Chain {
   public final BoardStore store;
   private final Intake intake;
   private final Bundler bundler;
+  private long nowNanos;
 
   public Chain(long seed, Timing timing) {
     this(seed, timing, 64 << 20);
@@ -158,7 +160,13 @@ public final class Chain {
 
   /** Makes the block that the leader would, and requires every item in it to take effect. */
   public Block step(int gapMs) {
-    Bundler.Bundle bundle = bundler.next(store, gapMs).orElse(Bundler.Bundle.EMPTY);
+    return step(gapMs, Duration.ofMillis(gapMs));
+  }
+
+  /** The same, on a board whose time falls behind the leader's clock. */
+  public Block step(int gapMs, Duration realGap) {
+    nowNanos += realGap.toNanos();
+    Bundler.Bundle bundle = bundler.next(store, gapMs, nowNanos).orElse(Bundler.Bundle.EMPTY);
     Block block = next(gapMs, bundle.kind(), bundle.count(), bundle.packed());
     assertThat(block.toBytes().length).isLessThanOrEqualTo(64 << 10);
     assertThat(run(block.toBytes())).isZero();

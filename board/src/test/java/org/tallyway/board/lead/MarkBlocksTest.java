@@ -2,6 +2,7 @@ package org.tallyway.board.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -98,6 +99,31 @@ class MarkBlocksTest {
 
     assertThat(chain.state().markOf(markOf(0, 1).subject())).contains(markOf(0, 1));
     assertThat(chain.status().lane(0).sealedWindows()).isGreaterThan(75);
+  }
+
+  /** Each block takes 1.5 s. A lease counts from the offer, so it must outlast two waits. */
+  @Test
+  void onASlowBoardAFloodLeavesAShardTimeToRenewItsLease() {
+    Cast.Filled window = chain.sealedWindow(12_000);
+    chain.admit(WriteKind.DEMANDS, IntStream.range(0, 12_000).mapToObj(window::demand).toList());
+    var kinds = new ArrayList<WriteKind>();
+    for (int block = 0; block < 30; block++) {
+      long sealed = chain.status().lane(0).sealedWindows();
+      chain.admit(
+          WriteKind.WINDOWS,
+          List.of(
+              new WindowItem.Reserve(chain.cast.reservation(0, sealed)),
+              new WindowItem.Close(chain.cast.emptySeal(0, sealed))));
+      offerEveryShardsNextMark();
+      kinds.add(chain.step(Block.MAX_GAP_MS, Duration.ofMillis(1500)).kind());
+    }
+
+    assertThat(kinds.subList(0, 6)).contains(WriteKind.MARKS);
+    for (int from = kinds.indexOf(WriteKind.MARKS); from + 4 <= kinds.size(); from++) {
+      assertThat(kinds.subList(from, from + 4)).contains(WriteKind.MARKS);
+    }
+    assertThat(Collections.frequency(kinds, WriteKind.WINDOWS)).isGreaterThan(10);
+    assertThat(Collections.frequency(kinds, WriteKind.DEMANDS)).isGreaterThan(6);
   }
 
   private void offerEveryShardsNextMark() {

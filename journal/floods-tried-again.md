@@ -32,7 +32,7 @@ The lease also stayed at 0 for 90 s with only demands running. In the first run 
 
 One thing made it worse, and is fixed: [the shard's lead went round](bugs/slow-board-moves-a-shards-lead.md).
 
-**Still open.** The lease bounds what a snapshot can pay twice, so it was not lengthened. By reading, `Bundler` keeps marks up to 3 s apart in the board's time, which gains at most 0.5 s a block. Next, count that on the leader's own clock, and run both rates on quiet cores.
+**Still open.** The lease bounds what a snapshot can pay twice, so it was not lengthened. [Marks now come twice as often](bugs/slow-board-spaces-marks-too-widely.md) on a slow board, which is enough at about a block a second.
 `BoardMarkTest.aBoardThatIsSlowToTakeMarksStopsNoPayment` is expected to fail. The first stall, on a billion decisions, left no trace, so this need not have been its cause.
 
 ## A cold cluster on four cores

@@ -284,6 +284,23 @@ class LedgerMachineTest {
   }
 
   @Test
+  void aLongerGraceDoesNotPutOffTheWordThatAPaymentIsInDoubt() {
+    check(1);
+    assertThat(secondsUntilOverdue(5, 1)).isEqualTo(2);
+    settle(5, 1, Ending.RELEASED);
+    assertThat(claim(5, 2, SealCheck.MATCHES)).isEqualTo(GRANTED);
+    var query = List.of(new OutcomeQuery(new SlotId(0, 5), Optional.empty()));
+
+    clock.runFor(Duration.ofSeconds(1));
+    assertThat(machine.reporting().outcomes(query))
+        .containsExactly(PaymentReport.of(PaymentOutcome.AT_BANK));
+    clock.runFor(Duration.ofSeconds(1));
+    assertThat(machine.reporting().outcomes(query))
+        .containsExactly(PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    assertThat(machine.openClaims().countOverdue()).as("none may be fenced yet").isZero();
+  }
+
+  @Test
   void aClaimThatIsGivenBackInTimeEarnsNoLongerGrace() {
     claim(5, 1, SealCheck.MATCHES);
     settle(5, 1, Ending.RELEASED);

@@ -192,6 +192,18 @@ class BlockedAccountTest {
   }
 
   @Test
+  void aFirstBlockRejectsNoWageThatWaitedForAnotherReason() {
+    Decision waiting = payday.getFirst();
+    var _ = refusals.ofTransfer(waiting, Fault.of("FF10"), "FF10", 0);
+    refusals.accepted(payday.get(1), nanos(1), nanos(1));
+
+    for (int second : new int[] {4, 11, 24}) {
+      assertThat(refusals.ofTransfer(waiting, Fault.of("AC06"), "AC06", nanos(second)))
+          .isEqualTo(BankAnswer.NOT_EXECUTED);
+    }
+  }
+
+  @Test
   void aPayeeWhoseCodeChangesIsRejectedOneExecutionLater() {
     Decision bad = payday.getFirst();
     var _ = refusals.ofTransfer(bad, Fault.of("AC06"), "AC06", 0);

@@ -34,6 +34,11 @@ final class Grace {
         claim.isOrphan() ? claim.ageMillis(now) : spentMillis(slot, claim, now));
   }
 
+  /** A longer grace only puts off a fence. The bank's answer is no better known meanwhile. */
+  boolean isUsualOneOver(SlotId slot, WholeClaim claim, long now) {
+    return silenceMillis(slot, claim, now) >= OpenClaim.GRACE_MILLIS;
+  }
+
   /** Notes that a held claim is being released. */
   void released(SlotId slot, WholeClaim claim, long now) {
     if (spentMillis(slot, claim, now) >= OpenClaim.UNATTENDED_MILLIS) {
@@ -45,8 +50,11 @@ final class Grace {
   }
 
   private long spentMillis(SlotId slot, WholeClaim claim, long now) {
-    return Duration.ofNanos(attendance.silenceNanos(slot, claim.grantedAt(), now)).toMillis()
-        / stretch(slot, claim);
+    return silenceMillis(slot, claim, now) / stretch(slot, claim);
+  }
+
+  private long silenceMillis(SlotId slot, WholeClaim claim, long now) {
+    return Duration.ofNanos(attendance.silenceNanos(slot, claim.grantedAt(), now)).toMillis();
   }
 
   private int stretch(SlotId slot, WholeClaim claim) {

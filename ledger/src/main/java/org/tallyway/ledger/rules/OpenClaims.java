@@ -186,8 +186,12 @@ public final class OpenClaims {
 
   /** Whether a gateway is at work on the claim, or its bank has said that it has it. */
   boolean isUnderWay(OpenClaim claim) {
-    forgetUnswept(nanoTime.getAsLong());
-    return !claim.isOverdue() || isPending(claim.slot(), claim.bank());
+    long now = nanoTime.getAsLong();
+    forgetUnswept(now);
+    SlotId slot = claim.slot();
+    WholeClaim held = Objects.requireNonNull(store.page(slot.run()).whole(slot.offset()));
+    return (!claim.isOverdue() && !grace.isUsualOneOver(slot, held, now))
+        || isPending(slot, claim.bank());
   }
 
   /**

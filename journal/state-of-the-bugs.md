@@ -12,8 +12,8 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | `reconcile` | Bookings, accounts, gaps, `--record`, `--settle`, lasting findings, charges, rows that are passed over | [No fix is possible](bugs/exports-of-one-day-hid-a-repeat.md) for two exports of one day in which nothing tells a repeat from a copy. |
 | Access | Revoked tokens, names, retired certificates, amounts and part returns on disk, dropped rows, passbooks across payee banks | |
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check`, payees' names | |
-| Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | [In part](bugs/shifted-watch-lends-false-links.md): counts that are lost after entries were. Open: [a flood of demands on a starved board](floods-tried-again.md) stalls payments. The first four [waits under overload](../docs/performance.md#overload) were not run again. |
-| Mixed releases | A new log beside older gateways | |
+| Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | [In part](bugs/shifted-watch-lends-false-links.md): counts that are lost after entries were. [In part](bugs/slow-board-spaces-marks-too-widely.md): a board that makes under a block a second still stalls payments. The first four [waits under overload](../docs/performance.md#overload) were not run again. |
+| Mixed releases | A new log beside older gateways | [No fix is possible](bugs/new-log-pays-through-older-gateways.md) for a log of 0.2.0, which pays as an engine does. It did no harm. |
 
 ## What the fixes cost
 
@@ -29,7 +29,8 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Seed | Cause |
 | --- | --- |
 | 920035 `--site`, 930037 `--freezes` | [A ruling freed a cancelled payout](bugs/cancelled-payout-paid-after-a-ruling.md). |
-| 920023 and 920029 `--rivals`, 930029 `--keys` | [The checks asked too much of a cancelled doubt](bugs/simulator-owed-an-end-to-cancelled-doubts.md). |
+| 920023 and 920029 `--rivals` | [The checks asked too much of a cancelled doubt](bugs/simulator-owed-an-end-to-cancelled-doubts.md). |
+| 930029 `--keys` | [The ledger reported a doubt late](bugs/doubt-reported-late-after-a-release.md). |
 | 940013, 940035, 940090 and 940098 `--brakes` | [A lost cancellation ended as `rejected`](bugs/lost-cancellation-ends-rejected.md). |
 | 920097 `--site` | [The simulator copied a folder that it had removed](bugs/simulator-copied-an-emptied-disk.md). |
 
@@ -49,11 +50,6 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 
 At a load average of 350 on 32 cores, eleven jobs of cluster tests timed out, mostly on a board that made no blocks or on nodes that were slow to start. None was traced to its end.
 `StatementOutcomesTest` failed twice so, while a shard's leaders handed over because the board did not take their marks. [A flood](floods-tried-again.md) shows the same.
-
-## Open, with no test
-
-- A log of 0.2.x pays through today's gateways, since its calls are an engine's.
-- By reading: a payer's block that comes back under another code can reject up to nine wages.
 
 ## Leads
 

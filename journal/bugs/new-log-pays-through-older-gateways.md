@@ -16,7 +16,10 @@ The log's other calls are unchanged, so a freeze or a cancellation still reaches
 | Ask each gateway's health before paying | Behind a proxy, another gateway may take the payment. |
 | New paths | Every proxy in front of the gateways would need a change. |
 
-**What is left.** A log from before 0.3.0 pays just as an engine does, so a new gateway cannot refuse it. `status` names it. It first said that no payout passes, until independent testing saw a log of 0.2.0 pay ten (`SurveyTest`).
+**What is left.** A log from before 0.2.1 pays through the engines' library, with their token, so a gateway could refuse it only by refusing engines too. `status` names it. It first said that no payout passes, until independent testing saw a log of 0.2.0 pay ten (`SurveyTest`).
+
+That did no harm on real processes. Beside new gateways and a new ledger, a log of 0.2.0 was twice sent 50 payouts: sound ones, ones to a closed account, ones at a bank that lost its replies, and ones at a bank that was down, half of which were cancelled.
+All ended rightly, before and after the log's upgrade, with one transfer for each of the 30 paid. A log of 0.2.1 paid none until it was upgraded, and then ended the same.
 
 **Tests.** `UpgradeTest.aNewLogPaysNothingThroughOlderGateways` and `BatchRouteTest.aLogOfAnotherReleaseIsPaidNothing`.
 

@@ -164,7 +164,7 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
       concerns.add(
           "This node runs an older release than others. "
               + (node.role() == Role.LOG
-                  ? "Its payouts wait, unless it is from before 0.3.0: no gateway can tell such a log from an engine. "
+                  ? "Its payouts wait, unless it is from before 0.2.1: no gateway can tell such a log from an engine. "
                   : "No payout passes between them. ")
               + "Upgrade the log, the ledger and the gateways together.");
     }

@@ -21,7 +21,7 @@ class SurveyTest {
     assertThat(Survey.health(log, all).concerns())
         .singleElement()
         .asString()
-        .contains("older release", "unless it is from before 0.3.0")
+        .contains("older release", "unless it is from before 0.2.1")
         .doesNotContainIgnoringCase("no payout passes");
   }
 

@@ -11,7 +11,8 @@
 **Wrong guess.** The first version passed over every lost entry. That ended true listings, and by reading freed the part of a claw-back whose hold was lost. So finding no excess beside a loss ends no listing, and a chain with a lost link still waits.
 
 **What is left.** The lost decision itself is not listed. What names a decision is stored under its entry's key, so the claw-backs of a lost payment cannot be found from it. A new decision that names it waits until its age limit.
+So does one that names a decision of an earlier release, if any old entry of that account is lost. The search for older takers cannot pass over that entry, which may be one, and a wait overdraws nothing. No fix was built for that.
 
 **Cost.** A listing beside a lost entry ends only when a person resumes it.
 
-**Tests.** The first three of `LostRelativeTest` fail without their parts of the fix, and its last shows what is left.
+**Tests.** The first three of `LostRelativeTest` fail without their parts of the fix, and the other two show what is left.

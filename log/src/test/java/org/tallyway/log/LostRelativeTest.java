@@ -58,6 +58,23 @@ class LostRelativeTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: the lost entry may be an older release's taker, which reserved nothing. */
+  @Test
+  void anOlderReleasesHoldIsReleasedThoughAnUnrelatedEntryOfItsAccountIsLost() {
+    Decision hold = decision("hold", Kind.HOLD, 60, null);
+    List.of(WAGE, hold).forEach(new Caller(log.rig)::issueUnreserved);
+    pay(WAGE, hold, Rig.decision("new", 2, 100));
+    loseTheFirst("wage");
+
+    log.pay("freed", Kind.RELEASE, 60, "hold");
+    log.rig.run(15);
+
+    String outcome = log.outcome("freed");
+    assertThatThrownBy(() -> assertThat(outcome).isEqualTo("paid"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("not_sent");
+  }
+
   private void payAndLoseTheFirst(Decision... rows) {
     pay(rows);
     loseTheFirst(rows[0].id());

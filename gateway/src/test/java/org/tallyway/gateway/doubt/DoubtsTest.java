@@ -369,6 +369,7 @@ class DoubtsTest {
                                     fileBanks,
                                     0),
                                 new Enrolment.Running(List.of(), otherRails, servedFileBanks))));
+                case "park" -> true;
                 case "pending" -> notedPending.addAll((List<?>) given[1]);
                 case "settle" -> settled.addAll(((Settlements) given[1]).all());
                 default -> throw new AssertionError(method);

@@ -282,6 +282,21 @@ class LostEntryTest {
   }
 
   @Test
+  void aLostStretchOfManyWindowsIsGivenUpAtOnce() {
+    Rig rig = rig(1);
+    for (int window = 0; window < 20; window++) {
+      rig.losePaid(rig.log.decide(QUIET + window));
+      rig.runHonestly(1);
+    }
+    rig.runHonestly(20);
+    convictAndClear(rig);
+
+    rig.runHonestly(20);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 22));
+  }
+
+  @Test
   void aLossExcusesNoUndercountWhileTheWatchLearns() {
     Rig rig = rig(1);
     rig.lose(rig.log.decide(QUIET));

@@ -23,6 +23,9 @@ public final class Download {
 
   private static final int OLD_AFTER_WINDOWS = 1000;
 
+  /** A loss may span many windows, and each can be given up only after its own missed demand. */
+  private static final int STUCK_CHUNKS_AHEAD = 256;
+
   /** The next entries of a window, which may be none. */
   public record Chunk(WindowRecord window, List<RawEntry> entries, boolean endsWindow) {}
 
@@ -111,10 +114,15 @@ public final class Download {
 
   private boolean hasRoom() {
     return ahead.size() < CHUNKS_AHEAD
-        || (ahead.size() < OLD_CHUNKS_AHEAD
-            && reader.records().apply(nextWindow + OLD_AFTER_WINDOWS).isPresent()
+        || (wantsMoreChunks()
             && ahead.stream().mapToInt(ChunkFetch::size).sum()
                 < CHUNKS_AHEAD * EntryPage.MAX_ENTRIES);
+  }
+
+  private boolean wantsMoreChunks() {
+    return (ahead.size() < OLD_CHUNKS_AHEAD
+            && reader.records().apply(nextWindow + OLD_AFTER_WINDOWS).isPresent())
+        || (ahead.size() < STUCK_CHUNKS_AHEAD && isStuck());
   }
 
   /** Reading accounts is half of the writer's work, so it is done while a chunk waits its turn. */

@@ -55,7 +55,6 @@ At a load average of 350 on 32 cores, eleven jobs of cluster tests timed out, mo
 
 Each was seen once or only read, and has no test.
 
-- By reading, a mirror gives up lost entries 8 windows at a time, each time after a missed demand. So a long lost stretch holds the audit up for many deadlines.
 - The scrub stops at a stream's first bad record, so behind a lost entry only a read finds more damage. In one run on real processes such an entry was not refilled, and it is not known whether a replica had read it.
 - By reading, if a worker's demand for a lost entry takes the bond before any watch's does, a watch's range demand for it can take the next.
 - A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.

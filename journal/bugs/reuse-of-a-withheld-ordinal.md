@@ -3,7 +3,7 @@
 **Fixed, except in a bond's first window.** Found by the author of the forward audit, by reading.
 
 **How it showed.** The operator keeps an entry back, and loses a bond for it. Under the next bond it gives that ordinal to another entry of the account. The watch saw the reuse, and the bond stood.
-A mirror that had gone past the lost entry only excluded the window.
+A mirror that had gone past the lost entry only excluded the window. Independent testing of the board showed the same for a sound first use, in a window that lacks another leaf.
 
 **Cause.** Only two leaves proved a reuse. The watch demanded the first, but an entry that has cost a bond costs no other.
 

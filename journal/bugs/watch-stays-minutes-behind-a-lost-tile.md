@@ -13,6 +13,8 @@
 | On the tests' paper board, with a window a second | 136 s | 27 s |
 | Of those, after the entries were given up | 118 s | 9 s |
 
+On real processes, two watches passed a lost tile 25 s after `watch clear`, and 155 s after it beside other load, at a load average of over 400. Each is one run.
+
 **Cost.** No more demands than before, but they come in bursts. The time still grows with the loss, by about ten rounds for each 64 entries.
 
 **Test.** `LostEntryTest.aLostTileIsPassedWithoutASearchForEachEntry`.

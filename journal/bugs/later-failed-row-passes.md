@@ -6,7 +6,9 @@
 
 **Cause.** Only a failed row with no date was questioned, and only one with the debit's date replaced it.
 
-**Fix.** It is `unchecked`, unless the ledger has the return. Like the row with no date, it is named only in its own run, and only if it has the whole reference.
+**Fix.** The memory keeps the day of each failure that bears a whole reference. `StandingFindings` calls the payment `unchecked` while that is after its debits, unless the ledger has the return.
+
+**A fix that failed.** At first only the row was named, in its own run, and only against an earlier statement. The same tester showed that one table, the other order and the next run all passed.
 
 **Cost.** A repeat that the bank refused on a later day is questioned too.
 

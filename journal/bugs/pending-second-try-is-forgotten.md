@@ -6,8 +6,10 @@
 
 **Cause.** A pending debit was kept only by its reference and its file's days, and any account's statement ended it. One in an advice ended with that same day's statement.
 
-**Fix.** `PendingDebits` keeps it by its own day too, and by its payee or amount if its reference is absent or may be cut. Only a later day's statement of the return's account ends it.
+**Fix.** `PendingDebits` keeps it by its own day too, and by its payee or amount if its reference is absent or may be cut. Only statements of a later weekday end it, of its own account and the return's.
+
+**A fix that failed.** The first went by the return's account alone, ignored a value date, and let Saturday's empty statement end it. The same tester showed those.
 
 **Cost.** A return that is booked on the day on which its debit was advised as pending is recorded a statement later. One row of the test expected that at once. Nothing tells it from a second try, so it now expects nothing, and a new row expects the return after the next statement.
 
-**Test.** `DoubtfulLinesTest.aPendingDebitBesideAReturnStopsIt`. Nine rows fail without the fix. The older row in `aFailureOrAPendingReturnStopsARuling` was seen to fail once no pending debit was remembered.
+**Test.** `DoubtfulLinesTest.aPendingDebitBesideAReturnStopsIt`. Twelve rows fail without the fix. The older row in `aFailureOrAPendingReturnStopsARuling` was seen to fail once no pending debit was remembered.

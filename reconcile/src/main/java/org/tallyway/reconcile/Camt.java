@@ -354,8 +354,11 @@ final class Camt {
     }
   }
 
-  /** For a booked entry with no booking date: its value date, if its statement has that day. */
+  /** For an entry with no booking date: its value date, if it is pending or its statement has that day. */
   private Optional<LocalDate> likelyDay(CamtFacts facts) {
+    if (NOT_BOOKED.contains(status) && facts.valueDay.isPresent() && facts.flow() == Booking.Flow.OUT) {
+      return facts.valueDay;
+    }
     return inHand()
         .map(Statement::span)
         .filter(Span::isDated)

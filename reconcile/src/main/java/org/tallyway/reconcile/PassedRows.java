@@ -1,6 +1,5 @@
 package org.tallyway.reconcile;
 
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -105,10 +104,13 @@ public final class PassedRows {
         detail =
             "the row names %s, which may be the payee's bank; delete it if it is from that bank's statement, or else give `tallyway profile` that column as text"
                 .formatted(row.bank);
-      } else if (slot != null && !isListed.test(slot) && mayUndoItsDebit(row, slot, history)) {
-        detail =
-            "a row with %s date says that it failed, and another statement has it as booked"
-                .formatted(row.line.day().isEmpty() ? "no" : "a later");
+      } else if (slot != null && row.line.day().isPresent()) {
+        history.standing().addFailure(slot, row.line.day().orElseThrow());
+        continue;
+      } else if (slot != null
+          && !isListed.test(slot)
+          && history.tally(List.of(), slot).counted().count() == 1) {
+        detail = "a row with no date says that it failed, and another statement has it as booked";
       } else {
         continue;
       }
@@ -116,15 +118,5 @@ public final class PassedRows {
       findings.accept(
           new Finding(Finding.Type.UNCHECKED, reference, row.line.line(), null, detail));
     }
-  }
-
-  /** A failure on the debit's own day replaces it, and one on an earlier day is a first try. */
-  private boolean mayUndoItsDebit(Row failed, SlotId slot, History history) {
-    List<Tally.Booked> booked = history.tally(List.of(), slot).counted().toList();
-    LocalDate day = failed.line.day().orElse(null);
-    return booked.size() == 1
-        && (day == null
-            || (booked.getFirst().booking().day().filter(day::isAfter).isPresent()
-                && opener.books().handOver(slot).filter(HandOvers.Item::returned).isEmpty()));
   }
 }

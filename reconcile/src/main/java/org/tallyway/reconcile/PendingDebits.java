@@ -1,5 +1,10 @@
 package org.tallyway.reconcile;
 
+import java.util.TreeMap;
+import java.util.List;
+import java.util.ArrayList;
+import java.time.temporal.TemporalAdjusters;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,17 +15,16 @@ import java.util.stream.Stream;
 
 /**
  * The debits that a bank has yet to book. Each may be its second try at a payment that came back.
- * One counts until its account has a statement of a later day, which has it if it is booked.
+ * One counts until its account has a statement of a later weekday, which has it if it is booked.
  */
 final class PendingDebits {
-  /** The last day on which each was dated, by a reference, an account's end or an amount. */
-  private final Map<String, LocalDate> inHand = new HashMap<>();
+  /** By a reference, an account's end or an amount. */
+  private final Map<String, List<Booking>> inHand = new HashMap<>();
 
   private BiPredicate<String, Booking> wasPending = (_, _) -> false;
 
-  void add(String reference, Booking line) {
-    inHand.merge(
-        reference, line.day().orElse(LocalDate.MIN), BinaryOperator.maxBy(LocalDate::compareTo));
+  void add(String name, Booking line) {
+    inHand.computeIfAbsent(name, _ -> new ArrayList<>()).add(line.withAccount(""));
   }
 
   void addUnreferenced(Booking line) {
@@ -34,16 +38,25 @@ final class PendingDebits {
     // A file with no date may be some days newer than all others.
     LocalDate ofUndated = lastDay(statements.all()).plusDays(Coverage.MOST_QUIET_DAYS);
     inHand.forEach(
-        (name, own) -> {
-          LocalDate day = own.isAfter(ofFile) ? own : ofFile;
-          memory.keepPending(name, day.equals(LocalDate.MIN) ? ofUndated : day);
+        (name, lines) -> {
+          var days = new TreeMap<>(memory.pendingAfter(name));
+          for (Booking line : lines) {
+            LocalDate day = line.day().filter(ofFile::isBefore).orElse(ofFile);
+            days.merge(
+                statements.of(line).span().account(),
+                day.equals(LocalDate.MIN) ? ofUndated : day,
+                BinaryOperator.maxBy(LocalDate::compareTo));
+          }
+          memory.keepPending(name, days);
         });
     wasPending =
         (name, credit) ->
-            memory
-                .pendingAfter(name)
-                .filter(day -> !isListedPast(day, statements.of(credit).span().own(), statements))
-                .isPresent();
+            memory.pendingAfter(name).entrySet().stream()
+                .anyMatch(
+                    debit ->
+                        // The debit's statement may name no account.
+                        !Stream.of(debit.getKey(), statements.of(credit).span().account())
+                            .allMatch(account -> isListedPast(debit.getValue(), account, statements)));
   }
 
   /** Whether one may send the payment again, after this credit. */
@@ -56,11 +69,14 @@ final class PendingDebits {
         .anyMatch(name -> inHand.containsKey(name) || wasPending.test(name, credit));
   }
 
-  private static boolean isListedPast(LocalDate day, OwnAccount own, Statements statements) {
+  private static boolean isListedPast(LocalDate day, String account, Statements statements) {
+    boolean beforeWeekend = day.getDayOfWeek().compareTo(DayOfWeek.FRIDAY) >= 0;
+    LocalDate next = beforeWeekend ? day.with(TemporalAdjusters.next(DayOfWeek.MONDAY)) : day.plusDays(1);
+    OwnAccount own = OwnAccount.of(account);
     return statements
         .all()
         .map(Statement::span)
-        .anyMatch(its -> its.whole() && its.last().isAfter(day) && its.own().mayBe(own));
+        .anyMatch(its -> its.whole() && !its.last().isBefore(next) && its.own().mayBe(own));
   }
 
   private static LocalDate lastDay(Stream<Statement> statements) {

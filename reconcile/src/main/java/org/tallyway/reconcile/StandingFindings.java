@@ -1,5 +1,6 @@
 package org.tallyway.reconcile;
 
+import java.time.LocalDate;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,6 +41,7 @@ final class StandingFindings {
   /** See {@link StatementMemory#changesOf}, which lacks this run's. */
   private final Map<String, Long> changes = new TreeMap<>();
 
+  private final Map<SlotId, LocalDate> failures = new TreeMap<>();
   private final Set<String> toClose = new TreeSet<>();
   private final Set<String> closed = new HashSet<>();
 
@@ -61,9 +63,31 @@ final class StandingFindings {
     return toClose.stream().filter(name -> !closed.contains(name)).toList();
   }
 
+  /** Takes a row that says that a payment failed. Call it before {@link #add}. */
+  void addFailure(SlotId slot, LocalDate day) {
+    LocalDate latest = failureOf(slot).filter(day::isBefore).orElse(day);
+    failures.put(slot, latest);
+    memory.keepFailure(slot, latest);
+    watchIfListed(slot);
+  }
+
+  private Optional<LocalDate> failureOf(SlotId slot) {
+    return Optional.ofNullable(failures.get(slot)).or(() -> memory.failureOf(slot));
+  }
+
+  /** A failure on a debit's own day replaces it, and one on an earlier day is a first try. */
+  private Optional<LocalDate> failureAfter(Tally tally, SlotId slot) {
+    List<Booking> debits =
+        tally.counted().map(Tally.Booked::booking).filter(its -> !its.cameBack()).toList();
+    return failureOf(slot)
+        .filter(_ -> !debits.isEmpty())
+        .filter(day -> debits.stream().allMatch(its -> its.day().filter(day::isAfter).isPresent()));
+  }
+
   /** Takes each payment in hand before its lines are kept, so that no crash parts the two. */
   void add(PaymentLines payment) {
-    if ((!payment.isPlain() && watched.add(payment.slot())) || payment.mayYetBeRejected()) {
+    boolean isPlain = payment.isPlain() && failureOf(payment.slot()).isEmpty();
+    if ((!isPlain && watched.add(payment.slot())) || payment.mayYetBeRejected()) {
       memory.watch(payment.slot());
     }
     if (watched.contains(payment.slot())) {
@@ -101,10 +125,14 @@ final class StandingFindings {
     }
   }
 
-  private void takeChange(SlotId slot) {
+  private void watchIfListed(SlotId slot) {
     if (!memory.bookingsOf(slot).isEmpty() && watched.add(slot)) {
       memory.watch(slot);
     }
+  }
+
+  private void takeChange(SlotId slot) {
+    watchIfListed(slot);
     if (watched.contains(slot)) {
       String reference = slot.reference(genesis);
       changes.put(reference, changesOf(reference) + 1);
@@ -140,9 +168,13 @@ final class StandingFindings {
       }
       return Optional.empty();
     }
-    String shown = booked + inLedger(claim, decision);
+    Optional<LocalDate> failed = failureAfter(tally, slot).filter(_ -> !claim.returned());
+    String shown =
+        booked
+            + failed.map(", and that it failed on %s"::formatted).orElse("")
+            + inLedger(claim, decision);
     var verdict = new Verdict(reference, decision, sealedAt, tally, history);
-    Optional<Finding.Type> fault = verdict.faultAgainst(claim);
+    Optional<Finding.Type> fault = verdict.faultAgainst(claim).or(() -> failed.map(_ -> Finding.Type.UNCHECKED));
     boolean stands = fault.isPresent() && !isClosed(reference, shown);
     if (stands && named.filter(lines -> lines.hasReportedAsMuchAs(fault.get())).isEmpty()) {
       report(fault.get(), reference, reference, decision.id(), shown);

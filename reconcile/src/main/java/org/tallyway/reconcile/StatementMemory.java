@@ -49,7 +49,8 @@ public final class StatementMemory {
   private static final byte UNEXPLAINED = 'x';
   private static final byte CLOSED = 'c';
   private static final byte CURSORS = 'r';
-  private static final byte PENDING = 'n';
+  private static final byte PENDING = 'd';
+  private static final byte FAILURES = 'e';
   private static final byte CHANGES = 'g';
   private static final int CHANGES_IN_WRITE = 4096;
 
@@ -119,14 +120,37 @@ public final class StatementMemory {
     put(key(CURSORS, Integer.toString(lane).getBytes(UTF_8)), cursor.getBytes(UTF_8));
   }
 
-  /** Notes that a debit may be booked after a day, under a name from {@link PendingDebits}. */
-  void keepPending(String name, LocalDate day) {
-    LocalDate latest = pendingAfter(name).filter(day::isBefore).orElse(day);
-    put(key(PENDING, name.getBytes(UTF_8)), bytes(out -> out.i64(latest.toEpochDay())));
+  /** Replaces what {@link #pendingAfter} gives. */
+  void keepPending(String name, Map<String, LocalDate> days) {
+    put(
+        key(PENDING, name.getBytes(UTF_8)),
+        bytes(
+            out ->
+                out.list(
+                    List.copyOf(days.entrySet()),
+                    (to, each) -> to.text(each.getKey()).i64(each.getValue().toEpochDay()))));
   }
 
-  Optional<LocalDate> pendingAfter(String name) {
-    return Optional.ofNullable(store.get(key(PENDING, name.getBytes(UTF_8))))
+  /** By own account, the day after which one of the {@link PendingDebits} may be booked. */
+  Map<String, LocalDate> pendingAfter(String name) {
+    byte[] kept = store.get(key(PENDING, name.getBytes(UTF_8)));
+    var days = new TreeMap<String, LocalDate>();
+    if (kept != null) {
+      Decoder.parse(
+              kept,
+              in -> in.list(Integer.MAX_VALUE, its -> Map.entry(its.text(its.remaining()), Span.day(its))))
+          .forEach(each -> days.put(each.getKey(), each.getValue()));
+    }
+    return days;
+  }
+
+  /** Notes the latest day under which a row says that a payment failed. */
+  void keepFailure(SlotId slot, LocalDate day) {
+    put(key(FAILURES, SortedBookings.key(slot)), bytes(out -> out.i64(day.toEpochDay())));
+  }
+
+  Optional<LocalDate> failureOf(SlotId slot) {
+    return Optional.ofNullable(store.get(key(FAILURES, SortedBookings.key(slot))))
         .map(kept -> Decoder.parse(kept, Span::day));
   }
 

@@ -58,6 +58,11 @@ class DoubtfulLinesTest extends InShorthand {
           053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG noref | ''
           053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG noref noaccount | ''
           053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG ref=77 | ''
+          053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG undated value=6 / 053 day=2 | ''
+          053; debit 2 / 053 day=2; credit 2 reason=AC04; debit 2 status=PDNG / 053 day=3 | ''
+          053; debit 2 / 053 day=2; credit 2 reason=AC04; debit 2 status=PDNG / 053 day=3 to=5 | 2 whole
+          053; debit 2; debit 2 status=PDNG / 053 own=2; credit 2 reason=AC04 / 053 day=2 own=2 | ''
+          053; debit 2; debit 2 status=PDNG / 053 own=2 to=2; credit 2 reason=AC04 / 053 day=2 | 2 whole
           053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG noref / 054 day=2 | ''
           053; debit 2; credit 2 reason=AC04; debit 2 status=PDNG noref / 053 day=2 | 2 whole
           053; debit 2; credit 2 reason=AC04; debit 3 status=PDNG noref | 2 whole

@@ -202,6 +202,7 @@ abstract class InShorthand extends OnPaper {
                 + tag("RvslInd", entry.has("reversal") ? "true" : "")
                 + tag("Sts", entry.get("status", "BOOK"))
                 + tag("BookgDt", entry.has("undated") ? "" : booked)
+                + tag("ValDt/Dt", entry.has("value") ? date(entry.get("value", "")) : "")
                 + tag("AcctSvcrRef", entry.get("id", "E" + names++))
                 + tag("BkTxCd/Domn/Fmly/SubFmlyCd", entry.get("code", ""))
                 + tag(

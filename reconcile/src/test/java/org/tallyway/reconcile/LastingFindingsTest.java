@@ -246,11 +246,18 @@ class LastingFindingsTest extends InShorthand {
       textBlock =
           """
           table; debit 2 / table day=3; debit 2 status=failed | unchecked @2
-          table; debit 2 / table day=3; debit 2 status=failed; credit 9 noref | unchecked @2, credit
+          table; debit 2 / table day=3; debit 2 status=failed; credit 9 noref | credit, unchecked @2
+          table; debit 2; debit 2 status=failed day=3 | unchecked @2
+          table day=3; debit 2 status=failed / table; debit 2 | unchecked @2
+          table; debit 2 / table day=2; debit 2 status=failed / table day=3; credit 9 noref | credit, unchecked @2
           table day=2; debit 2 / table; debit 2 status=failed | ''
           """)
   void aFailureAfterADebitIsNamed(String story, String findings) throws IOException {
     play(story, findings);
+    closing = List.of(PREFIX + 2);
+    read("054");
+    closing = List.of();
+    play("054", "");
   }
 
   @Test

@@ -24,9 +24,10 @@ public record Origin(long statement, String name, Optional<Instant> time, long w
 
   /** Whether the names that both have differ, or else the times that both have. */
   boolean differsFrom(Origin other) {
-    return name.isEmpty() || other.name.isEmpty()
-        ? time.isPresent() && other.time.isPresent() && !time.equals(other.time)
-        : !hasNameOf(other);
+    if (name.isEmpty() || other.name.isEmpty()) {
+      return time.isPresent() && other.time.isPresent() && !time.equals(other.time);
+    }
+    return !hasNameOf(other);
   }
 
   /** Whether two tables with one header say different things of their rows. */

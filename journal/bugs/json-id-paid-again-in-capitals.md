@@ -10,7 +10,7 @@
 That needs no stored mark, so it covers earlier releases. JSON callers are not checked, and their ids still differ by case.
 `LetterCases.mayHaveBeenRandom` picks the rows: a run of five or more letters and digits, in one case and not hex, that has letters after digits or that no other row shares.
 
-**What is left.** An id is missed if it is older than those 32 entries, is not sealed yet, was paid to another account, or looks regular, as `wK01-7` does. Reading every row's whole history would end most of that,
+**What is left.** An id is missed if it is older than those 32 entries, is not sealed yet, was paid to another account, was only barred, or does not look random, as `payoutID-17` and `tr_aBc12` do not. Independent testing showed those on real processes. Reading every row's whole history would end most of that,
 but at the cost below a payday's table would take hours, and would need the object stores. Marking each irregular JSON id would make such payouts wait for a second lane, and would not cover stored ones.
 
 **Cost.** A peer call, `log.payouts.spellings`, and two optional fields in the route. Such rows get `retry` while their accounts' entries cannot be read.

@@ -10,6 +10,8 @@
 
 **A fix that failed.** `Â€` alone is UTF-8 for a control character, which hid the dash in `Â€“`. No id has one, so that is no reading.
 
+The first version also tried every letter case under every page. That made tables with Russian ids four times slower, and failed `BankFileFuzzTest.aPayoutSheet` by its use of memory. `CodePage` now looks the bytes up in tables.
+
 **Not chosen.** Refusing every id that is not ASCII would stop tables that 0.3.0 takes.
 
 **What is left.** A misread id that is also recased may be missed if over four of its letters can be read in two ways, as in a long Russian word.

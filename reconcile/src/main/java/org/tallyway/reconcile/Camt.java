@@ -354,9 +354,14 @@ final class Camt {
     }
   }
 
-  /** For an entry with no booking date: its value date, if it is pending or its statement has that day. */
+  /**
+   * For an entry with no booking date: its value date, if it is pending or its statement has that
+   * day.
+   */
   private Optional<LocalDate> likelyDay(CamtFacts facts) {
-    if (NOT_BOOKED.contains(status) && facts.valueDay.isPresent() && facts.flow() == Booking.Flow.OUT) {
+    if (NOT_BOOKED.contains(status)
+        && facts.valueDay.isPresent()
+        && facts.flow() == Booking.Flow.OUT) {
       return facts.valueDay;
     }
     return inHand()

@@ -1,14 +1,14 @@
 package org.tallyway.reconcile;
 
-import java.util.TreeMap;
-import java.util.List;
-import java.util.ArrayList;
-import java.time.temporal.TemporalAdjusters;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
+import java.time.temporal.TemporalAdjusters;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
@@ -56,7 +56,8 @@ final class PendingDebits {
                     debit ->
                         // The debit's statement may name no account.
                         !Stream.of(debit.getKey(), statements.of(credit).span().account())
-                            .allMatch(account -> isListedPast(debit.getValue(), account, statements)));
+                            .allMatch(
+                                account -> isListedPast(debit.getValue(), account, statements)));
   }
 
   /** Whether one may send the payment again, after this credit. */
@@ -71,7 +72,8 @@ final class PendingDebits {
 
   private static boolean isListedPast(LocalDate day, String account, Statements statements) {
     boolean beforeWeekend = day.getDayOfWeek().compareTo(DayOfWeek.FRIDAY) >= 0;
-    LocalDate next = beforeWeekend ? day.with(TemporalAdjusters.next(DayOfWeek.MONDAY)) : day.plusDays(1);
+    LocalDate next =
+        beforeWeekend ? day.with(TemporalAdjusters.next(DayOfWeek.MONDAY)) : day.plusDays(1);
     OwnAccount own = OwnAccount.of(account);
     return statements
         .all()

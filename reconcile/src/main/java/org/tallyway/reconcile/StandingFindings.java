@@ -1,7 +1,7 @@
 package org.tallyway.reconcile;
 
-import java.time.LocalDate;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -174,7 +174,8 @@ final class StandingFindings {
             + failed.map(", and that it failed on %s"::formatted).orElse("")
             + inLedger(claim, decision);
     var verdict = new Verdict(reference, decision, sealedAt, tally, history);
-    Optional<Finding.Type> fault = verdict.faultAgainst(claim).or(() -> failed.map(_ -> Finding.Type.UNCHECKED));
+    Optional<Finding.Type> fault =
+        verdict.faultAgainst(claim).or(() -> failed.map(_ -> Finding.Type.UNCHECKED));
     boolean stands = fault.isPresent() && !isClosed(reference, shown);
     if (stands && named.filter(lines -> lines.hasReportedAsMuchAs(fault.get())).isEmpty()) {
       report(fault.get(), reference, reference, decision.id(), shown);

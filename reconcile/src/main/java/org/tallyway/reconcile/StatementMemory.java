@@ -138,7 +138,10 @@ public final class StatementMemory {
     if (kept != null) {
       Decoder.parse(
               kept,
-              in -> in.list(Integer.MAX_VALUE, its -> Map.entry(its.text(its.remaining()), Span.day(its))))
+              in ->
+                  in.list(
+                      Integer.MAX_VALUE,
+                      its -> Map.entry(its.text(its.remaining()), Span.day(its))))
           .forEach(each -> days.put(each.getKey(), each.getValue()));
     }
     return days;

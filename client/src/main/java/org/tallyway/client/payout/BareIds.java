@@ -1,8 +1,7 @@
 package org.tallyway.client.payout;
 
-
-import java.util.LinkedHashSet;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;

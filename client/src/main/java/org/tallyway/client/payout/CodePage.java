@@ -64,7 +64,9 @@ final class CodePage {
     }
     byte[] bytes = text.getBytes(charset);
     String read = new String(bytes, UTF_8);
-    if (read.indexOf('\ufffd') >= 0 || read.equals(text) || !new String(bytes, charset).equals(text)) {
+    if (read.indexOf('\ufffd') >= 0
+        || read.equals(text)
+        || !new String(bytes, charset).equals(text)) {
       return beforeRecasing(text);
     }
     boolean oneCase =

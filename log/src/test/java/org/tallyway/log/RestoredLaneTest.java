@@ -12,8 +12,10 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.control.Freeze;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.node.ObjectStoreRoutes;
@@ -265,6 +267,35 @@ class RestoredLaneTest {
     rig.watch.running = true;
     rig.run(5);
     assertThat(status("GET", "/v1/keys", leaked, "")).isEqualTo(401);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFreezeOnARestoredSiteOutlastsTheLiftingOfALikeOne(boolean stoodInTheBackup) {
+    String order = "{'reason': 'incident'}";
+    if (stoodInTheBackup) {
+      ok("POST", "/v1/freezes", order);
+    }
+    List<RigNode> old = backUpAndPause(false);
+    Freezes ledgersBackup = rig.gateway.freezes;
+    ok("DELETE", "/v1/freezes/" + ok("POST", "/v1/freezes", order).text("id"), "");
+    String lost = ok("POST", "/v1/freezes", "{'reason': 'another'}").text("id");
+    rig.run(2);
+    rig.watch.running = false;
+    rig.nodes.forEach(RigNode::crash);
+    rig.gateway.freezes = ledgersBackup;
+    backups.restore(old);
+
+    String id = ok("POST", "/v1/freezes", order).text("id");
+    assertThat(ok("POST", "/v1/freezes", order).text("id")).isEqualTo(id);
+    assertThat(ok("GET", "/v1/freezes", "").get("complete").bool()).isFalse();
+    assertThat(status("DELETE", "/v1/freezes/" + lost, OPERATOR, "")).isEqualTo(503);
+
+    rig.watch.running = true;
+    rig.run(5);
+    assertThat(rig.gateway.freezes.standing())
+        .extracting(Freeze::id)
+        .containsExactlyInAnyOrder(id, lost);
   }
 
   /** The backup is taken before that step, and the lane is lost straight after its last answer. */

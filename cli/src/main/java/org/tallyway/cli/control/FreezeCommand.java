@@ -30,7 +30,8 @@ public final class FreezeCommand extends ControlCommand {
   @Override
   Exit run(LogControls log) {
     if (list) {
-      for (Freeze freeze : log.freezes()) {
+      Freeze.Listing listing = log.listFreezes();
+      for (Freeze freeze : listing.standing()) {
         if (bank == null || freeze.covers(bank)) {
           print(
               freeze,
@@ -44,7 +45,10 @@ public final class FreezeCommand extends ControlCommand {
                       freeze.reason()));
         }
       }
-      return Exit.DONE;
+      if (!listing.complete()) {
+        err().println("A ledger shard gave no answer or the log is behind, so more may be frozen.");
+      }
+      return listing.complete() ? Exit.DONE : Exit.UNKNOWN;
     }
     // Someone in a hurry must not be sent back for a reason.
     Freeze.InForce frozen =

@@ -69,6 +69,11 @@ public record Freeze(
     out.text(id).text(bank).text(reason).text(caller).number(atMs).number(liftedAtMs);
   }
 
+  /**
+   * @param complete false if a ledger shard gave no answer, or the log node may be behind
+   */
+  public record Listing(List<Freeze> standing, boolean complete) {}
+
   static Freeze read(JsonValue json) {
     return new Freeze(
         json.text("id"),

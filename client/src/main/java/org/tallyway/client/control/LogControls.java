@@ -30,6 +30,9 @@ public final class LogControls {
 
   private static final String SILENCE = "No log node answers.";
 
+  /** One late answer of a shard makes a list incomplete. */
+  private static final int TRIES_FOR_A_WHOLE_LIST = 3;
+
   private final InTurn logs;
 
   public LogControls(HttpClient http, List<URI> logs, String token) {
@@ -80,7 +83,16 @@ public final class LogControls {
 
   /** Those that stand. */
   public List<Freeze> freezes() {
-    return get(Freeze.PATH).list("freezes", Freeze::read);
+    return listFreezes().standing();
+  }
+
+  /** The same, with whether any may be missing. */
+  public Freeze.Listing listFreezes() {
+    JsonValue answer = get(Freeze.PATH);
+    for (int tries = 1; tries < TRIES_FOR_A_WHOLE_LIST && !answer.get("complete").bool(); tries++) {
+      answer = get(Freeze.PATH);
+    }
+    return new Freeze.Listing(answer.list("freezes", Freeze::read), answer.get("complete").bool());
   }
 
   /** Safe to repeat. */

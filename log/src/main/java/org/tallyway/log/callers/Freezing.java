@@ -53,6 +53,9 @@ final class Freezing {
   private final SettingsExchange settings;
   private final Acts acts;
 
+  /** What no process before this one has put into an id. */
+  private final String salt;
+
   /** The ids of the orders to lift that are under way at this node. */
   private final Queue<String> lifting = new ConcurrentLinkedQueue<>();
 
@@ -64,6 +67,7 @@ final class Freezing {
     board = parts.board();
     this.settings = settings;
     this.acts = acts;
+    salt = world.rules().clock().millis() + "/" + world.loop().nanoTime();
     world.loop().execute(this::review);
   }
 
@@ -181,10 +185,15 @@ final class Freezing {
     }
   }
 
-  /** Every node gives a repeat of an order the same id, until that freeze has been lifted. */
+  /**
+   * Every node gives a repeat of an order the same id, until that freeze has been lifted. What a
+   * lane has yet to catch up on may lift any such id, so a node that is behind makes its own.
+   */
   private String idOf(Caller caller, String bank, String reason, Freezes before) {
+    boolean whole = lane.isWhole();
     Stream<String> standing =
         before.standing().stream()
+            .filter(_ -> whole)
             .filter(
                 its ->
                     its.caller().equals(caller.name())
@@ -196,7 +205,7 @@ final class Freezing {
             .mapToObj(
                 turn ->
                     new Encoder()
-                        .text(caller.name())
+                        .text(whole ? caller.name() : caller.name() + " " + salt)
                         .text(bank)
                         .text(reason)
                         .number(turn)
@@ -225,8 +234,12 @@ final class Freezing {
                     out -> {
                       Json.writeList(
                           out, "freezes", known().with(answer.freezes()).standing(), Freeze::write);
-                      out.writeBooleanField("complete", answer.everywhere());
+                      out.writeBooleanField("complete", knowsAll(answer));
                     }));
+  }
+
+  private boolean knowsAll(FreezeOrder.Answer answer) {
+    return answer.everywhere() && lane.isWhole();
   }
 
   private void lift(Exchange call) {
@@ -243,10 +256,10 @@ final class Freezing {
                       all.find(id)
                           .orElseThrow(
                               () ->
-                                  answer.everywhere()
+                                  knowsAll(answer)
                                       ? Problem.notFound("No freeze has that id.")
                                       : Problem.unavailable(
-                                          "This node knows no such freeze, and cannot ask every ledger shard."));
+                                          "This node knows no such freeze, and may be behind or cannot ask every ledger shard."));
                   return freeze.stands()
                       ? acts.record(
                               call.caller(),

@@ -10,9 +10,11 @@
 
 **Wrong guess.** The first version passed over every lost entry. That ended true listings, and by reading freed the part of a claw-back whose hold was lost. So finding no excess beside a loss ends no listing, and a chain with a lost link still waits.
 
+**A bug that it bred.** A lost release whose return was undone kept a part of 0, so its hold was released twice. Its rivals now wait.
+
 **What is left.** The lost decision itself is not listed. What names a decision is stored under its entry's key, so the claw-backs of a lost payment cannot be found from it. A new decision that names it waits until its age limit.
 So does one that names a decision of an earlier release, if any old entry of that account is lost. The search for older takers cannot pass over that entry, which may be one, and a wait overdraws nothing. No fix was built for that.
 
 **Cost.** A listing beside a lost entry ends only when a person resumes it.
 
-**Tests.** The first three of `LostRelativeTest` fail without their parts of the fix, and the other two show what is left.
+**Tests.** The first four of `LostRelativeTest` cover the fix, and the other two show what is left.

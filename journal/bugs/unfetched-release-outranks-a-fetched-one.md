@@ -6,8 +6,6 @@
 
 **Cause.** Both read `at_bank`, so the earlier counted first. The log recalled only the later, in vain.
 
-**Fix.** What a recall fails to stop counts as having left, and the others are judged again.
+**A fix that was undone** counted what a recall failed to stop as having left, and judged the others again. But a gateway that does not serve the bank stops a transfer only later, so the release that fitted was cancelled too, in 8 of 8 runs. The bug is open. A fix needs the ledger's word on whether a file was fetched.
 
-**Cost.** A gateway that lacks the bank's directory, or is short of time, withdraws a transfer only later. The log may then cancel one release more than it had to.
-
-**Tests.** `TurnsTest.aReleaseThatHasLeftCountsBeforeAnEarlierOneInAnUnfetchedFile` fails without the fix.
+**Test.** `TurnsTest.aReleaseThatHasLeftCountsBeforeAnEarlierOneInAnUnfetchedFile` shows it.

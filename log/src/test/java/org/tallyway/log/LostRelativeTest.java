@@ -34,6 +34,23 @@ class LostRelativeTest {
   }
 
   @Test
+  void aLostReleaseWhoseReturnIsUndoneLetsNoOtherTakeItsPart() {
+    pay(decision("lost", Kind.RELEASE, 60, "hold"), decision("hold", Kind.HOLD, 60, null));
+    log.giveBack("lost");
+    log.rig.run(3);
+    log.pay("small", Kind.RELEASE, 1, "hold");
+    log.rig.run(5);
+    loseTheFirst("lost");
+    log.undo("lost");
+    log.rig.run(5);
+
+    log.pay("again", Kind.RELEASE, 59, "hold");
+    log.rig.run(8);
+
+    assertThat(log.executed).contains("small").doesNotContain("again");
+  }
+
+  @Test
   void aListingOutlastsTheLossOfThePaymentThatCameBack() {
     pay(WAGE, BACK);
     log.giveBack("wage");

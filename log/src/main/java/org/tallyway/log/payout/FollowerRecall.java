@@ -1,11 +1,9 @@
 package org.tallyway.log.payout;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.payout.Payout;
@@ -28,39 +26,12 @@ record FollowerRecall(PayoutWorld world, RefLookUp refs) {
 
   /** Recalls those of these that the log would refuse now. Any thread may call. */
   CompletableFuture<Result> ofMisfits(List<Payout> followers) {
-    return ofMisfits(followers, Set.of());
-  }
-
-  /** Only a recall shows that a file has been fetched, and the others may then no longer fit. */
-  private CompletableFuture<Result> ofMisfits(List<Payout> followers, Set<String> gone) {
     if (followers.isEmpty()) {
       return CompletableFuture.completedFuture(Result.NONE_TO_STOP);
     }
-    return refs.judgeAfter(
-            gone, followers.stream().map(each -> each.decision().orElseThrow()).toList())
-        .thenComposeAsync(
-            verdicts ->
-                recall(followers, verdicts.each())
-                    .thenCompose(
-                        result ->
-                            result == Result.NONE_TO_STOP
-                                ? ofTheRest(followers, verdicts.each(), gone)
-                                : CompletableFuture.completedFuture(result)),
-            world.loop());
-  }
-
-  private CompletableFuture<Result> ofTheRest(
-      List<Payout> followers, List<RefVerdict> verdicts, Set<String> goneBefore) {
-    Set<String> gone = new HashSet<>(goneBefore);
-    List<Payout> rest = new ArrayList<>();
-    for (int i = 0; i < followers.size(); i++) {
-      if (verdicts.get(i) instanceof RefVerdict.Never) {
-        gone.add(followers.get(i).id());
-      } else {
-        rest.add(followers.get(i));
-      }
-    }
-    return ofMisfits(rest.size() < followers.size() ? rest : List.of(), gone);
+    return refs.judge(
+            followers.stream().map(each -> each.decision().orElseThrow()).toList(), List.of())
+        .thenComposeAsync(verdicts -> recall(followers, verdicts.each()), world.loop());
   }
 
   private CompletableFuture<Result> recall(List<Payout> followers, List<RefVerdict> verdicts) {

@@ -55,18 +55,9 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
     }
   }
 
-  /** Whether one that must wait reserves too, and the ids that count as executed. */
-  private record Terms(boolean evenIfWaiting, Set<String> gone) {}
-
   /** Takes as long as the lanes do. It also finds the ids in {@code beside}. */
   CompletableFuture<Verdicts> judge(List<Decision> followers, List<String> beside) {
     return look(followers, beside).thenCompose(alone -> reserve(followers, alone, false));
-  }
-
-  /** The same, where the decisions with the ids in {@code gone} can no longer be stopped. */
-  CompletableFuture<Verdicts> judgeAfter(Set<String> gone, List<Decision> followers) {
-    return look(followers, List.of())
-        .thenCompose(alone -> reserve(followers, alone, new Terms(false, gone)));
   }
 
   /** The same for an engine that may just have been told that a named decision was executed. */
@@ -98,23 +89,24 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
 
   private CompletableFuture<Verdicts> reserve(
       List<Decision> followers, Verdicts alone, boolean evenIfWaiting) {
-    return reserve(followers, alone, new Terms(evenIfWaiting, Set.of()));
-  }
-
-  private CompletableFuture<Verdicts> reserve(
-      List<Decision> followers, Verdicts alone, Terms terms) {
     List<RefVerdict> each = new ArrayList<>(alone.each());
     FoundIds found = alone.found().orElse(FoundIds.NONE);
     List<List<String>> sources = followers.stream().map(found.chain()::sourcesOf).toList();
     CompletableFuture<?> done =
         reserve(
-            Link.REPLACES, i -> Link.REPLACES.in(followers.get(i)), followers, found, each, terms);
+            Link.REPLACES,
+            i -> Link.REPLACES.in(followers.get(i)),
+            followers,
+            found,
+            each,
+            evenIfWaiting);
     // Nearest first, so that two rivals do not each get one of the parts that both need.
     for (int step = 0; step < sources.stream().mapToInt(List::size).max().orElse(0); step++) {
       int up = step;
       IntFunction<@Nullable String> source =
           i -> up < sources.get(i).size() ? sources.get(i).get(up) : null;
-      done = done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, terms));
+      done =
+          done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, evenIfWaiting));
     }
     return done.thenApply(_ -> new Verdicts(each, alone.found()));
   }
@@ -126,7 +118,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
       List<Decision> followers,
       FoundIds found,
       List<RefVerdict> verdicts,
-      Terms terms) {
+      boolean evenIfWaiting) {
     Chain chain = found.chain();
     Map<Integer, Reserving.Need> needs = new LinkedHashMap<>();
     for (int i = 0; i < followers.size(); i++) {
@@ -135,9 +127,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
       Payout named = id == null ? null : found.payouts().get(id);
       boolean wanted =
           verdict instanceof RefVerdict.Go
-              || (terms.evenIfWaiting()
-                  && verdict instanceof RefVerdict.Wait
-                  && !verdict.isUndecided());
+              || (evenIfWaiting && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
       if (wanted && named != null && named.hasWholeReceipt() && !found.isVain(followers.get(i))) {
         Decision follower = followers.get(i);
         long taken = chain.takenBy(follower, link, named.decision().orElseThrow());
@@ -146,7 +136,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
             i, new Reserving.Need(new ReservedPart(follower.id(), taken, 0, held), link, named));
       }
     }
-    return Reserving.reserve(questions, List.copyOf(needs.values()), terms.gone(), this::cancel)
+    return Reserving.reserve(questions, List.copyOf(needs.values()), this::cancel)
         .thenAccept(
             results -> {
               Iterator<RefVerdict> next = results.iterator();

@@ -138,9 +138,6 @@ final class Reserving {
   private Releases releases = Releases.NONE;
   private Chain chain = FoundIds.NONE.chain();
 
-  /** The ids that a recall has failed to stop, which count as executed. */
-  private Set<String> gone = Set.of();
-
   private Reserving(Questions questions) {
     this.questions = questions;
   }
@@ -151,9 +148,8 @@ final class Reserving {
    * @param cancel is given the rivals that can never go, and would keep one of these waiting
    */
   static CompletableFuture<List<RefVerdict>> reserve(
-      Questions questions, List<Need> needs, Set<String> gone, Consumer<List<Payout>> cancel) {
+      Questions questions, List<Need> needs, Consumer<List<Payout>> cancel) {
     var attempt = new Reserving(questions);
-    attempt.gone = gone;
     List<Supplier<RefVerdict>> verdicts = needs.stream().map(attempt::add).toList();
     List<Source> asked = List.copyOf(attempt.sources.values());
     return attempt
@@ -597,6 +593,13 @@ final class Reserving {
       Progress progress = sought.contains(id) ? Progress.UNSENT : Progress.EXECUTED;
       return new Standings.Part(id, part.minor(), progress, Optional.of(CONTESTED));
     }
+    if (payout.receipt().isEmpty()
+        && part.minor() == 0
+        && !part.isHold()
+        && !isFreed(source, payout)) {
+      // Its part was freed and counts again, and its amount is lost with its entry.
+      return new Standings.Part(id, source.limit, Progress.EXECUTED, Optional.of(UNHEARD));
+    }
     return switch (payout.outcome()) {
       case UNKNOWN ->
           new Standings.Part(id, takenBy(source, part), Progress.EXECUTED, Optional.of(UNHEARD));
@@ -607,11 +610,7 @@ final class Reserving {
               withEngine.contains(id) ? Progress.OUT_OF_REACH : Progress.UNSENT,
               Optional.empty());
       case AT_BANK, IN_DOUBT ->
-          new Standings.Part(
-              id,
-              part.minor(),
-              gone.contains(id) ? Progress.EXECUTED : Progress.OUT_OF_REACH,
-              Optional.empty());
+          new Standings.Part(id, part.minor(), Progress.OUT_OF_REACH, Optional.empty());
       // It has a part only if it was wanted as it failed, and the next attempt frees that.
       case CANCELLED, REJECTED, RETURNED ->
           new Standings.Part(

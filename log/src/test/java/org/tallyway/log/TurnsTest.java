@@ -12,8 +12,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.control.Freeze;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.log.book.Origin;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -122,6 +124,25 @@ class TurnsTest {
     assertThatThrownBy(() -> assertThat(outcome).isEqualTo("cancelled"))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("at_bank");
+  }
+
+  /** Expected to fail: the log judges nothing at a frozen bank, so that payment is not listed. */
+  @Test
+  void aReleaseIsLoggedThoughAPaymentThatNoLongerFitsIsFrozen() {
+    log = new RefRig(1, 1);
+    log.pay("hold", Kind.HOLD, 100, null);
+    log.rig.gateway.freezes =
+        Freezes.of(new Freeze("f", Rig.BANK, "why", "ann", RigNode.FOUNDED.toEpochMilli(), 0));
+    log.rig.run(5);
+    log.pay("large", Kind.PAY, 80, "hold");
+    log.giveBack("hold", 60);
+    log.rig.run(70);
+
+    String answer = log.pay("rest", Kind.RELEASE, 40, "hold");
+
+    assertThatThrownBy(() -> assertThat(answer).isEqualTo("not_sent"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("Retry");
   }
 
   /** Those that an engine would send again. */

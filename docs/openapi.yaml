@@ -458,7 +458,7 @@ paths:
       operationId: getFreezes
       tags: [log]
       summary: List the freezes that stand
-      description: "Needs `read`, `freeze` or `approve`. `complete` is false unless every shard has just confirmed the list, and the node's lane has caught up."
+      description: "Needs `read`, `freeze` or `approve`. `complete` is false unless every shard has just confirmed the list, and the lane or a shard is sure of it."
       security: [log: []]
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [freezes, complete], properties: {freezes: {type: array, items: {type: object, required: [id, reason, caller, at_ms], properties: {id: {type: string}, bank: {type: string}, reason: {type: string}, caller: {type: string}, at_ms: {type: integer}}}}, complete: {type: boolean}}}}}}

@@ -7,10 +7,12 @@ Meanwhile the list said `complete` and lacked a freeze that stood, and lifting t
 
 **Cause.** An order's id follows from its caller, bank and reason, and from the lifts that the node knows. A node that is behind gave out an id whose lift it had yet to learn, or took the order for a repeat of a freeze in its backup.
 
-**Fix.** A node whose lane is not whole puts its own start into the id, and takes no older freeze for a repeat. It calls no list complete and no id unknown. `freeze --list` had ignored `complete`, and now exits 3.
+**Fix.** A node whose lane is not whole first asks the ledger. If no shard is sure of its freezes either, the lane's leader puts its own start into the id, and takes no older freeze for a repeat. Other nodes answer 503. None calls a list complete or an id unknown. `freeze --list` had ignored `complete`, and now exits 3.
+
+**A fix that failed.** At first every node that was not whole made its own id. But a node is not whole after any restart, so a repeated order left a second freeze that nobody lifted. Five of 30 seeds of `--freezes` showed that.
 
 **Rejected (reasoned).** The board's count of windows would give every node the same id, but it stands still in a pause, so a second restore could meet the same lift.
 
-**Cost.** An order that is repeated at another node, while one of the two may be behind, can leave two freezes to lift. `status` names both.
+**Cost.** A node that is not whole takes one more round trip to freeze. An order that is repeated across the resumption of a restored site, or a change of its leader, can leave two freezes to lift. `status` names both.
 
-**Test.** `RestoredLaneTest.aFreezeOnARestoredSiteOutlastsTheLiftingOfALikeOne` fails without each half of the fix. `FreezeListTest` covers the command.
+**Test.** `RestoredLaneTest.aFreezeOnARestoredSiteOutlastsTheLiftingOfALikeOne` fails without each half of the fix. `FreezeRelayTest` covers the ledger's answer, and `FreezeListTest` the command.

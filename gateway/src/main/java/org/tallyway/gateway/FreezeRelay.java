@@ -59,7 +59,18 @@ public final class FreezeRelay {
   public void relay(
       Freezes ofLog, boolean partial, String countFor, Consumer<FreezeOrder.Answer> done) {
     known = known.with(ofLog);
-    round(partial ? Lack.NONE : Lack.RESUMED, countFor, ledger.shards(), ROUNDS, done);
+    round(
+        partial ? Lack.NONE : Lack.RESUMED,
+        countFor,
+        ledger.shards(),
+        ROUNDS,
+        answer ->
+            done.accept(
+                new FreezeOrder.Answer(
+                    answer.freezes(),
+                    answer.everywhere(),
+                    answer.granted(),
+                    partial && answer.partial())));
   }
 
   /**
@@ -91,7 +102,8 @@ public final class FreezeRelay {
                       alike && answers.size() >= Math.max(shards, known.settings().groups()),
                       answers.stream()
                           .map(ShardFreezes::granted)
-                          .reduce(ShardFreezes.Granted.NONE, ShardFreezes.Granted::plus)));
+                          .reduce(ShardFreezes.Granted.NONE, ShardFreezes.Granted::plus),
+                      answers.stream().allMatch(answer -> answer.lack() != Lack.NONE)));
             });
     for (int shard = 0; shard < shards; shard++) {
       ledger.freezes(

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -43,6 +45,18 @@ class FreezeRelayTest {
 
     relay.relay(Freezes.NONE, false, "", _ -> {});
     assertThat(lack).isEqualTo(Lack.NONE);
+  }
+
+  @Test
+  void anAnswerIsPartialOnlyIfNeitherTheLogNorAShardIsSure() {
+    var relay = new FreezeRelay(new SimulatedClock().newLoop(), onlyShard());
+    List<Boolean> partial = new ArrayList<>();
+
+    for (boolean logMayBeBehind : List.of(true, false, true)) {
+      relay.relay(Freezes.NONE, logMayBeBehind, "", answer -> partial.add(answer.partial()));
+    }
+
+    assertThat(partial).containsExactly(true, false, false);
   }
 
   /** The relay makes only one of the ledger's calls. */

@@ -25,18 +25,30 @@ public record FreezeOrder(
 
   /**
    * @param everywhere whether every shard has all of these freezes, which include the order's
+   * @param partial whether the order was, and no shard is sure of its own freezes either. Any of
+   *     them may then have been lifted since a backup.
    */
-  public record Answer(Freezes freezes, boolean everywhere, ShardFreezes.Granted granted)
+  public record Answer(
+      Freezes freezes, boolean everywhere, ShardFreezes.Granted granted, boolean partial)
       implements Wire {
-    public static final Answer NONE = new Answer(Freezes.NONE, false, ShardFreezes.Granted.NONE);
+    public static final Answer NONE =
+        new Answer(Freezes.NONE, false, ShardFreezes.Granted.NONE, false);
 
     public static Answer decode(Decoder in) {
-      return new Answer(Freezes.decode(in), in.bool(), ShardFreezes.Granted.decode(in));
+      return new Answer(
+          Freezes.decode(in),
+          in.bool(),
+          ShardFreezes.Granted.decode(in),
+          in.remaining() > 0 && in.bool());
     }
 
     @Override
     public void encode(Encoder out) {
       out.put(freezes).bool(everywhere).put(granted);
+      // A log of release 0.3.0 reads no more, and sends no partial order.
+      if (partial) {
+        out.bool(true);
+      }
     }
   }
 

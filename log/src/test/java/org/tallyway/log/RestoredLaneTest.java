@@ -284,10 +284,17 @@ class RestoredLaneTest {
     rig.watch.running = false;
     rig.nodes.forEach(RigNode::crash);
     rig.gateway.freezes = ledgersBackup;
+    rig.gateway.lacksFreezes = true;
     backups.restore(old);
 
-    String id = ok("POST", "/v1/freezes", order).text("id");
-    assertThat(ok("POST", "/v1/freezes", order).text("id")).isEqualTo(id);
+    Set<String> ids = new HashSet<>();
+    for (int turn = 0; turn < 2 * rig.nodes.size(); turn++) {
+      RigNode node = rig.node(turn % rig.nodes.size());
+      Response answer = http.call(node, "POST", "/v1/freezes", OPERATOR, order);
+      assertThat(answer.status()).isEqualTo(node.core.lane().replica().leading() ? 200 : 503);
+      Json.parse(answer.body()).peekText("id").ifPresent(ids::add);
+    }
+    assertThat(ids).hasSize(1);
     assertThat(ok("GET", "/v1/freezes", "").get("complete").bool()).isFalse();
     assertThat(status("DELETE", "/v1/freezes/" + lost, OPERATOR, "")).isEqualTo(503);
 
@@ -295,7 +302,7 @@ class RestoredLaneTest {
     rig.run(5);
     assertThat(rig.gateway.freezes.standing())
         .extracting(Freeze::id)
-        .containsExactlyInAnyOrder(id, lost);
+        .containsExactlyInAnyOrder(ids.iterator().next(), lost);
   }
 
   /** The backup is taken before that step, and the lane is lost straight after its last answer. */

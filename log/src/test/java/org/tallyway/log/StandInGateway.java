@@ -67,6 +67,7 @@ final class StandInGateway {
 
   boolean bankDown;
   boolean ledgerDown;
+  boolean lacksFreezes;
   boolean mayLackReturns;
   boolean takesNoPayments;
   boolean takesNoParking;
@@ -145,11 +146,11 @@ final class StandInGateway {
               presentedIn(request).stream().map(this::present).toList(),
               PaymentReply::write);
       case FreezeOrder.PATH -> {
-        freezes =
-            ledgerDown
-                ? freezes
-                : freezes.with(Decoder.parse(request.body(), FreezeOrder::decode).freezes());
-        yield new FreezeOrder.Answer(freezes, !ledgerDown, ShardFreezes.Granted.NONE).toBytes();
+        FreezeOrder order = Decoder.parse(request.body(), FreezeOrder::decode);
+        freezes = ledgerDown ? freezes : freezes.with(order.freezes());
+        lacksFreezes &= order.partial();
+        yield new FreezeOrder.Answer(freezes, !ledgerDown, ShardFreezes.Granted.NONE, lacksFreezes)
+            .toBytes();
       }
       case FrameAnswer.PATH -> answerFrame(BatchFrame.parse(request.body()));
       case "/v1/cancellations" ->

@@ -123,12 +123,34 @@ final class Freezing {
           "This log node has the key of no bank with that name, so nothing is frozen.");
     }
     world.gateways().require();
-    Controls.answer(call, freeze(call.caller(), bank, reason, known()));
+    Controls.answer(
+        call,
+        isSiteBehind().thenCompose(behind -> freeze(call.caller(), bank, reason, known(), behind)));
+  }
+
+  /**
+   * Whether the lane and every shard may be on old disks. No shard grants anything then, so only
+   * the leader takes an order, and gives its repeats one id.
+   */
+  private CompletableFuture<Boolean> isSiteBehind() {
+    if (lane.isWhole()) {
+      return completedFuture(false);
+    }
+    return relay(Freezes.NONE, "", _ -> true)
+        .thenApply(
+            answer -> {
+              boolean behind = answer.everywhere() && answer.partial();
+              if (behind && !lane.replica().leading()) {
+                throw Problem.unavailable(
+                    "The log and the ledger may be on old disks. Send the order to a lane's leader.");
+              }
+              return behind;
+            });
   }
 
   private CompletableFuture<Json.Fields> freeze(
-      Caller caller, String bank, String reason, Freezes before) {
-    String id = idOf(caller, bank, reason, before);
+      Caller caller, String bank, String reason, Freezes before, boolean behind) {
+    String id = idOf(caller, bank, reason, before, behind);
     if (before.find(id).isEmpty()
         && before.standing().stream()
             .anyMatch(its -> its.covers(bank) && !lifting.contains(its.id()))) {
@@ -155,8 +177,8 @@ final class Freezing {
             answer -> {
               Freezes after = before.with(known()).with(answer.freezes());
               if (isLifted(id, after)) {
-                return freeze(caller, bank, reason, after);
-              } else if (!answer.everywhere()) {
+                return freeze(caller, bank, reason, after, behind);
+              } else if (!answer.everywhere() || (answer.partial() && !behind)) {
                 throw new Problem(
                     503,
                     LogControls.UNKNOWN,
@@ -187,13 +209,12 @@ final class Freezing {
 
   /**
    * Every node gives a repeat of an order the same id, until that freeze has been lifted. What a
-   * lane has yet to catch up on may lift any such id, so a node that is behind makes its own.
+   * site has yet to catch up on may lift any such id, so one that is behind makes its own.
    */
-  private String idOf(Caller caller, String bank, String reason, Freezes before) {
-    boolean whole = lane.isWhole();
+  private String idOf(Caller caller, String bank, String reason, Freezes before, boolean behind) {
     Stream<String> standing =
         before.standing().stream()
-            .filter(_ -> whole)
+            .filter(_ -> !behind)
             .filter(
                 its ->
                     its.caller().equals(caller.name())
@@ -205,7 +226,7 @@ final class Freezing {
             .mapToObj(
                 turn ->
                     new Encoder()
-                        .text(whole ? caller.name() : caller.name() + " " + salt)
+                        .text(behind ? caller.name() + " " + salt : caller.name())
                         .text(bank)
                         .text(reason)
                         .number(turn)
@@ -238,8 +259,8 @@ final class Freezing {
                     }));
   }
 
-  private boolean knowsAll(FreezeOrder.Answer answer) {
-    return answer.everywhere() && lane.isWhole();
+  private static boolean knowsAll(FreezeOrder.Answer answer) {
+    return answer.everywhere() && !answer.partial();
   }
 
   private void lift(Exchange call) {

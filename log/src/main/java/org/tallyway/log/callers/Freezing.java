@@ -59,6 +59,9 @@ final class Freezing {
   /** The ids of the orders to lift that are under way at this node. */
   private final Queue<String> lifting = new ConcurrentLinkedQueue<>();
 
+  /** What this node has frozen, until a lane has it. A rollback could take it from the ledger. */
+  private final Queue<Freezes> unspread = new ConcurrentLinkedQueue<>();
+
   private volatile Read read = new Read(Settings.NONE, Settings.NONE, Freezes.NONE);
 
   Freezing(Controls.Parts parts, SettingsExchange settings, Acts acts) {
@@ -104,6 +107,8 @@ final class Freezing {
 
   /** Finishes what an order left half done, whichever side has it. */
   private void review() {
+    unspread.removeIf(known()::covers);
+    var _ = unspread.stream().reduce(Freezes::with).map(all -> settings.commit(all.settings()));
     CompletableFuture<?> round =
         lane.replica().leading() ? relay(Freezes.NONE, "", _ -> true) : completedFuture(null);
     var _ =
@@ -170,6 +175,9 @@ final class Freezing {
             _ -> {
               // The money must stop even while a lane has no leader.
               Freezes news = before.newsOf(freeze);
+              if (unspread.stream().noneMatch(kept -> kept.covers(news))) {
+                unspread.add(news);
+              }
               var _ = settings.spread(news.settings());
               return relay(news, id, FreezeOrder.Answer::everywhere);
             })

@@ -3,6 +3,7 @@ package org.tallyway.archive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.demand.Answer;
@@ -13,6 +14,7 @@ import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.statement.ProvenEntry;
 import org.tallyway.protocol.statement.ProvenLeaves;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.store.DamagedException;
 
 /** Builds the answers to one lane's demands. It reads the disk, so keep it off a loop. */
 public final class Answerer {
@@ -37,10 +39,7 @@ public final class Answerer {
     Optional<Answer> answer =
         switch (open.demand()) {
           case Demand.Inclusion(PublicPart part) ->
-              prover
-                  .confirm(part.slot(), part.leafBytes())
-                  .map(this::answerOf)
-                  .or(() -> leaf(prover, part.slot()));
+              confirm(prover, part).or(() -> leaf(prover, part.slot()));
           case Demand.NthEntry asked ->
               entry(prover, asked)
                   .filter(found -> found.answers(open))
@@ -68,6 +67,14 @@ public final class Answerer {
     return new Answer.Leaves(archive.lane(), leaves.window().index(), leaves.proof());
   }
 
+  private Optional<Answer> confirm(Prover prover, PublicPart part) {
+    Optional<ProvenLeaves> proven = prover.confirm(part.slot(), part.leafBytes());
+    if (proven.isPresent()) {
+      archive.noteShown(part.slot(), part.leafBytes());
+    }
+    return proven.map(this::answerOf);
+  }
+
   private Optional<Answer> leaf(Prover prover, long slot) {
     return prover
         .leaves(Windows.windowOf(slot), List.of(Windows.indexOf(slot)))
@@ -75,9 +82,23 @@ public final class Answerer {
   }
 
   private Optional<Answer> entry(Prover prover, Demand.NthEntry asked) {
-    return prover.entries(asked.tag(), asked.ordinal(), asked.ordinal()).stream()
-        .findFirst()
-        .map(this::answerOf);
+    try {
+      return NotFetched.unlessGivenUp(
+              () -> first(prover.entries(asked.tag(), asked.ordinal(), asked.ordinal())))
+          .orElseGet(() -> behindLoss(prover, asked));
+    } catch (DamagedException damage) {
+      return Optional.of(behindLoss(prover, asked).orElseThrow(() -> damage));
+    }
+  }
+
+  private Optional<Answer> behindLoss(Prover prover, Demand.NthEntry asked) {
+    return archive
+        .entryBehindLoss(asked.tag(), asked.ordinal())
+        .flatMap(entry -> first(prover.proven(List.of(entry))));
+  }
+
+  private Optional<Answer> first(List<ProvenEntry> entries) {
+    return entries.stream().findFirst().map(this::answerOf);
   }
 
   private Optional<Answer> count(Prover prover, Demand.NthEntry asked) {

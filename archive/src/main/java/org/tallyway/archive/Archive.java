@@ -28,6 +28,7 @@ import org.tallyway.archive.store.Flaw;
 import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
+import org.tallyway.archive.window.CutChains;
 import org.tallyway.archive.window.EntryRefill;
 import org.tallyway.archive.window.LastResort;
 import org.tallyway.archive.window.Misnumbered;
@@ -35,6 +36,7 @@ import org.tallyway.archive.window.MisnumberedIndex;
 import org.tallyway.archive.window.OrdinalIndex;
 import org.tallyway.archive.window.Packer;
 import org.tallyway.archive.window.SealedWindow;
+import org.tallyway.archive.window.ShownLeaves;
 import org.tallyway.archive.window.TagLeaves;
 import org.tallyway.archive.window.WindowStore;
 import org.tallyway.archive.window.WindowWriter;
@@ -91,6 +93,7 @@ public final class Archive implements AutoCloseable {
   private final OrdinalIndex byOrdinal;
   private final MisnumberedIndex misnumbered;
   private final TagLeaves byTag;
+  private final ShownLeaves shown;
   private final Ordinals ordinals;
   private final WindowWriter writer;
   private final List<Stored> stored;
@@ -100,6 +103,9 @@ public final class Archive implements AutoCloseable {
   private boolean closed;
   private boolean scrubsCounts;
   private volatile Optional<Packing> packing = Optional.empty();
+
+  /** Only a log has it. A watch copies afresh what it has lost. */
+  private volatile Optional<CutChains> cutChains = Optional.empty();
 
   /** The number of the last save that has a {@link Spare}. */
   private long saves;
@@ -144,6 +150,7 @@ public final class Archive implements AutoCloseable {
     byOrdinal = new OrdinalIndex(index, windows, counts);
     misnumbered = new MisnumberedIndex(index, windows);
     byTag = new TagLeaves(lane, windows, counts, byOrdinal, misnumbered);
+    shown = new ShownLeaves(index);
     var accounts = new OpenAccounts(counts);
     ordinals = new Ordinals(accounts, this::readCounts);
     writer =
@@ -249,6 +256,9 @@ public final class Archive implements AutoCloseable {
     windows.packed.keepIn(new PackedWindows.Home(lane, objects, whileOpen(Runnable::run)));
     packing =
         Optional.of(new Packing(new Packer(windows, leastTileBytes), windows, whileOpen(packer)));
+    if (keepsSpare) {
+      cutChains = Optional.of(new CutChains(index, windows, byOrdinal, whileOpen(packer)));
+    }
     return this;
   }
 
@@ -467,6 +477,22 @@ public final class Archive implements AutoCloseable {
     return byOrdinal.entries(tag, ordinal, ordinal).stream().findFirst();
   }
 
+  /** See {@link CutChains#entry}. */
+  Optional<Entry> entryBehindLoss(Hash tag, long ordinal) {
+    return cutChains.flatMap(chains -> chains.entry(tag, ordinal));
+  }
+
+  /** Takes a sealed leaf that a demand has shown, in case its entry is lost. */
+  void noteShown(long slot, Bytes leaf) {
+    try {
+      if (keepsSpare && shown.keepIfLost(windows.reader(Windows.windowOf(slot)), slot, leaf)) {
+        cutChains.ifPresent(chains -> Leaf.wellFormed(leaf, slot).ifPresent(chains::lost));
+      }
+    } catch (DamagedException inTheIndex) {
+      // The demand's answer needs no index, and must not wait for one.
+    }
+  }
+
   /** See {@link OrdinalIndex#newest}. It is empty while the tag's count is being repaired. */
   public Optional<List<Entry>> newestEntries(Hash tag, int most) {
     requireAnchors();
@@ -558,6 +584,7 @@ public final class Archive implements AutoCloseable {
                             counts,
                             byOrdinal,
                             byTag,
+                            shown,
                             windows.sealedWindows()))
                 .flatMap(request));
   }

@@ -12,6 +12,7 @@ import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.window.OrdinalIndex;
 import org.tallyway.archive.window.SealedWindow;
+import org.tallyway.archive.window.ShownLeaves;
 import org.tallyway.archive.window.TagLeaves;
 import org.tallyway.archive.window.WindowReader;
 import org.tallyway.archive.window.WindowStore;
@@ -62,6 +63,7 @@ public final class Prover {
   private final CountsMap counts;
   private final OrdinalIndex byOrdinal;
   private final TagLeaves byTag;
+  private final ShownLeaves shown;
   private final LongFunction<Proven<WindowRecord>> provenRecords;
   private final Subtrees roots;
   private @Nullable Agreed lastWindow;
@@ -75,6 +77,7 @@ public final class Prover {
       CountsMap counts,
       OrdinalIndex byOrdinal,
       TagLeaves byTag,
+      ShownLeaves shown,
       long sealedWindows) {
     this.lane = lane;
     this.certified = certified;
@@ -83,6 +86,7 @@ public final class Prover {
     this.counts = counts;
     this.byOrdinal = byOrdinal;
     this.byTag = byTag;
+    this.shown = shown;
     certifiedWindows = certified.certificate().status().lane(lane).sealedWindows();
     provableWindows = Math.min(certifiedWindows, sealedWindows);
     provenRecords = mirror.records.prover(certifiedWindows);
@@ -145,9 +149,8 @@ public final class Prover {
                   NotFetched.each(
                           indexes,
                           index ->
-                              agreed
-                                  .reader()
-                                  .leaf(index)
+                              shown
+                                  .leaf(agreed.reader(), Windows.firstSlot(window) + index)
                                   .map(leaf -> new WindowProof.Placed(index, leaf)))
                       .stream()
                       .flatMap(Optional::stream)
@@ -217,7 +220,7 @@ public final class Prover {
             || mirror.records.get(provableWindows).sealedAtMs() > timeMs);
   }
 
-  private List<ProvenEntry> proven(List<Entry> entries) {
+  List<ProvenEntry> proven(List<Entry> entries) {
     var proven = new ArrayList<ProvenEntry>();
     for (Entry entry : entries) {
       long slot = entry.leaf().slot();
@@ -243,7 +246,7 @@ public final class Prover {
       parts.add(
           () ->
               new Prover(
-                      lane, certified, mirror, windows, counts, byOrdinal, byTag, provableWindows)
+                      lane, certified, mirror, windows, counts, byOrdinal, byTag, shown, provableWindows)
                   .entries(tag, stretch.first(), stretch.last()));
     }
     try {

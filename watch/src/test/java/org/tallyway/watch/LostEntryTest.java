@@ -146,6 +146,20 @@ class LostEntryTest {
   }
 
   @Test
+  void aLeafWhoseDemandTheWatchNeverSawIsTakenFromASource() {
+    Rig rig = rig(1);
+    Entry lost = rig.log.decide(QUIET);
+    rig.lose(lost);
+    rig.servers.getLast().shownSlots.add(lost.leaf().slot());
+
+    convictAndClear(rig);
+    rig.runHonestly(30);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+    assertEquals(Long.MAX_VALUE, rig.watch.lanes().getFirst().wholeWindows());
+  }
+
+  @Test
   void oneLostLeafAmongFoundOnesStillEndsTheCensus() {
     Rig rig = rig(1);
     rig.losePaid(rig.log.decide(QUIET));

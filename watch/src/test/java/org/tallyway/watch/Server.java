@@ -2,8 +2,10 @@ package org.tallyway.watch;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashSet;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -17,6 +19,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 
 /** An archive as a server, whose pages of entries may be spoiled in various ways. */
 class Server implements ArchiveApi {
@@ -30,6 +33,9 @@ class Server implements ArchiveApi {
 
   /** Nor is one that holds any of these. */
   final NavigableSet<Long> lostSlots = new TreeSet<>();
+
+  /** The lost slots whose leaves it still gives. */
+  final Set<Long> shownSlots = new HashSet<>();
 
   int longestPage = EntryPage.MAX_ENTRIES;
 
@@ -59,6 +65,11 @@ class Server implements ArchiveApi {
 
   @Override
   public CompletableFuture<Optional<CertifiedLeaves>> leaves(LeavesRequest request) {
+    if (request.indexes().stream()
+        .map(index -> Windows.firstSlot(request.window()) + index)
+        .anyMatch(slot -> lostSlots.contains(slot) && !shownSlots.contains(slot))) {
+      return completedFuture(Optional.empty());
+    }
     return completedFuture(
         archive
             .get()

@@ -129,12 +129,7 @@ public final class PackedWindows implements Stored {
   public boolean isGivenUp(long position) {
     return position >= 0
         && position < saved.entriesEnd()
-        && slotAround(position, _ -> false)
-            .entry()
-            .filter(
-                its ->
-                    its.position() <= position && position < its.position() + its.stored().span())
-            .isEmpty();
+        && lacks(slotAround(position, _ -> false), position);
   }
 
   /**
@@ -230,11 +225,28 @@ public final class PackedWindows implements Stored {
               var want =
                   new NotFetched.Want(
                       place, block -> List.of(block.around(position)), wantsPrevious);
-              PackedSlot slot = part(local(place), want).getFirst();
+              Optional<Block> atHand = local(place).or(() -> openedAroundLoss(place, position));
+              PackedSlot slot = part(atHand, want).getFirst();
               // Its proof comes next.
               cache.add(slot);
               return slot;
             });
+  }
+
+  /** The cache of slots knows no position in a lost entry, even once its block has come. */
+  private Optional<Block> openedAroundLoss(BlockPlace place, long position) {
+    return opened
+        .holding(place.row().firstSlot())
+        .filter(
+            block ->
+                lacks(part(block, its -> List.of(its.around(position))).getFirst(), position));
+  }
+
+  private static boolean lacks(PackedSlot slot, long position) {
+    return slot.entry()
+        .filter(
+            its -> its.position() <= position && position < its.position() + its.stored().span())
+        .isEmpty();
   }
 
   private Attached attached() {

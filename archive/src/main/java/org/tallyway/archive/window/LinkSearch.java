@@ -122,11 +122,7 @@ final class LinkSearch {
   }
 
   private Optional<Long> tileNear(long position) {
-    if (position >= store.packed.saved().entriesEnd()) {
-      return store.lost.tileAround(position);
-    }
-    long slot = store.packed.slotNear(position);
-    return Optional.of(slot - slot % Tile.WIDTH);
+    return store.slotNear(position).map(slot -> slot - slot % Tile.WIDTH);
   }
 
   private List<StoredLeaf> leavesIn(long tile) {
@@ -137,9 +133,6 @@ final class LinkSearch {
     int first = Windows.indexOf(tile);
     return store
         .reader(window)
-        .held(first, Math.min(store.sealed(window).used(), first + Tile.WIDTH))
-        .stream()
-        .map(entry -> new StoredLeaf(entry.slot(), entry.stored().raw().leaf(), entry.position()))
-        .toList();
+        .leaves(first, Math.min(store.sealed(window).used(), first + Tile.WIDTH));
   }
 }

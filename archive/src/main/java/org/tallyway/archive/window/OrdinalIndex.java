@@ -1,5 +1,6 @@
 package org.tallyway.archive.window;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,9 @@ public final class OrdinalIndex {
 
   /** The ordinals from {@code first} to {@code last}, both included. */
   public record Stretch(long first, long last) {}
+
+  /** A place to join an account's chain. */
+  record Anchor(long ordinal, long link) {}
 
   private final KeyValue anchors;
   private final WindowStore windows;
@@ -73,7 +77,7 @@ public final class OrdinalIndex {
 
   private List<Entry> follow(Hash tag, long first, long last, Latest latest) {
     var found = new ArrayList<Entry>();
-    long link = first > Math.min(last, latest.count()) ? 0 : linkAtOrAfter(tag, last, latest);
+    long link = first > Math.min(last, latest.count()) ? 0 : anchorAtOrAfter(tag, last, latest).link();
     while (link != 0) {
       StoredEntry stored = windows.follow(link, tag, leaf -> leaf.ordinal() > first);
       Leaf leaf = stored.leaf();
@@ -89,7 +93,7 @@ public final class OrdinalIndex {
   public Optional<Long> ordinalAfter(Hash tag, long ordinal) {
     Latest latest = counts.latest(tag);
     Optional<Long> lowest = Optional.empty();
-    long link = ordinal >= latest.count() ? 0 : linkAtOrAfter(tag, ordinal + 1, latest);
+    long link = ordinal >= latest.count() ? 0 : anchorAtOrAfter(tag, ordinal + 1, latest).link();
     while (link != 0) {
       StoredEntry stored = windows.follow(link, tag, leaf -> leaf.ordinal() > ordinal);
       if (stored.leaf().ordinal() <= ordinal) {
@@ -119,27 +123,44 @@ public final class OrdinalIndex {
   }
 
   public static void anchor(Batch batch, Hash tag, long ordinal, long link) {
-    batch.put(key(tag, ordinal), new Encoder(Long.BYTES).i64(link).toArray());
+    put(batch, ANCHOR, tag, ordinal, link);
+  }
+
+  static void put(Batch batch, int kind, Hash tag, long ordinal, long link) {
+    batch.put(key(kind, tag, ordinal), new Encoder(Long.BYTES).i64(link).toArray());
+  }
+
+  Anchor anchorAtOrAfter(Hash tag, long ordinal) {
+    return anchorAtOrAfter(tag, ordinal, counts.latest(tag));
+  }
+
+  /** The lowest stored link of one kind, among the ordinals from one up to but not another. */
+  Optional<Anchor> first(int kind, Hash tag, long from, long below) {
+    var found = new ArrayList<Anchor>(1);
+    if (from < below) {
+      anchors.scan(
+          key(kind, tag, from),
+          key(kind, tag, below),
+          (key, value) -> {
+            long ordinal = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+            found.add(new Anchor(ordinal, new Decoder(value).i64()));
+            return false;
+          });
+    }
+    return found.stream().findFirst();
   }
 
   /**
    * Anchors beyond the sealed count are left from before a crash, so the scan stops short of them.
    */
-  private long linkAtOrAfter(Hash tag, long ordinal, Latest latest) {
-    long[] link = {latest.link()};
-    if (ordinal / ANCHOR_EVERY < latest.count() / ANCHOR_EVERY) {
-      anchors.scan(
-          key(tag, ordinal),
-          key(tag, latest.count() + 1),
-          (_, value) -> {
-            link[0] = new Decoder(value).i64();
-            return false;
-          });
-    }
-    return link[0];
+  private Anchor anchorAtOrAfter(Hash tag, long ordinal, Latest latest) {
+    var newest = new Anchor(latest.count(), latest.link());
+    return ordinal / ANCHOR_EVERY < latest.count() / ANCHOR_EVERY
+        ? first(ANCHOR, tag, ordinal, latest.count() + 1).orElse(newest)
+        : newest;
   }
 
-  private static byte[] key(Hash tag, long ordinal) {
-    return new Encoder(1 + Hash.BYTES + Long.BYTES).u8(ANCHOR).put(tag).i64(ordinal).toArray();
+  private static byte[] key(int kind, Hash tag, long ordinal) {
+    return new Encoder(1 + Hash.BYTES + Long.BYTES).u8(kind).put(tag).i64(ordinal).toArray();
   }
 }

@@ -66,11 +66,16 @@ public final class WindowReader {
   List<StoredLeaf> leaves() {
     var leaves = new ArrayList<StoredLeaf>();
     for (int first = 0; first < used; first += Block.SLOTS) {
-      for (PlacedEntry entry : held(first, Math.min(used, first + Block.SLOTS))) {
-        leaves.add(new StoredLeaf(entry.slot(), entry.stored().raw().leaf(), entry.position()));
-      }
+      leaves.addAll(leaves(first, Math.min(used, first + Block.SLOTS)));
     }
     return leaves;
+  }
+
+  /** The same among the used indexes from {@code from} up to but not {@code to}. */
+  List<StoredLeaf> leaves(int from, int to) {
+    return held(from, to).stream()
+        .map(entry -> new StoredLeaf(entry.slot(), entry.stored().raw().leaf(), entry.position()))
+        .toList();
   }
 
   /** The leaf at an index, which is a void past the used slots. Empty if only its hash is held. */

@@ -152,7 +152,7 @@ public final class WindowStore implements Stored {
     OpenWindow open = unsealed.get(window);
     if (open != null) {
       int used = open.used();
-      var recent = new RecentWindow(window, used, entries, (_, tile) -> open.leafTile(tile));
+      var recent = new RecentWindow(window, used, this, (_, tile) -> open.leafTile(tile));
       return new WindowReader(window, used, recent, packed).entries(index, limit);
     }
     if (window >= sealedWindows()) {
@@ -294,11 +294,18 @@ public final class WindowStore implements Stored {
     return stored;
   }
 
+  /** The sealed slot whose entry includes a position, or one shortly before it. */
+  Optional<Long> slotNear(long position) {
+    return position >= packed.saved().entriesEnd()
+        ? lost.tileAround(position)
+        : Optional.of(packed.slotNear(position));
+  }
+
   RecentWindow recent(long window, SealedWindow sealed) {
     return new RecentWindow(
         window,
         sealed.used(),
-        entries,
+        this,
         (tier, index) -> tiles.read(sealed.tileAt(tier, index), sealed.tileBytes(tier, index)));
   }
 

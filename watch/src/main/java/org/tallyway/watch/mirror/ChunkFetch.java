@@ -22,6 +22,7 @@ import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.Loop;
 import org.tallyway.watch.board.Prosecutor;
 
@@ -74,6 +75,7 @@ final class ChunkFetch {
 
   private boolean abandoned;
   private boolean missed;
+  private int leafAsked = -1;
   private @Nullable CompletableFuture<Certified<Progress>> demand;
   private @Nullable CompletableFuture<Void> lastSearch;
 
@@ -231,12 +233,24 @@ final class ChunkFetch {
     if (lastSearch == null) {
       lastSearch = leaves.seek(window, next(), end);
     }
-    if (lastSearch.isDone()) {
-      leaves
-          .leafAt(nextSlot())
-          .ifPresentOrElse(
-              leaf -> take(next(), List.of(new RawEntry(leaf, Optional.empty()))),
-              () -> lost.add(nextSlot()));
+    int index = next();
+    if (lastSearch.isDone() && leafAsked != index) {
+      leafAsked = index;
+      Optional<Bytes> shown = leaves.leafAt(nextSlot());
+      if (shown.isPresent()) {
+        goWithout(index, shown);
+      } else {
+        // It may have been shown while this watch was down, or before it restarted.
+        var _ = sources.leaf(window, index).thenAcceptAsync(leaf -> goWithout(index, leaf), loop);
+      }
+    }
+  }
+
+  private void goWithout(int index, Optional<Bytes> leaf) {
+    if (isWanted() && index == next()) {
+      leaf.ifPresentOrElse(
+          its -> take(index, List.of(new RawEntry(its, Optional.empty()))),
+          () -> lost.add(nextSlot()));
     }
   }
 

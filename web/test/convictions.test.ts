@@ -2,8 +2,9 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import type { Genesis } from "../src/verify/board.ts";
-import type { CertifiedConviction } from "../src/verify/conviction.ts";
+import { type CertifiedConviction, type Conviction, heldUpSlot } from "../src/verify/conviction.ts";
 import type { Passbook } from "../src/verify/decision.ts";
+import { WINDOW_SIZE } from "../src/verify/merkle.ts";
 import { openStatement } from "../src/verify/saved.ts";
 import { verdictOn } from "../src/verify/statement.ts";
 import { readTrust } from "../src/verify/trust.ts";
@@ -43,6 +44,20 @@ test("a watch's word stands for a flood of convictions only with those that it n
   assert.deepEqual([verdict.complete, verdict.offences.length], [true, 1]);
   for (const change of [{ offences: [] }, { relevant_convictions: undefined }])
     assert.throws(() => openStatement({ ...flooded.file, ...change }, trust), Invalid);
+});
+
+test("a missed range concerns its whole window, and in older files its own slots", () => {
+  const missed = {
+    evidence: { offence: "missed_demand" },
+    demand: { slots: { lane: 0, first: WINDOW_SIZE, count: 32 } },
+  } as Conviction;
+  const slots = [WINDOW_SIZE - 1, WINDOW_SIZE + 5, WINDOW_SIZE + 40, 2 * WINDOW_SIZE];
+  const held = (lane: number, citedAlone: boolean) =>
+    slots.filter((slot) => heldUpSlot(missed, lane, slot, citedAlone));
+
+  assert.deepEqual(held(0, false), [WINDOW_SIZE + 5, WINDOW_SIZE + 40]);
+  assert.deepEqual(held(0, true), [WINDOW_SIZE + 5]);
+  assert.deepEqual(held(1, false), []);
 });
 
 test("the page reads the convictions that a watch names, and is then complete", async () => {

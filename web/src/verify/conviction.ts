@@ -128,11 +128,22 @@ export function namesTag({ evidence, demand }: Conviction, tag: Bytes): boolean 
   return [...evidence.tags, ...(demand?.tags ?? [])].some((named) => same(named, tag));
 }
 
-/** Whether the operator withheld this slot, or sealed it late. Neither offence names a tag. */
-export function heldUpSlot(conviction: Conviction, lane: number, slot: number): boolean {
+/**
+ * Whether the operator withheld this slot's window, or sealed it late. Neither offence names a tag.
+ * Files of releases up to 0.3.0 went by the cited slots alone.
+ */
+export function heldUpSlot(
+  conviction: Conviction,
+  lane: number,
+  slot: number,
+  citedAlone: boolean,
+): boolean {
   const slots =
     conviction.evidence.offence === "missed_seal"
       ? { lane: conviction.lane, first: conviction.window * WINDOW_SIZE, count: WINDOW_SIZE }
       : conviction.demand?.slots;
-  return slots?.lane === lane && slot >= slots.first && slot < slots.first + slots.count;
+  if (slots?.lane !== lane) return false;
+  return citedAlone
+    ? slot >= slots.first && slot < slots.first + slots.count
+    : Math.floor(slot / WINDOW_SIZE) === Math.floor(slots.first / WINDOW_SIZE);
 }

@@ -27,6 +27,7 @@ import {
   historyOf,
   lanesToCount,
   noteConvictions,
+  offencesIn,
   type Statement,
   standsForTheRest,
   stillHeldIn,
@@ -57,8 +58,7 @@ export function instant(ms: number): string {
 }
 
 /** Holds each entry's own key and never the passbook, so it opens nothing decided later. */
-export function saveStatement(statement: Statement): Fields {
-  const verdict = verdictOn(statement);
+export function saveStatement(statement: Statement, verdict = verdictOn(statement)): Fields {
   const [newCertificate, newWord] = [whereChanged(), whereChanged()];
   const saveEntry = (entry: Entry): Fields => {
     const { lane } = entry.window;
@@ -116,9 +116,15 @@ function heldFields(held: Held[]): Fields {
 
 /** What a file of this statement may hold. */
 function savedForms(statement: Statement): Fields[] {
-  const today = saveStatement(statement);
+  const verdict = verdictOn(statement);
+  const cited = offencesIn(statement, true);
+  const forms = [saveStatement(statement, verdict)];
+  if (cited.length < verdict.offences.length)
+    forms.push(saveStatement(statement, { ...verdict, offences: cited }));
   const older = olderLeftOfHolds(entriesOf(statement).flatMap((entry) => toldOf(entry) ?? []));
-  return statement.version > 3 ? [today, { ...today, ...heldFields(older) }] : [today];
+  return statement.version > 3
+    ? forms.flatMap((form) => [form, { ...form, ...heldFields(older) }])
+    : forms;
 }
 
 function claims(statement: Statement, verdict: Verdict): Fields {

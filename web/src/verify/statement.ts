@@ -109,12 +109,14 @@ export function standsForTheRest(word: RelevantConvictions, statement: Statement
   );
 }
 
-function concerns({ proven }: CertifiedConviction, statement: Statement): boolean {
-  return (
-    namesTag(proven.item, statement.tag) ||
-    statement.lanes.some(({ window, entries }) =>
-      entries.some(({ leaf }) => heldUpSlot(proven.item, window.lane, leaf.slot)),
-    )
+/** The convictions that concern the account. */
+export function offencesIn(statement: Statement, citedAlone = false): CertifiedConviction[] {
+  return statement.convictions.filter(
+    ({ proven }) =>
+      namesTag(proven.item, statement.tag) ||
+      statement.lanes.some(({ window, entries }) =>
+        entries.some(({ leaf }) => heldUpSlot(proven.item, window.lane, leaf.slot, citedAlone)),
+      ),
   );
 }
 
@@ -181,7 +183,7 @@ export function verdictOn(statement: Statement): Verdict {
       .sort((a, b) => a.lane - b.lane),
     staleLanes,
     latest,
-    offences: statement.convictions.filter((each) => concerns(each, statement)),
+    offences: offencesIn(statement),
     unreadConvictions:
       statement.relevant && standsForTheRest(statement.relevant, statement)
         ? 0

@@ -346,9 +346,11 @@ class WitnessedStatementTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aFloodHidesNoMissedRangeThatHeldTheAccountsEntry(boolean isMirrored) throws IOException {
+    long others = rig.log.decide(WORKER + 1).leaf().slot();
+    seal();
     floodAround(Hash.ZERO);
     long own = sealed.getFirst().slot();
-    List<Demand> ranges = List.of(new Demand.Range(0, own + 1, 1), new Demand.Range(0, own, 2));
+    List<Demand> ranges = List.of(new Demand.Range(0, others, 1), new Demand.Range(0, own, 2));
     ranges.forEach(rig.board::miss);
     indexSeesMirror = isMirrored;
     rig.run(2);
@@ -361,6 +363,35 @@ class WitnessedStatementTest {
         !isMirrored,
         verdict.convictions().relevant().orElseThrow().message().indexes().contains(600L),
         "another account's range is given only while the watch cannot tell");
+  }
+
+  @Test
+  void aFloodHidesNoMissedRangeOfTheAccountsWindow() throws IOException {
+    long first = rig.log.decide(WORKER + 1).leaf().slot();
+    rig.decide(1100);
+    floodAround(Hash.ZERO);
+    rig.board.miss(new Demand.Range(0, first, Demand.Range.MAX_SLOTS));
+    rig.run(2);
+
+    Verdict verdict = fetch(new Honest(KEY));
+
+    assertEquals(
+        List.of(600L), verdict.offences().stream().map(each -> each.proven().index()).toList());
+  }
+
+  @Test
+  void aMissedRangeConcernsItsWholeWindowAndOlderFilesThatDenyItVerify() throws IOException {
+    seal(0);
+    rig.board.miss(new Demand.Range(0, sealed.getFirst().slot() + 1, 1));
+    rig.run(2);
+
+    Verdict verdict = fetch(new Honest(KEY));
+
+    assertEquals(1, verdict.offences().size());
+    var older = (ObjectNode) MAPPER.readTree(saved);
+    older.set("other_convictions", older.get("offences"));
+    older.putArray("offences");
+    assertEquals(verdict, verify(older.toString(), KEYS));
   }
 
   @Test

@@ -280,10 +280,9 @@ public final class AccountHistory {
     return relevant.isPresent() ? 0 : Math.max(0, knownConvictions() - convictions.size());
   }
 
-  private boolean isConcernedBy(CertifiedConviction conviction) {
+  private boolean isConcernedBy(CertifiedConviction conviction, boolean citedAlone) {
     return conviction.names(tag)
-        || conviction
-            .heldUp()
+        || (citedAlone ? conviction.cited() : conviction.heldUp())
             .filter(held -> lanes.containsKey(held.lane()))
             .filter(held -> counted(held.lane()).slots.anyAmong(held.first(), held.count()))
             .isPresent();
@@ -348,6 +347,16 @@ public final class AccountHistory {
   }
 
   Verdict verdict(Verdict.Watched watched, Totals sums) {
+    return verdict(watched, sums, false);
+  }
+
+  /** The same, as a file that lists so many offences has it: see {@link CertifiedConviction#cited}. */
+  Verdict verdictAsSaved(Verdict.Watched watched, int offences) {
+    Verdict today = verdict(watched);
+    return today.offences().size() == offences ? today : verdict(watched, totals, true);
+  }
+
+  private Verdict verdict(Verdict.Watched watched, Totals sums, boolean citedAlone) {
     Status status = board().status();
     List<Integer> stale =
         lanesToCount(status, counts()).stream()
@@ -378,7 +387,7 @@ public final class AccountHistory {
           }
         });
     Map<Boolean, List<CertifiedConviction>> concerning =
-        convictions.values().stream().collect(Collectors.partitioningBy(this::isConcernedBy));
+        convictions.values().stream().collect(Collectors.partitioningBy(each -> isConcernedBy(each, citedAlone)));
     return new Verdict(
         Instant.ofEpochMilli(asOfMs),
         status,

@@ -45,8 +45,20 @@ public record CertifiedConviction(Certificate certificate, Proven<Conviction> pr
   /** Some slots of one lane. */
   record Slots(int lane, long first, long count) {}
 
-  /** The slots that the operator withheld, or sealed late. Neither offence names an account. */
+  /**
+   * The window that the operator withheld, or sealed late. Neither offence names an account, and a
+   * watch demands only the first few of the entries that it lacks.
+   */
   Optional<Slots> heldUp() {
+    return cited()
+        .map(
+            its ->
+                new Slots(
+                    its.lane(), Windows.firstSlot(Windows.windowOf(its.first())), Windows.SIZE));
+  }
+
+  /** The slots that the evidence cites. Files of releases up to 0.3.0 went by these alone. */
+  Optional<Slots> cited() {
     if (conviction().evidence() instanceof Evidence.MissedSeal) {
       var charge = conviction().charge();
       return Optional.of(

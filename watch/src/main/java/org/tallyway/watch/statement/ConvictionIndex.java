@@ -6,6 +6,7 @@ import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,8 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.statement.RelevantConvictions;
 import org.tallyway.protocol.statement.WatchWord;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.Loop;
@@ -40,8 +43,9 @@ import org.tallyway.runtime.store.KeyValue;
  * complete. It is on disk since the operator chooses how many there are, and is built anew at each
  * start.
  *
- * <p>A missed range concerns the accounts whose entries it holds. Until those are known it is
- * <i>unplaced</i>, and is given to every account.
+ * <p>A window's first missed range is given to every account with an entry in that window, and a
+ * later one to those whose entries it holds. Until those are known it is <i>unplaced</i>, and is
+ * given to every account.
  */
 public final class ConvictionIndex implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(ConvictionIndex.class.getName());
@@ -50,10 +54,16 @@ public final class ConvictionIndex implements AutoCloseable {
   /** A page of the largest convictions still comes within the call's time-out. */
   private static final int PAGE = 256;
 
+  /** Statements wait while ranges are placed, so a window is read in pieces. */
+  private static final int SLOTS_IN_PIECE = 1024;
+
+  private static final int SLOTS_IN_TURN = 16 * SLOTS_IN_PIECE;
+
   private static final byte[] FOR_EVERYONE = {0};
   private static final byte[] UNPLACED = {2};
   private static final int NAMING = 1;
   private static final int HOLDING_UP = 3;
+  private static final int WITHHELD_WINDOW = 4;
 
   private final Genesis genesis;
   private final BoardApi board;
@@ -147,21 +157,31 @@ public final class ConvictionIndex implements AutoCloseable {
     if (ended || page.value().isEmpty()) {
       return false;
     }
-    var batch = new Batch();
-    for (Proven<Conviction> proven : page.value()) {
-      new CertifiedConviction(page.certificate(), proven)
-          .tags()
-          .forEach(tag -> batch.put(key(prefixOf(NAMING, tag), proven.index()), new byte[0]));
-      if (proven.item().forfeited() > 0
-          || proven.item().evidence() instanceof Evidence.MissedSeal) {
-        batch.put(key(FOR_EVERYONE, proven.index()), new byte[0]);
-      } else {
-        Misdeeds.missedRangeOf(proven.item())
-            .ifPresent(range -> batch.put(key(UNPLACED, proven.index()), range.toBytes()));
-      }
-    }
     try {
       store = store == null ? empty.get() : store;
+      var batch = new Batch();
+      var withheld = new HashSet<Bytes>();
+      for (Proven<Conviction> proven : page.value()) {
+        new CertifiedConviction(page.certificate(), proven)
+            .tags()
+            .forEach(tag -> batch.put(key(prefixOf(NAMING, tag), proven.index()), new byte[0]));
+        Optional<Demand.Range> range = Misdeeds.missedRangeOf(proven.item());
+        if (range.isPresent()) {
+          int lane = range.get().lane();
+          long first = Windows.firstSlot(Windows.windowOf(range.get().firstSlot()));
+          byte[] window = new Encoder().u8(WITHHELD_WINDOW).number(lane).i64(first).toArray();
+          if (withheld.add(Bytes.wrap(window)) && store.get(window) == null) {
+            batch.put(window, new byte[0]);
+            range = Optional.of(new Demand.Range(lane, first, Windows.SIZE));
+          }
+        }
+        if (proven.item().forfeited() > 0
+            || proven.item().evidence() instanceof Evidence.MissedSeal) {
+          batch.put(key(FOR_EVERYONE, proven.index()), new byte[0]);
+        } else {
+          range.ifPresent(slots -> batch.put(key(UNPLACED, proven.index()), toBytes(slots)));
+        }
+      }
       store.write(batch);
     } catch (DamagedException damage) {
       giveUp(damage);
@@ -190,14 +210,14 @@ public final class ConvictionIndex implements AutoCloseable {
       var batch = new Batch();
       List<Long> page = between(UNPLACED, nextToPlace, indexed, PAGE);
       nextToPlace = page.size() < PAGE ? 0 : page.getLast() + 1;
+      int slots = 0;
       for (long index : page) {
-        byte[] key = key(UNPLACED, index);
-        var range = (Demand.Range) Decoder.parse(requireNonNull(store.get(key)), Demand::decode);
-        Optional<List<Hash>> tags = owners.of(range);
-        if (tags.isPresent()) {
-          tags.get().forEach(tag -> batch.put(key(prefixOf(HOLDING_UP, tag), index), new byte[0]));
-          batch.delete(key);
+        if (slots >= SLOTS_IN_TURN) {
+          nextToPlace = index;
+          break;
         }
+        byte[] stored = requireNonNull(store.get(key(UNPLACED, index)));
+        slots += place(index, rangeIn(stored), SLOTS_IN_TURN - slots, batch);
       }
       if (!batch.changes().isEmpty()) {
         store.write(batch);
@@ -205,6 +225,38 @@ public final class ConvictionIndex implements AutoCloseable {
     } catch (DamagedException damage) {
       giveUp(damage);
     }
+  }
+
+  /** Places about so many of a range's slots at most, and says how many it has read. */
+  private int place(long index, Demand.Range range, int most, Batch batch) {
+    int done = 0;
+    while (done < most) {
+      int count = Math.min(SLOTS_IN_PIECE, range.count() - done);
+      Optional<List<Hash>> tags =
+          owners.of(new Demand.Range(range.lane(), range.firstSlot() + done, count));
+      if (tags.isEmpty()) {
+        return done + count;
+      }
+      tags.get().forEach(tag -> batch.put(key(prefixOf(HOLDING_UP, tag), index), new byte[0]));
+      done += tags.get().size();
+      if (tags.get().size() < count || done == range.count()) {
+        batch.delete(key(UNPLACED, index));
+        break;
+      }
+      var rest = new Demand.Range(range.lane(), range.firstSlot() + done, range.count() - done);
+      batch.put(key(UNPLACED, index), toBytes(rest));
+    }
+    return done;
+  }
+
+  /** A demand's own bytes cannot hold a whole window. */
+  private static byte[] toBytes(Demand.Range range) {
+    return new Encoder().number(range.lane()).number(range.firstSlot()).number(range.count()).toArray();
+  }
+
+  private static Demand.Range rangeIn(byte[] stored) {
+    var in = new Decoder(stored);
+    return new Demand.Range((int) in.number(), in.number(), (int) in.number());
   }
 
   private List<Long> under(byte[] prefix, long below, int most) {

@@ -246,7 +246,15 @@ public final class Prover {
       parts.add(
           () ->
               new Prover(
-                      lane, certified, mirror, windows, counts, byOrdinal, byTag, shown, provableWindows)
+                      lane,
+                      certified,
+                      mirror,
+                      windows,
+                      counts,
+                      byOrdinal,
+                      byTag,
+                      shown,
+                      provableWindows)
                   .entries(tag, stretch.first(), stretch.last()));
     }
     try {

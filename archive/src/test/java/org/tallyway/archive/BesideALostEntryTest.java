@@ -147,7 +147,8 @@ class BesideALostEntryTest {
       lane.fill(20, 30);
       lane.seal();
     }
-    for (long position : IntStream.of(ordinals).mapToLong(each -> middleOf(entry(each))).toArray()) {
+    for (long position :
+        IntStream.of(ordinals).mapToLong(each -> middleOf(entry(each))).toArray()) {
       packed.directory.open("entries-0000000000000000.seg").damage(position);
     }
     settle(place);

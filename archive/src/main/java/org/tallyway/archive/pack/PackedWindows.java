@@ -238,8 +238,7 @@ public final class PackedWindows implements Stored {
     return opened
         .holding(place.row().firstSlot())
         .filter(
-            block ->
-                lacks(part(block, its -> List.of(its.around(position))).getFirst(), position));
+            block -> lacks(part(block, its -> List.of(its.around(position))).getFirst(), position));
   }
 
   private static boolean lacks(PackedSlot slot, long position) {

@@ -77,7 +77,8 @@ public final class OrdinalIndex {
 
   private List<Entry> follow(Hash tag, long first, long last, Latest latest) {
     var found = new ArrayList<Entry>();
-    long link = first > Math.min(last, latest.count()) ? 0 : anchorAtOrAfter(tag, last, latest).link();
+    long link =
+        first > Math.min(last, latest.count()) ? 0 : anchorAtOrAfter(tag, last, latest).link();
     while (link != 0) {
       StoredEntry stored = windows.follow(link, tag, leaf -> leaf.ordinal() > first);
       Leaf leaf = stored.leaf();

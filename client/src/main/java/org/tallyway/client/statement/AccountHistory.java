@@ -350,7 +350,9 @@ public final class AccountHistory {
     return verdict(watched, sums, false);
   }
 
-  /** The same, as a file that lists so many offences has it: see {@link CertifiedConviction#cited}. */
+  /**
+   * The same, as a file that lists so many offences has it: see {@link CertifiedConviction#cited}.
+   */
   Verdict verdictAsSaved(Verdict.Watched watched, int offences) {
     Verdict today = verdict(watched);
     return today.offences().size() == offences ? today : verdict(watched, totals, true);
@@ -387,7 +389,8 @@ public final class AccountHistory {
           }
         });
     Map<Boolean, List<CertifiedConviction>> concerning =
-        convictions.values().stream().collect(Collectors.partitioningBy(each -> isConcernedBy(each, citedAlone)));
+        convictions.values().stream()
+            .collect(Collectors.partitioningBy(each -> isConcernedBy(each, citedAlone)));
     return new Verdict(
         Instant.ofEpochMilli(asOfMs),
         status,

@@ -89,7 +89,9 @@ public final class StatementFile {
     sink.begin(history);
     var reading = new StatementFile(history, unlisted, !first);
     reading.readEntries(file, sink);
-    Verdict verdict = history.verdictAsSaved(first ? Verdict.Watched.NOT_ASKED : history.watched(), outline.path("offences").size());
+    Verdict verdict =
+        history.verdictAsSaved(
+            first ? Verdict.Watched.NOT_ASKED : history.watched(), outline.path("offences").size());
     int rest = reading.takesOlderHolds(outline, version) ? StatementFields.THIRD_VERSION : version;
     try {
       SavedJson.requireSame(

@@ -251,7 +251,11 @@ public final class ConvictionIndex implements AutoCloseable {
 
   /** A demand's own bytes cannot hold a whole window. */
   private static byte[] toBytes(Demand.Range range) {
-    return new Encoder().number(range.lane()).number(range.firstSlot()).number(range.count()).toArray();
+    return new Encoder()
+        .number(range.lane())
+        .number(range.firstSlot())
+        .number(range.count())
+        .toArray();
   }
 
   private static Demand.Range rangeIn(byte[] stored) {

@@ -24,7 +24,8 @@ public interface RangeOwners {
       try {
         return watch
             .lane(range.lane())
-            .flatMap(lane -> lane.read(mirror -> mirror.prove(prover -> tagsIn(range, mirror, prover))))
+            .flatMap(
+                lane -> lane.read(mirror -> mirror.prove(prover -> tagsIn(range, mirror, prover))))
             .flatMap(tags -> tags);
       } catch (NotFetched notWorthAWait) {
         return Optional.empty();

@@ -368,7 +368,9 @@ class WitnessedStatementTest {
   @Test
   void aFloodHidesNoMissedRangeOfTheAccountsWindow() throws IOException {
     long first = rig.log.decide(WORKER + 1).leaf().slot();
-    rig.decide(1100);
+    for (int other = 0; other < 1100; other++) {
+      rig.log.decide(WORKER + 1);
+    }
     floodAround(Hash.ZERO);
     rig.board.miss(new Demand.Range(0, first, Demand.Range.MAX_SLOTS));
     rig.run(2);

@@ -72,7 +72,9 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
       files = copyRunning(config, running.get(), to);
     } else {
       try (var _ = NodeLock.acquire(config.files(), config.name())) {
+        requireUnused(config.dataDir());
         files = copyStopped(config, to);
+        requireUnused(config.dataDir());
       }
     }
     BackupObjects.requireAll(config, to.resolve(DATA));
@@ -130,6 +132,24 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
         FileTrees.delete(draft);
       }
       DiskAppendFile.syncDirectory(dataDir);
+    }
+  }
+
+  /**
+   * A replica that was started from another copy of its settings has its {@link NodeLock} there.
+   */
+  private static void requireUnused(Path dataDir) throws IOException {
+    Path lock = dataDir.resolve(LOCK);
+    if (!Files.exists(lock)) {
+      return;
+    }
+    try (FileChannel file = FileChannel.open(lock)) {
+      if (file.tryLock(0, Long.MAX_VALUE, true) == null) {
+        throw new Failure(
+            Exit.USAGE,
+            dataDir + " is in use by a node that was not started from this directory",
+            "Give the --dir and TALLYWAY_STATE_DIR that the node runs with.");
+      }
     }
   }
 

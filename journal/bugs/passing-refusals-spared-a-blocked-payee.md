@@ -19,6 +19,6 @@
 | A fixed cap on how often a payment is spared | It rejects the end of a backlog that drains by one between blocks. |
 | Counting tries | One long block would do. |
 
-**Cost.** Such a payee waits for ten executions at least. A sound wage can be rejected if the payer's block lifts ten times, each time too briefly for any of the backlog, and lets a newer payment through. The bank then answers just as it would for a blocked payee.
+**Cost.** Such a payee waits for ten executions at least. This entry first said that it takes ten brief lifts of the payer's block to reject a sound wage. That holds only while refused payments are executed too. Otherwise [it takes one or two](one-lift-rejects-a-short-backlog.md).
 
 **Tests.** In `BlockedAccountTest`: `passingRefusalsOfOthersDoNotSpareABlockedPayee` and the four after it.

@@ -523,6 +523,9 @@ public final class Refusals {
         // So many probably had one cause, which is now gone.
         payments.endWaits(now);
         streak.signsOfRelapse.addAll(EnumSet.allOf(Fault.class));
+      } else if (streak.payees >= PAYEES_TO_DOUBT) {
+        // A block may have lifted only for this one. No block makes the payees unknown.
+        streak.signsOfRelapse.addAll(EnumSet.of(Fault.EITHER_ACCOUNT, Fault.EITHER_SIDE));
       }
       // Its refusal was not its payee's, so like ones of the others that wait may not be either.
       if (wasRefused) {

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.bank;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -224,6 +226,36 @@ class BlockedAccountTest {
     assertThat(few.stream().skip(1))
         .map(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", nanos(41)))
         .containsOnly(BankAnswer.NOT_EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void oneLiftForANewerPaymentRejectsNoneOfAShortBacklog(int waiting) {
+    assertThat(answersAfterLifts(waiting, 1)).containsOnly(BankAnswer.NOT_EXECUTED);
+  }
+
+  /** Expected to fail: the bank answers just as it would if the payees' accounts were blocked. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "9, 2", "60, 2"})
+  void liftsThatOnlyNewerPaymentsGetThroughRejectNoWage(int waiting, int lifts) {
+    List<BankAnswer> answers = answersAfterLifts(waiting, lifts);
+
+    assertThatThrownBy(() -> assertThat(answers).containsOnly(BankAnswer.NOT_EXECUTED))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private List<BankAnswer> answersAfterLifts(int waiting, int lifts) {
+    var answers = new ArrayList<BankAnswer>();
+    for (int lift = 0; lift <= lifts; lift++) {
+      long now = nanos(40 * lift);
+      if (lift > 0) {
+        refusals.accepted(decision("newer" + lift, Kind.PAY), now, now);
+      }
+      for (Decision each : payday.subList(0, waiting)) {
+        answers.add(refusals.ofTransfer(each, Fault.of("AC06"), "AC06", now + 1));
+      }
+    }
+    return answers;
   }
 
   @Test

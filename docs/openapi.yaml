@@ -695,6 +695,22 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/payments/fetched:
+    post:
+      operationId: postPaymentsFetched
+      tags: [gateway]
+      summary: Whether open transfers have left in a bank's file
+      description: The log makes this call by itself, when a recall has not stopped a payment that no longer fits. A result is `unknown` if the ledger does not answer.
+      security: [gateway: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
+            example: {slots: [{lane: 0, slot: 5}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {type: object, required: [file], properties: {file: {type: string, enum: [fetched, not_fetched, unknown]}}}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/payments/follow:
     post:
       operationId: postPaymentsFollow

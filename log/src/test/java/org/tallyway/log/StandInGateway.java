@@ -51,6 +51,8 @@ final class StandInGateway {
   final Set<Long> parked = new HashSet<>();
   final Set<Long> followed = new HashSet<>();
   final Set<Long> inUnfetchedFile = new HashSet<>();
+
+  final Set<Long> inFetchedFile = new HashSet<>();
   final Queue<PaymentResult> firstAnswers = new ArrayDeque<>();
 
   /** What the ledger says of a slot, in place of paid or not sent. */
@@ -162,6 +164,7 @@ final class StandInGateway {
       case "/v1/payments/follow" -> reportsOn(request, followed::add);
       case "/v1/payments/park" -> reportsOn(request, parked::add);
       case "/v1/payments/recall" -> reportsOn(request, this::recall);
+      case "/v1/payments/fetched" -> filesOf(request);
       case "/v1/payments/unpark" -> reportsOn(request, parked::remove);
       default -> new byte[0];
     };
@@ -180,6 +183,19 @@ final class StandInGateway {
     if (inUnfetchedFile.remove(slot)) {
       reports.put(slot, PaymentReport.of(PaymentOutcome.CANCELLED));
     }
+  }
+
+  private byte[] filesOf(Request request) {
+    return Json.list(
+        "results",
+        Json.parse(request.body())
+            .list("slots", slot -> key(slot.count("lane"), slot.number("slot"))),
+        (out, slot) -> {
+          String file = inFetchedFile.contains(slot) ? "fetched" : "not_fetched";
+          out.writeStartObject();
+          out.writeStringField("file", ledgerDown ? "unknown" : file);
+          out.writeEndObject();
+        });
   }
 
   private byte[] reportsOn(Request request, Consumer<Long> first) {

@@ -101,32 +101,60 @@ class TurnsTest {
     assertThat(log.outcome("large")).isEqualTo("cancelled");
   }
 
-  /** Expected to fail: both read as at the bank, so the earlier counts first. */
   @Test
   void aReleaseThatHasLeftCountsBeforeAnEarlierOneInAnUnfetchedFile() {
+    sendTwoReleasesInPlaceOfOne();
+    log.rig.gateway.inFetchedFile.add(log.keyOf("later"));
+
+    log.undo("first");
+
+    assertThat(log.listed()).isEmpty();
+    assertThat(List.of("earlier", "later"))
+        .map(log::outcome)
+        .containsExactly("cancelled", "at_bank");
+  }
+
+  @Test
+  void aReleaseThatFitsIsKeptThoughTheRecallOfALaterOneTakesTime() {
+    sendTwoReleasesInPlaceOfOne();
+
+    log.undo("first");
+    log.rig.run(8);
+
+    assertThat(log.rig.gateway.parked).contains(log.keyOf("later"));
+    assertThat(log.outcome("earlier")).isEqualTo("at_bank");
+  }
+
+  /** Both read as at the bank, and the earlier lies in a file that has not been fetched. */
+  private void sendTwoReleasesInPlaceOfOne() {
     log = new RefRig(1, 1);
     log.pay("hold", Kind.HOLD, 90, null);
     log.pay("first", Kind.RELEASE, 60, "hold");
     log.giveBack("first");
     log.rig.run(3);
-    for (String id : List.of("unfetched", "fetched")) {
+    for (String id : List.of("earlier", "later")) {
       log.turnedAway.add(id);
       log.pay(id, Kind.RELEASE, 30, "hold");
       log.rig.gateway.reports.put(log.keyOf(id), PaymentReport.of(PaymentOutcome.AT_BANK));
     }
-    log.rig.gateway.inUnfetchedFile.add(log.keyOf("unfetched"));
+    log.rig.gateway.inUnfetchedFile.add(log.keyOf("earlier"));
     log.rig.run(8);
+  }
+
+  /** Expected to fail: the ledger knows that a transfer has left only if it left in a file. */
+  @Test
+  void aReleaseThatIsPendingAtABankWithoutFilesCountsBeforeOneInAnUnfetchedFile() {
+    sendTwoReleasesInPlaceOfOne();
 
     log.undo("first");
+    log.rig.run(8);
 
-    assertThat(log.listed()).isEmpty();
-    String outcome = log.outcome("unfetched");
+    String outcome = log.outcome("earlier");
     assertThatThrownBy(() -> assertThat(outcome).isEqualTo("cancelled"))
         .isInstanceOf(AssertionError.class)
         .hasMessageContaining("at_bank");
   }
 
-  /** Expected to fail: the log judges nothing at a frozen bank, so that payment is not listed. */
   @Test
   void aReleaseIsLoggedThoughAPaymentThatNoLongerFitsIsFrozen() {
     log = new RefRig(1, 1);
@@ -136,13 +164,27 @@ class TurnsTest {
     log.rig.run(5);
     log.pay("large", Kind.PAY, 80, "hold");
     log.giveBack("hold", 60);
+    log.rig.run(3);
+    log.pay("rest", Kind.RELEASE, 40, "hold");
     log.rig.run(70);
+    log.pay("rest", Kind.RELEASE, 40, "hold");
 
-    String answer = log.pay("rest", Kind.RELEASE, 40, "hold");
+    assertThat(log.pay("rest", Kind.RELEASE, 40, "hold")).isEqualTo("not_sent");
 
-    assertThatThrownBy(() -> assertThat(answer).isEqualTo("not_sent"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("Retry");
+    log.rig.gateway.freezes =
+        log.rig.gateway.freezes.with(
+            Freezes.of(
+                new Freeze(
+                    "f",
+                    Rig.BANK,
+                    "why",
+                    "ann",
+                    RigNode.FOUNDED.toEpochMilli(),
+                    RigNode.FOUNDED.toEpochMilli() + 1)));
+    log.rig.run(20);
+    assertThat(log.outcome("rest")).isEqualTo("paid");
+    assertThat(log.outcome("large")).isEqualTo("not_sent");
+    assertThat(log.listed()).containsExactly("large awaiting_ref");
   }
 
   /** Those that an engine would send again. */

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.gateway.FileState;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -24,11 +26,15 @@ import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.gateway.doubt.FetchedFiles;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.ledger.MemoryShard;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Check;
+import org.tallyway.ledgerapi.Departure;
+import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -245,6 +251,62 @@ class FaultsTest {
     assertThat(rule(Ruling.NOT_EXECUTED, false, "")).isEqualTo("UNCLAIMED");
 
     assertThat(awaitOne(payForLog(0))).isEqualTo("executed");
+  }
+
+  /** Expected to fail: a parking beside an attempt may be all that stops that from being sent. */
+  @Test
+  void aRulingLiftsAParkingThatOldDisksBroughtBackBesideAnAttempt() {
+    bank.fences = false;
+    claimAndDie();
+    side.startGateway(0);
+    side.runFor(Duration.ofSeconds(3));
+    park(true);
+    fallIntoARollbacksDoubt();
+    side.runFor(Duration.ofMinutes(1));
+    assertThat(rule(Ruling.NOT_EXECUTED, false, "")).as("on the slot").isEqualTo("IN_DOUBT");
+    assertThat(rule(Ruling.NOT_EXECUTED, false, "")).as("on the attempt").isEqualTo("UNCLAIMED");
+
+    String answer = awaitOne(payForLog(0));
+
+    assertThatThrownBy(() -> assertThat(answer).isEqualTo("executed"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("parked");
+  }
+
+  @Test
+  void theLedgerSaysWhetherATransferHasLeftInAFile() {
+    assertThat(fileState()).isEqualTo(FileState.NOT_FETCHED);
+    bank.fences = false;
+    claimAndDie();
+    side.runFor(Duration.ofSeconds(3));
+    OpenClaim held = side.doubts().getFirst();
+    assertThat(fileState()).isEqualTo(FileState.NOT_FETCHED);
+
+    name(held, Departure.UNNAMED, "file");
+    assertThat(fileState()).isEqualTo(FileState.NOT_FETCHED);
+
+    name(held, "file", Departure.handedOver("file", "ticket"));
+    assertThat(fileState()).isEqualTo(FileState.FETCHED);
+  }
+
+  private FileState fileState() {
+    List<SlotId> slots = List.of(SlotId.of(receipt.publicPart()));
+    CompletableFuture<List<FileState>> states =
+        side.on(1, (core, done) -> FetchedFiles.read(core.world().ledger(), slots, done));
+    return side.clock.await(states).getFirst();
+  }
+
+  private void name(OpenClaim held, String expected, String file) {
+    var step =
+        new Departure(new HeldAttempt(held.slot(), held.attempt()), held.bank(), expected, file);
+    CompletableFuture<Optional<List<String>>> names =
+        side.on(
+            1,
+            (core, done) -> {
+              LedgerApi ledger = core.world().ledger();
+              ledger.depart(ledger.shardOf(held.slot()), List.of(step), done);
+            });
+    assertThat(side.clock.await(names)).contains(List.of(file));
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.engine.Sender;
 import org.tallyway.client.engine.Shunning;
+import org.tallyway.client.gateway.FileState;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -233,6 +234,17 @@ public final class Gateways {
         done);
   }
 
+  /** Which of these have left in a bank's file. */
+  void fetched(Loop loop, List<SlotId> slots, Consumer<List<FileState>> done) {
+    ask(
+        loop,
+        slots,
+        QUERY_PATIENCE,
+        FileState.UNKNOWN,
+        progress -> from(loop).fetched(slots, QUERY_PATIENCE, progress),
+        done);
+  }
+
   /** A lane's facts after a cursor, if a gateway gives any. It completes on the loop. */
   CompletableFuture<Optional<FactPage>> facts(Loop loop, int lane, String after, boolean patient) {
     if (!areKnown()) {
@@ -255,12 +267,22 @@ public final class Gateways {
       Duration patience,
       Consumer<Progress<PaymentReport>> call,
       Consumer<List<PaymentReport>> done) {
-    List<PaymentReport> unknown = Collections.nCopies(slots.size(), PaymentReport.UNKNOWN);
+    ask(loop, slots, patience, PaymentReport.UNKNOWN, call, done);
+  }
+
+  private <T> void ask(
+      Loop loop,
+      List<SlotId> slots,
+      Duration patience,
+      T unheard,
+      Consumer<Progress<T>> call,
+      Consumer<List<T>> done) {
+    List<T> unknown = Collections.nCopies(slots.size(), unheard);
     if (slots.isEmpty() || !areKnown()) {
       done.accept(unknown);
       return;
     }
-    var collector = new Collector<PaymentReport>(slots.size(), () -> {});
+    var collector = new Collector<T>(slots.size(), () -> {});
     call.accept(collector);
     var all = collector.all();
     if (patience.compareTo(QUERY_PATIENCE) < 0) {
@@ -275,9 +297,9 @@ public final class Gateways {
                     : answers.stream()
                         .map(
                             answer ->
-                                answer instanceof Outcome.Answered<PaymentReport>(var outcome)
+                                answer instanceof Outcome.Answered<T>(var outcome)
                                     ? outcome
-                                    : PaymentReport.UNKNOWN)
+                                    : unheard)
                         .toList()),
         loop);
   }

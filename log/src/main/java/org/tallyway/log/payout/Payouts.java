@@ -94,7 +94,15 @@ public final class Payouts {
     var awaited = new AwaitedFacts();
     var notes = new Notes(lane, replicaLoop, leaders, world.rules().clock(), awaited);
     questions = new Questions(working, leaders);
-    var refs = new RefLookUp(questions, world.operator(), lane, world.gateways(), leaders.loop());
+    var refs =
+        new RefLookUp(
+            questions,
+            world.operator(),
+            lane,
+            world.gateways(),
+            notes,
+            world.rules().clock(),
+            leaders.loop());
     courier =
         new Courier(world.gateways(), notes, refs, world.rules().firstTry(), world.inHandLimit());
     firstWay =

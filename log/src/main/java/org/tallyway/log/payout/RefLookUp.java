@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.log.book.Calendar;
 import org.tallyway.log.issue.Purpose;
 import org.tallyway.log.ref.Chain;
 import org.tallyway.log.ref.Link;
@@ -41,7 +42,14 @@ import org.tallyway.spend.OutcomeRule;
  * @param lane this node's, whose terms give the form of each bank's accounts
  * @param loop keeps the time
  */
-record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gateways, Loop loop) {
+record RefLookUp(
+    Questions questions,
+    Operator operator,
+    Lane lane,
+    Gateways gateways,
+    Notes notes,
+    Calendar clock,
+    Loop loop) {
   /**
    * @param found empty if some lane did not answer
    */
@@ -53,6 +61,15 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
                   one instanceof RefVerdict.Wait wait
                       && wait.cause() == RefVerdict.Cause.UNDER_WAY);
     }
+  }
+
+  /** Whether one that must wait reserves too, and the ids that count as executed. */
+  private record Terms(boolean evenIfWaiting, Set<String> gone) {}
+
+  /** As {@link #judge}, where the decisions with the ids in {@code gone} have left. */
+  CompletableFuture<Verdicts> judgeAfter(Set<String> gone, List<Decision> followers) {
+    return look(followers, List.of())
+        .thenCompose(alone -> reserve(followers, alone, new Terms(false, gone)));
   }
 
   /** Takes as long as the lanes do. It also finds the ids in {@code beside}. */
@@ -89,24 +106,23 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
 
   private CompletableFuture<Verdicts> reserve(
       List<Decision> followers, Verdicts alone, boolean evenIfWaiting) {
+    return reserve(followers, alone, new Terms(evenIfWaiting, Set.of()));
+  }
+
+  private CompletableFuture<Verdicts> reserve(
+      List<Decision> followers, Verdicts alone, Terms terms) {
     List<RefVerdict> each = new ArrayList<>(alone.each());
     FoundIds found = alone.found().orElse(FoundIds.NONE);
     List<List<String>> sources = followers.stream().map(found.chain()::sourcesOf).toList();
     CompletableFuture<?> done =
         reserve(
-            Link.REPLACES,
-            i -> Link.REPLACES.in(followers.get(i)),
-            followers,
-            found,
-            each,
-            evenIfWaiting);
+            Link.REPLACES, i -> Link.REPLACES.in(followers.get(i)), followers, found, each, terms);
     // Nearest first, so that two rivals do not each get one of the parts that both need.
     for (int step = 0; step < sources.stream().mapToInt(List::size).max().orElse(0); step++) {
       int up = step;
       IntFunction<@Nullable String> source =
           i -> up < sources.get(i).size() ? sources.get(i).get(up) : null;
-      done =
-          done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, evenIfWaiting));
+      done = done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, terms));
     }
     return done.thenApply(_ -> new Verdicts(each, alone.found()));
   }
@@ -118,7 +134,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
       List<Decision> followers,
       FoundIds found,
       List<RefVerdict> verdicts,
-      boolean evenIfWaiting) {
+      Terms terms) {
     Chain chain = found.chain();
     Map<Integer, Reserving.Need> needs = new LinkedHashMap<>();
     for (int i = 0; i < followers.size(); i++) {
@@ -127,7 +143,9 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
       Payout named = id == null ? null : found.payouts().get(id);
       boolean wanted =
           verdict instanceof RefVerdict.Go
-              || (evenIfWaiting && verdict instanceof RefVerdict.Wait && !verdict.isUndecided());
+              || (terms.evenIfWaiting()
+                  && verdict instanceof RefVerdict.Wait
+                  && !verdict.isUndecided());
       if (wanted && named != null && named.hasWholeReceipt() && !found.isVain(followers.get(i))) {
         Decision follower = followers.get(i);
         long taken = chain.takenBy(follower, link, named.decision().orElseThrow());
@@ -136,7 +154,7 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
             i, new Reserving.Need(new ReservedPart(follower.id(), taken, 0, held), link, named));
       }
     }
-    return Reserving.reserve(questions, List.copyOf(needs.values()), this::cancel)
+    return Reserving.reserve(questions, List.copyOf(needs.values()), terms.gone(), this::clear)
         .thenAccept(
             results -> {
               Iterator<RefVerdict> next = results.iterator();
@@ -147,6 +165,24 @@ record RefLookUp(Questions questions, Operator operator, Lane lane, Gateways gat
                 }
               }
             });
+  }
+
+  /**
+   * Only a person knows whether a {@code pay} is still due, so it is not cancelled. Its leader
+   * stops and lists it, but judges nothing at a frozen bank, so there it is told to.
+   */
+  private void clear(List<Payout> misfits) {
+    List<Payout> toCancel = new ArrayList<>();
+    for (Payout misfit : misfits) {
+      if (!misfit.asked() || !RestingPayments.isPay(misfit)) {
+        toCancel.add(misfit);
+      } else if (clock.isFrozen(misfit.decision().orElseThrow().bank())) {
+        notes.send(misfit.lane(), RefSifting.stopping(misfit.slot()));
+      }
+    }
+    if (!toCancel.isEmpty()) {
+      cancel(toCancel);
+    }
   }
 
   /** The next attempt learns what came of it. */

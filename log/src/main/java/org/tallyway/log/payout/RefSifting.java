@@ -61,10 +61,7 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
         }
         // A hold that never took effect may have left the money with the worker, or with the
         // platform. Only a person knows whether the payment that names it is still due.
-        case RefVerdict.Never _ -> {
-          stops.add(new Note(each.payout().slot(), Note.Next.AWAIT_REF));
-          stops.add(new Note(each.payout().slot(), Note.Next.STOP));
-        }
+        case RefVerdict.Never _ -> stops.addAll(stopping(each.payout().slot()));
       }
     }
     notes.send(lane.number(), stops);
@@ -73,6 +70,11 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
     }
     // The book has the outcome from the ledger, and what is not cancelled comes round again.
     return courier.noteAndCancel(world.loop(), never).thenApply(_ -> ready);
+  }
+
+  /** What stops a payout, so that it is listed as awaiting its {@code ref}. */
+  static List<Note> stopping(long slot) {
+    return List.of(new Note(slot, Note.Next.AWAIT_REF), new Note(slot, Note.Next.STOP));
   }
 
   /**

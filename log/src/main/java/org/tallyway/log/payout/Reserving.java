@@ -138,6 +138,9 @@ final class Reserving {
   private Releases releases = Releases.NONE;
   private Chain chain = FoundIds.NONE.chain();
 
+  /** The ids that have left in a bank's file, which count as executed. */
+  private Set<String> gone = Set.of();
+
   private Reserving(Questions questions) {
     this.questions = questions;
   }
@@ -145,11 +148,12 @@ final class Reserving {
   /**
    * A verdict for each, in order.
    *
-   * @param cancel is given the rivals that can never go, and would keep one of these waiting
+   * @param clear is given the rivals that can never go, and would keep one of these waiting
    */
   static CompletableFuture<List<RefVerdict>> reserve(
-      Questions questions, List<Need> needs, Consumer<List<Payout>> cancel) {
+      Questions questions, List<Need> needs, Set<String> gone, Consumer<List<Payout>> clear) {
     var attempt = new Reserving(questions);
+    attempt.gone = gone;
     List<Supplier<RefVerdict>> verdicts = needs.stream().map(attempt::add).toList();
     List<Source> asked = List.copyOf(attempt.sources.values());
     return attempt
@@ -157,7 +161,7 @@ final class Reserving {
         .thenCompose(_ -> attempt.searchEarlier(asked))
         .thenCompose(_ -> attempt.correctRivals(asked))
         .thenCompose(_ -> attempt.takeStaleParts(asked))
-        .thenCompose(_ -> attempt.clearMisfits(asked, cancel))
+        .thenCompose(_ -> attempt.clearMisfits(asked, clear))
         .thenApply(_ -> verdicts.stream().map(Supplier::get).toList());
   }
 
@@ -503,24 +507,21 @@ final class Reserving {
     return new Standings(source.limit, parts);
   }
 
-  /**
-   * Only a person knows whether a {@code pay} is still due, so it is not cancelled. It gives up its
-   * part once it rests, and the leader stops and lists one that does not rest yet.
-   */
-  private CompletableFuture<?> clearMisfits(List<Source> asked, Consumer<List<Payout>> cancel) {
+  /** A {@code pay} that does not fit gives up its part once it rests. */
+  private CompletableFuture<?> clearMisfits(List<Source> asked, Consumer<List<Payout>> clear) {
     for (Source source : asked) {
       source.dropped.clear();
       source.corrected.clear();
-      List<Payout> toCancel = new ArrayList<>();
+      List<Payout> toClear = new ArrayList<>();
       for (Payout misfit : misfitsInTheWay(source)) {
         if (resting.contains(misfit.id())) {
           source.corrected.add(new ReservedPart(misfit.id(), 0));
-        } else if (!misfit.asked() || !RestingPayments.isPay(misfit)) {
-          toCancel.add(misfit);
+        } else {
+          toClear.add(misfit);
         }
       }
-      if (!toCancel.isEmpty()) {
-        cancel.accept(toCancel);
+      if (!toClear.isEmpty()) {
+        clear.accept(toClear);
       }
     }
     return order(asked.stream().filter(source -> !source.corrected.isEmpty()).toList());
@@ -610,7 +611,11 @@ final class Reserving {
               withEngine.contains(id) ? Progress.OUT_OF_REACH : Progress.UNSENT,
               Optional.empty());
       case AT_BANK, IN_DOUBT ->
-          new Standings.Part(id, part.minor(), Progress.OUT_OF_REACH, Optional.empty());
+          new Standings.Part(
+              id,
+              part.minor(),
+              gone.contains(id) ? Progress.EXECUTED : Progress.OUT_OF_REACH,
+              Optional.empty());
       // It has a part only if it was wanted as it failed, and the next attempt frees that.
       case CANCELLED, REJECTED, RETURNED ->
           new Standings.Part(

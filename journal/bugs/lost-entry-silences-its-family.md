@@ -14,7 +14,8 @@
 
 **What is left.** The lost decision itself is not listed. What names a decision is stored under its entry's key, so the claw-backs of a lost payment cannot be found from it. A new decision that names it waits until its age limit.
 So does one that names a decision of an earlier release, if any old entry of that account is lost. The search for older takers cannot pass over that entry, which may be one, and a wait overdraws nothing. No fix was built for that.
+A hold counts in full if its entry or its release's is lost, so a later hold that would fit is refused. That holds back no money, and no fix was built for it.
 
 **Cost.** A listing beside a lost entry ends only when a person resumes it.
 
-**Tests.** The first four of `LostRelativeTest` cover the fix, and the other two show what is left.
+**Tests.** The first four of `LostRelativeTest` cover the fix, and the other three show what is left.

@@ -10,7 +10,7 @@
 
 **Wrong guess.** An [earlier fix](rollback-cancels-a-sound-reissue.md) had the log lift it, which cannot tell an old parking from a late one. The ruling shows that there was a rollback.
 
-**What is left.** If the old disks hold both an attempt and a parking for the slot, the parking stays.
+**What is left.** If the old disks hold both an attempt and a parking for the slot, the parking stays, and a person must resume the payout again. `FaultsTest.aRulingLiftsAParkingThatOldDisksBroughtBackBesideAnAttempt` shows it. The same lifting was weighed and not built: the parking may be all that keeps a stopped attempt from being sent, and the log parks again only what reads as unsent.
 
 **Cost.** One more command for each such ruling.
 

@@ -92,6 +92,21 @@ class LostRelativeTest {
         .hasMessageContaining("not_sent");
   }
 
+  /** Expected to fail: what was released of a hold is stored under the key of its entry. */
+  @Test
+  void whatWasReleasedOfALostHoldCanBeHeldAgain() {
+    payAndLoseTheFirst(
+        decision("lost", Kind.HOLD, 100, "wage"),
+        WAGE,
+        decision("freed", Kind.RELEASE, 100, "lost"));
+
+    String outcome = log.pay("again", Kind.HOLD, 60, "wage");
+
+    assertThatThrownBy(() -> assertThat(outcome).isEqualTo("paid"))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("over_ref");
+  }
+
   private void payAndLoseTheFirst(Decision... rows) {
     pay(rows);
     loseTheFirst(rows[0].id());

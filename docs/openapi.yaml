@@ -695,9 +695,9 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/payments/fetched:
+  /v1/payments/departures:
     post:
-      operationId: postPaymentsFetched
+      operationId: postPaymentsDepartures
       tags: [gateway]
       summary: Whether open transfers have left in a bank's file
       description: The log makes this call by itself, when a recall has not stopped a payment that no longer fits. A result is `unknown` if the ledger does not answer.

@@ -8,7 +8,7 @@
 
 **A fix that was undone** counted what a recall failed to stop as having left, and judged the others again. But a gateway that does not serve the bank stops a transfer only later, so the release that fitted was cancelled too, in 8 of 8 runs.
 
-**Fix.** After a recall that stopped nothing, the log asks `/v1/payments/fetched`, which any gateway answers from the ledger. Only a transfer that was handed to the transport counts as having left, and the others are then judged again.
+**Fix.** After a recall that stopped nothing, the log asks `/v1/payments/departures`, which any gateway answers from the ledger. Only a transfer that was handed to the transport counts as having left, and the others are then judged again.
 
 **What is left.** The ledger has no such word for a transfer that is pending at a bank without files, or lies in a plain outbox. An earlier one in an unfetched file then still counts first.
 

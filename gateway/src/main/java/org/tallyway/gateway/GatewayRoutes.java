@@ -153,7 +153,7 @@ public final class GatewayRoutes {
     routes.post("/v1/payments/park", Access.TOKEN, call -> park(call, true));
     routes.post("/v1/payments/unpark", Access.TOKEN, call -> park(call, false));
     routes.post("/v1/payments/recall", Access.TOKEN, this::recall);
-    routes.post("/v1/payments/fetched", Access.TOKEN, this::fetched);
+    routes.post("/v1/payments/departures", Access.TOKEN, this::fetched);
     routes.get("/v1/banks", Access.TOKEN, this::banks);
     routes
         .taking("lane", "slot", "end")

@@ -164,7 +164,7 @@ final class StandInGateway {
       case "/v1/payments/follow" -> reportsOn(request, followed::add);
       case "/v1/payments/park" -> reportsOn(request, parked::add);
       case "/v1/payments/recall" -> reportsOn(request, this::recall);
-      case "/v1/payments/fetched" -> filesOf(request);
+      case "/v1/payments/departures" -> filesOf(request);
       case "/v1/payments/unpark" -> reportsOn(request, parked::remove);
       default -> new byte[0];
     };

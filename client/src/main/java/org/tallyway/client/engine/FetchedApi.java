@@ -28,7 +28,7 @@ record FetchedApi(Route gateways, String token) implements ListApi<SlotId, FileS
   @Override
   public Request request(URI server, List<SlotId> slots, Duration timeout) {
     byte[] body = SlotList.json(slots);
-    return Request.post(server, "/v1/payments/fetched", body, timeout).withToken(token);
+    return Request.post(server, "/v1/payments/departures", body, timeout).withToken(token);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.board.Progress;
 import org.tallyway.protocol.archive.RawEntry;
@@ -258,9 +259,12 @@ class LostEntryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLostOrdinalThatIsGivenToANewEntryCostsTheNextBond(boolean onceTheLossIsPassed) {
-    Rig rig = rig(1);
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void aLostOrdinalThatIsGivenToANewEntryCostsTheNextBond(
+      boolean onceTheLossIsPassed, boolean afterASoundEntry) {
+    var rig = new Rig(1);
+    rig.log.decide(afterASoundEntry ? QUIET : QUIET + 1);
+    rig.runHonestly(3);
     rig.lose(rig.log.decide(QUIET));
     rig.runHonestly(30);
     rig.board.postBond();

@@ -148,6 +148,26 @@ class StarvedWatchTest {
     assertLostTo(Offence.ORDINAL_MISUSE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reusesThatCostNothingDelayNoLaterConviction(boolean ofAFalseCount) {
+    for (int account = WITHHELD; account < WITHHELD + 60; account++) {
+      rig.log.put(RawEntry.of(rig.log.entry(account, -1)));
+    }
+    holdTheMirror();
+    rig.runHonestly(2);
+    if (ofAFalseCount) {
+      undercountForOneSeal();
+    } else {
+      rig.log.put(VOID);
+    }
+
+    // A search is many demands in turn, and each is answered just in time.
+    pass(ofAFalseCount ? 30 : 5, 0);
+
+    assertLostTo(ofAFalseCount ? Offence.COUNT_TOO_LOW : Offence.MALFORMED_LEAF);
+  }
+
   @Test
   void aSearchGoesOnAfterARestartWithItsFirstDemandOpen() {
     auditForwardOnly();

@@ -60,6 +60,7 @@ import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Offence;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.statement.CensusRequest;
 import org.tallyway.protocol.statement.ProvenCount;
 import org.tallyway.protocol.statement.Signers;
 import org.tallyway.protocol.statement.StatementPage;
@@ -337,6 +338,25 @@ class StatementTest {
     assertEquals(List.of(), convictedBy(whole, whole));
     assertEquals(List.of(Offence.COUNT_TOO_LOW), convictedBy(hiding, whole));
     assertEquals(List.of(Offence.COUNT_TOO_LOW), convictedBy(whole, hiding));
+  }
+
+  @Test
+  void aCountInOneStatementAndItsOrdinalUsedAgainInAnotherConvict() throws IOException {
+    seal(1, 2);
+    String earlier = save(hiding(0, Set.of(2L)));
+    PaperLog log = logs.getFirst();
+    log.put(RawEntry.of(log.entry(WORKER, -1)));
+    log.seal();
+    var everyLeaf = new CensusRequest(0, 2, 0, 1, 3);
+    var all = log.archive.prove(prover -> Optional.of(prover.leavesOf(PASSBOOK.tag(), everyLeaf)));
+    var shown = new ArrayList<>(all.orElseThrow().entries());
+    shown.remove(1);
+    String later =
+        save(doctored(0, page -> new StatementPage(page.certificate(), 0, page.count(), shown)));
+
+    assertEquals(List.of(), convictedBy(later));
+    assertEquals(List.of(Offence.ORDINAL_MISUSE), convictedBy(earlier, later));
+    assertEquals(List.of(Offence.ORDINAL_MISUSE), convictedBy(later, earlier));
   }
 
   @Test

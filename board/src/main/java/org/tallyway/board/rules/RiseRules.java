@@ -8,7 +8,8 @@ import org.tallyway.protocol.wire.Level;
 
 /**
  * Notes each rise from the fourth level on, and then reads the older convictions again. Those from
- * below the third level left no note of what they paid for, and so could cost a second bond.
+ * below the third level left no note of what they paid for, and those below the fifth none of a
+ * stretch, and so could cost a second bond.
  */
 final class RiseRules {
   /** An operator can heap up free convictions, and no block may take long. */
@@ -23,6 +24,10 @@ final class RiseRules {
     }
     if (state.level() >= Level.FIFTH && state.searches().fifthRiseMs().isEmpty()) {
       state.searches().keepFifthRise(state.timeMs());
+      state
+          .rise()
+          .ifPresent(
+              fourth -> state.keepRise(new Rise(fourth.timeMs(), state.convictions().size(), 0)));
     }
     Optional<Rise> kept = state.rise();
     Rise rise = kept.orElseGet(() -> new Rise(state.timeMs(), state.convictions().size(), 0));

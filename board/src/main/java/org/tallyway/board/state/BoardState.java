@@ -215,9 +215,18 @@ public final class BoardState implements BoardFacts {
           .flatMap(missed -> Misdeeds.paidForBy(missed.demand()).stream())
           .filter(id -> convictionOf(id).orElse(index) <= index)
           .forEach(id -> settle(id, index));
-      if (level >= Level.FIFTH && Misdeeds.missedRangeOf(conviction).isPresent()) {
-        settle(Misdeeds.ofStretch(conviction.charge().bond()), index);
-      }
+    }
+    if (level >= Level.FIFTH && Misdeeds.missedRangeOf(conviction).isPresent()) {
+      noteStretch(conviction, index);
+    }
+  }
+
+  /** A lost bond pays for one stretch, whether that range or another offence came first. */
+  private void noteStretch(Conviction missedRange, long index) {
+    long bond = missedRange.charge().bond();
+    Hash stretch = Misdeeds.ofStretch(bond);
+    if (missedRange.forfeited() > 0 || (bond == lostBond() && convictionOf(stretch).isEmpty())) {
+      settle(stretch, index);
     }
   }
 

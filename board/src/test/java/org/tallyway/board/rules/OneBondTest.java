@@ -416,17 +416,87 @@ class OneBondTest {
     assertThat(bondsLost()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {Level.FOURTH, Level.FIFTH})
+  void aRangeThatIsMissedJustAfterTheBondHasGonePaysForItsStretch(int level) {
+    chain.at(level).pledge(0, cast.signing);
+    chain.pledgeToDeliver(cast.signing);
+    Cast.Filled first = chain.sealedWindow(1);
+    Cast.Filled lost = chain.sealedWindow(2);
+    miss(first.demand(0));
+    miss(rangeOf(1));
+
+    showAndMissEach(lost, 2);
+
+    assertThat(bondsLost()).isEqualTo(level == Level.FIFTH ? 1 : 3);
+  }
+
   @Test
-  void aBondThatIsLostForAnythingElsePaysForNoStretch() {
+  void aBondThatNoRangeWasMissedAgainstPaysForNoStretch() {
     Cast.Filled window = chain.upgrade().sealedWindow(1);
     chain.sealedWindow(1);
     miss(window.demand(0));
-    miss(rangeOf(1));
     postBond();
 
     miss(rangeOf(1));
 
     assertThat(bondsLost()).isEqualTo(2);
+  }
+
+  @Test
+  void freeRangesBuyOneStretchAndNoEntryWhoseLeafIsKeptBack() {
+    Cast.Filled first = chain.upgrade().sealedWindow(1);
+    chain.idle((int) (SHORT.countsReachMs() / 500) + 1, 500);
+    Cast.Filled hidden = chain.sealedWindow(2);
+    miss(first.demand(0));
+    miss(rangeOf(1));
+    miss(rangeOf(0));
+
+    postBond();
+    miss(hidden.receipt(1).leaf().tag(), hidden.receipt(1).leaf().ordinal());
+    postBond();
+    miss(rangeOf(0));
+
+    assertThat(bondsLost()).isEqualTo(3);
+  }
+
+  @Test
+  void aRangeThatTookABondBeforeTheFifthLevelPaysForItsStretchAfterTheRise() {
+    chain.at(Level.FOURTH).sealedWindow(1);
+    Cast.Filled next = chain.sealedWindow(2);
+    miss(rangeOf(0));
+    chain.upgrade();
+
+    showAndMissEach(next, 2);
+
+    assertThat(bondsLost()).isOne();
+  }
+
+  /**
+   * Expected to fail: a bond pays for one stretch, or it would buy a whole history. A range that is
+   * missed for nothing beyond that stretch settles no entry.
+   */
+  @Test
+  void aSecondStretchWhoseLeavesAreShownCostsOneMoreBond() {
+    Cast.Filled far = chain.upgrade().sealedWindow(2);
+    chain.idle((int) (SHORT.countsReachMs() / 500) + 1, 500);
+    chain.sealedWindow(1);
+    miss(rangeOf(1));
+    miss(rangeOf(0));
+
+    showAndMissEach(far, 2);
+
+    assertThat(bondsLost()).as("two would be right").isEqualTo(3);
+  }
+
+  private void showAndMissEach(Cast.Filled window, int entries) {
+    for (int i = 0; i < entries; i++) {
+      showLeaf(window, i);
+    }
+    for (int i = 0; i < entries; i++) {
+      chain.order(new AccountOrder.PostBond(Cast.BOND));
+      miss(window.receipt(i).leaf().tag(), window.receipt(i).leaf().ordinal());
+    }
   }
 
   private Filing rangeOf(long window) {

@@ -50,7 +50,13 @@ public final class CaseBuilder {
   private final Set<PublicPart> broken = new LinkedHashSet<>();
   private final Set<Subject> hasReceipt = new HashSet<>();
   private final Map<Subject, List<Witness.OfLeaf>> leaves = new LinkedHashMap<>();
-  private final Set<Witness.SealedCount> counts = new LinkedHashSet<>();
+
+  /** Each count, with the bond that backed its seal. */
+  private final Map<Witness.SealedCount, Long> counts = new LinkedHashMap<>();
+
+  /** For each count, the first leaf under its bond that uses one of its ordinals again. */
+  private final Map<Witness.SealedCount, Witness.SealedLeaf> reused = new LinkedHashMap<>();
+
   private final Set<Witness.SealedCount> exceeded = new HashSet<>();
 
   /** Each entry's ordinal by its slot, over all saved statements. Their proofs might not fit. */
@@ -142,6 +148,7 @@ public final class CaseBuilder {
         } else {
           highest.put(entry.lane(), entry);
         }
+        noteReuse(sealed, entry.window().reserved().bond());
         if (isFirstToExceedACount(sealed)
             || isOutOfOrder(entry)
             || hasReceipt.contains(subjectOf(entry))) {
@@ -153,14 +160,25 @@ public final class CaseBuilder {
 
   private void addCounts(AccountHistory history) {
     for (CertifiedCount each : history.counts()) {
-      counts.add(
+      counts.put(
           new Witness.SealedCount(
-              each.window().lane(), each.window().window(), each.count().proof()));
+              each.window().lane(), each.window().window(), each.count().proof()),
+          each.window().reserved().bond());
     }
   }
 
+  private void noteReuse(Witness.SealedLeaf sealed, long bond) {
+    counts.forEach(
+        (count, countsBond) -> {
+          if (countsBond == bond && Judge.reuses(sealed, count)) {
+            reused.putIfAbsent(count, sealed);
+          }
+        });
+  }
+
   private boolean isFirstToExceedACount(Witness.SealedLeaf sealed) {
-    return exceeded.addAll(counts.stream().filter(count -> Judge.exceeds(sealed, count)).toList());
+    return exceeded.addAll(
+        counts.keySet().stream().filter(count -> Judge.exceeds(sealed, count)).toList());
   }
 
   private boolean isOutOfOrder(StatementEntry entry) {
@@ -214,7 +232,9 @@ public final class CaseBuilder {
   /** Every case that what was taken proves. */
   public List<Evidence> evidence() {
     leaves.values().forEach(this::checkOrdinals);
-    counts.forEach(this::checkCount);
+    // After the pairs of leaves, which a board at any level takes.
+    reused.forEach((count, leaf) -> add(new Evidence.OrdinalMisuse(count, leaf)));
+    counts.keySet().forEach(this::checkCount);
     return List.copyOf(found.values());
   }
 
@@ -242,7 +262,7 @@ public final class CaseBuilder {
   private void checkCount(Witness.SealedCount count) {
     List<Witness.OfLeaf> ofSubject =
         leaves.getOrDefault(new Subject(count.lane(), count.proof().tag()), List.of());
-    Stream.<Witness>concat(ofSubject.stream(), counts.stream())
+    Stream.<Witness>concat(ofSubject.stream(), counts.keySet().stream())
         .filter(higher -> Judge.exceeds(higher, count))
         // Unlike a receipt or a count, a sealed leaf counts against every later bond.
         .min(Comparator.comparing(higher -> !(higher instanceof Witness.SealedLeaf)))

@@ -66,7 +66,7 @@ public final class Misdeeds {
                     : Optional.empty());
   }
 
-  /** From the fifth level, notes the missed range that cost this bond, if one did. */
+  /** From the fifth level, notes the missed range whose stretch this lost bond pays for. */
   public static Hash ofStretch(long bond) {
     return Domain.CASE.hash(new Encoder().u8(0xf7).number(bond).toArray());
   }

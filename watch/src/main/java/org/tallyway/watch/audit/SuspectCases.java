@@ -69,6 +69,8 @@ final class SuspectCases {
   private CompletableFuture<Progress> reportReuse(
       Optional<Witness.SealedLeaf> firstUse, Witness.SealedLeaf leaf) {
     return firstUse
+        // If the first use is lost, the link leads to the entry before it.
+        .filter(earlier -> earlier.leaf().ordinal() >= leaf.leaf().ordinal())
         .<Evidence>map(earlier -> new Evidence.OrdinalMisuse(earlier, leaf))
         .or(() -> own.reused(leaf))
         .map(prosecutor::report)

@@ -6,7 +6,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | --- | --- | --- |
 | Halts | Long payouts, lists and texts; settings that pile up; older watches | |
 | Restores | What a pause acknowledges; a lane that acts before it is whole; a lost freeze; a lost return that read `paid` | A shard's rollback loses the orders that the log [could not copy](bugs/rollback-takes-orders-from-the-audit-feed.md), and the feed says so. |
-| An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and six ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. [In part](bugs/sound-entry-behind-a-lost-one.md): an entry long before a lost one. |
+| An honest bond | Full stops, containers, emptied replicas and stores, damage that a peer can mend, and six ways in which `pause` trusted a watch | [Tried](bugs/busy-restart-misses-a-seal.md): a restart on a starved machine. [In part](bugs/sound-entry-behind-a-lost-one.md): an entry long before a lost one. [In part](bugs/shown-leaves-cost-a-bond-each.md): a second lost stretch. |
 | Money | Cancelled doubts, ages, `ref`s, reservations, the list for a person, part returns, unknown parameters, unclear amounts, twins | [In part](bugs/id-in-other-letter-case-paid-twice.md): irregular ids that no table of 0.4.0 sent, if they are old or do not look random. [In part](bugs/follower-in-a-file-is-not-recalled.md): a replacement whose first is only accepted again. [Open](bugs/second-return-after-an-undo.md): a bank's new return after an undo. In part: [a decision that comes before its `ref`](bugs/later-request-takes-an-acknowledged-part.md), [the relatives of a lost entry](bugs/lost-entry-silences-its-family.md), [a release that has left in no fetched file](bugs/unfetched-release-outranks-a-fetched-one.md), [a parking on old disks](bugs/rollback-brings-a-parking-back.md), and [a cancellation at a gateway just before a rollback](bugs/cancellation-reaches-the-ledger-first.md). A hold that is paid to another account [still shows as held](bugs/still-held-disagrees-with-the-log.md). |
 | Hidden decisions | Idle accounts, dropped searches, roots after a loss, `slash`, starved watches, ordinals paid for in advance, and receipts of an unknown lane or a retired key | [No fix is possible](bugs/reuse-of-a-withheld-ordinal.md) for the reuse of a withheld ordinal in a bond's first window. |
 | `reconcile` | Bookings, accounts, gaps, `--record`, `--settle`, lasting findings, charges, rows that are passed over | [No fix is possible](bugs/exports-of-one-day-hid-a-repeat.md) for two exports of one day in which nothing tells a repeat from a copy. |

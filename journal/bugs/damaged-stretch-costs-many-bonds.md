@@ -16,6 +16,6 @@ With two windows, a worker's demand or a watch's restart took a second bond, tho
 | Watches file no old range against a new bond | Any other account still can, and so can a worker. |
 
 **Cost.** For one bond, a cheat may now keep back what no watch has of 4 hours either side of one window. Any falsehood in those windows already cost that one bond alone.
-No window under the standing bond is freed, and a worker's demand for an entry whose leaf was never shown still costs a bond. A longer stretch, or one in another lane, costs another.
+No window under the standing bond is freed, and a worker's demand for an entry whose leaf was never shown still costs a bond. A longer stretch, or one in another lane, costs [more](shown-leaves-cost-a-bond-each.md).
 
-**Tests.** `OneBondTest.aLostStretchCostsOneBondThoughItSpansWindows` fails without the fix. The two after it hold the bounds.
+**Tests.** `OneBondTest.aLostStretchCostsOneBondThoughItSpansWindows` fails without the fix. The test after it holds the bounds.

@@ -14,6 +14,7 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Other answers | Banks' lists, the page, what is held, `recorded`, periods, cursors, `--check`, payees' names | |
 | Stalls | See the entries on gateways, waiting rows, instant rejections and callbacks | [In part](bugs/shifted-watch-lends-false-links.md): counts that are lost after entries were. [In part](bugs/lost-hash-strands-its-list.md): the 31 payouts beside a lost hash. [In part](bugs/slow-board-spaces-marks-too-widely.md): a board that makes under a block a second still stalls payments. The first four [waits under overload](../docs/performance.md#overload) were not run again. |
 | Rejections | A payer's block that comes back | [In part](bugs/one-lift-rejects-a-short-backlog.md): lifts that only newer payments get through. |
+| A stopped watch | Slow payments on a quiet board | [In part](bugs/payments-slow-beside-a-stopped-watch.md): in a burst of demands they wait over a second. |
 | Mixed releases | A new log beside older gateways | [No fix is possible](bugs/new-log-pays-through-older-gateways.md) for a log of 0.2.0, which pays as an engine does. It did no harm. |
 
 ## What the fixes cost

@@ -17,7 +17,7 @@ With fewer than two heard in the last second, the board is asked at once. With t
 
 **Wrong guess.** The simulator seemed to have drawn a fault outside the promises, and to need a guard. But the promises disagreed, and the stronger could be kept.
 
-**Cost.** Each payment waits for the slower of two watches. With one pinned watch, or one of two down, it waits for a block, and a board that is out of reach stops payments at once and not after 15 s.
+**Cost.** Each payment waits for the slower of two watches. With one pinned watch, or one of two down, it waits for [up to two marks](payments-slow-beside-a-stopped-watch.md), and a board that is out of reach stops payments at once and not after 15 s.
 The wait before the board is asked fell from 200 to 100 ms, to keep a watch's restart short. A second watch that is further away than that has the board take a mark in most blocks.
 
 **Test.** `LoneWitnessTest`, whose cases on safety fail without the fix. Three tests of `BoardMarkTest` made a grant that one watch alone had seen. They now put the second watch back to a snapshot, which leaves the same disks.

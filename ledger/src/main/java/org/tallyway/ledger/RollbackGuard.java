@@ -422,12 +422,12 @@ final class RollbackGuard {
         : spell.testimony.seenByTwo(roster);
   }
 
-  /** The board is hurried only for what the watches are late to witness. */
+  /** The board is hurried once the watches are late, and until they have caught up. */
   private long wantedOfTheBoard(long now) {
     if (!spell.open || !lease.holds()) {
       return Math.max(spell.eraIndex, spell.wantedIndex);
     }
-    if (witnessedIndex() >= spell.owedIndex) {
+    if (seenByEnoughWatches(history.get().roster()) >= spell.owedIndex) {
       spell.owedIndex = spell.wantedIndex;
       spell.owedSince = now;
     }

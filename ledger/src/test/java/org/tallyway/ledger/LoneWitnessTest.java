@@ -57,6 +57,35 @@ class LoneWitnessTest extends WitnessedShard {
     assertThat(claim(1)).isNotEqualTo(GRANTED);
   }
 
+  /** This board takes 100 ms for a mark, and a wait for the watch would add as much again. */
+  @Test
+  void onlyTheFirstGrantWaitsForAWatchThatHasJustStopped() {
+    assertThat(claim(0)).isEqualTo(GRANTED);
+    down.add("west");
+    assertThat(claim(1)).isEqualTo(GRANTED);
+
+    for (int slot = 2; slot < 6; slot++) {
+      long before = clock.nanoTime();
+      assertThat(claim(slot)).isEqualTo(GRANTED);
+      assertThat(Duration.ofNanos(clock.nanoTime() - before)).isLessThan(Duration.ofMillis(150));
+    }
+  }
+
+  @Test
+  void theBoardIsLeftAloneOnceTheWatchIsBack() {
+    down.add("west");
+    assertThat(claim(0)).isEqualTo(GRANTED);
+    down.clear();
+    pause();
+
+    int writes = board.writes;
+    for (int slot = 1; slot < 10; slot++) {
+      assertThat(claim(slot)).isEqualTo(GRANTED);
+      clock.runFor(Duration.ofMillis(50));
+    }
+    assertThat(board.writes - writes).isLessThanOrEqualTo(1);
+  }
+
   @Test
   void failoversAndRestartsBesideALostWatchCostLittleTime() {
     down.add("east");

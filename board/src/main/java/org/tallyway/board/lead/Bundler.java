@@ -25,10 +25,8 @@ final class Bundler {
   /** Bounds the time spent on items that became invalid or repeated while they waited. */
   private static final int MAX_TRIED_ITEMS = 4 * Block.MAX_ITEMS;
 
-  /** All groups' marks share a block. On an idle board, it takes the place of an empty one. */
-  private static final int MARKS_GAP_MS = 200;
-
-  private static final int MARKS_GAP_BESIDE_OTHERS_MS = 1000;
+  /** Payments may wait for marks, so these stand back only for a whole block of other work. */
+  private static final int MARKS_GAP_BESIDE_A_BACKLOG_MS = 1000;
 
   /** Marks stand back for seals and evidence, but no flood of those may use up a shard's lease. */
   static final int MARKS_GAP_BESIDE_DEADLINES_MS = 3000;
@@ -68,9 +66,10 @@ final class Bundler {
     if (waits(WriteKind.WINDOWS) || waits(WriteKind.EVIDENCE)) {
       return MARKS_GAP_BESIDE_DEADLINES_MS;
     }
-    return waits(WriteKind.DEMANDS) || waits(WriteKind.ANSWERS)
-        ? MARKS_GAP_BESIDE_OTHERS_MS
-        : MARKS_GAP_MS;
+    boolean backlog =
+        intake.room(WriteKind.DEMANDS).fillsABlock()
+            || intake.room(WriteKind.ANSWERS).fillsABlock();
+    return backlog ? MARKS_GAP_BESIDE_A_BACKLOG_MS : 0;
   }
 
   private boolean waits(WriteKind kind) {

@@ -34,7 +34,7 @@ final class Shares {
         WriteKind.EVIDENCE,
         WriteKind.COMPLAINTS),
     ANSWERS(10, WriteKind.ANSWERS),
-    /** Marks want at most one write a second while anything else waits. */
+    /** Marks want at most one write a second while a whole block of demands waits. */
     DEMANDS(5, WriteKind.DEMANDS, WriteKind.MARKS);
 
     private final int stride;

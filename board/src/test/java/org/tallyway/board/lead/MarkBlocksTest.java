@@ -1,6 +1,7 @@
 package org.tallyway.board.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,46 @@ class MarkBlocksTest {
 
     assertThat(kinds).containsOnly(WriteKind.DEMANDS, WriteKind.MARKS);
     assertThat(Collections.frequency(kinds, WriteKind.MARKS)).isEqualTo(2);
+  }
+
+  /** Beside a stopped watch, a payment waits for the mark that is under way and then its own. */
+  @Test
+  void marksTakeEveryBlockThatNothingElseWants() {
+    for (int block = 0; block < 5; block++) {
+      offerEveryShardsNextMark();
+      assertThat(chain.step(Block.MIN_GAP_MS).kind()).isEqualTo(WriteKind.MARKS);
+    }
+  }
+
+  @Test
+  void aTrickleOfDemandsAndMarksTakeTurns() {
+    Cast.Filled window = chain.sealedWindow(20);
+    var kinds = new ArrayList<WriteKind>();
+    for (int block = 0; block < 20; block++) {
+      chain.admit(WriteKind.DEMANDS, List.of(window.demand(block)));
+      offerEveryShardsNextMark();
+      kinds.add(chain.step(Block.MIN_GAP_MS).kind());
+    }
+
+    for (int from = 0; from + 2 <= kinds.size(); from++) {
+      assertThat(kinds.subList(from, from + 2)).contains(WriteKind.DEMANDS, WriteKind.MARKS);
+    }
+  }
+
+  /** Expected to fail: beside a stopped watch a payment waits for two marks, and has a second. */
+  @Test
+  void aBurstOfDemandsLeavesRoomForTwoMarksInASecond() {
+    Cast.Filled window = chain.sealedWindow(6000);
+    chain.admit(WriteKind.DEMANDS, IntStream.range(0, 6000).mapToObj(window::demand).toList());
+    var kinds = new ArrayList<WriteKind>();
+    for (int block = 0; block < Block.MAX_PER_SECOND; block++) {
+      offerEveryShardsNextMark();
+      kinds.add(chain.step(Block.MIN_GAP_MS).kind());
+    }
+
+    int marks = Collections.frequency(kinds, WriteKind.MARKS);
+    assertThatThrownBy(() -> assertThat(marks).isGreaterThanOrEqualTo(2))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

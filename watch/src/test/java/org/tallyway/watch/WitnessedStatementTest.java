@@ -366,6 +366,22 @@ class WitnessedStatementTest {
   }
 
   @Test
+  void aWindowsLaterMissedRangeIsGivenOnlyToTheAccountsOfItsOwnSlots() throws IOException {
+    long first = rig.log.decide(WORKER + 1).leaf().slot();
+    long second = rig.log.decide(WORKER + 2).leaf().slot();
+    floodAround(Hash.ZERO);
+    rig.board.miss(new Demand.Range(0, first, 1));
+    rig.board.miss(new Demand.Range(0, second, 1));
+    rig.run(2);
+
+    Verdict verdict = fetch(new Honest(KEY));
+
+    List<Long> given = verdict.convictions().relevant().orElseThrow().message().indexes();
+    assertTrue(given.contains(600L));
+    assertFalse(given.contains(601L));
+  }
+
+  @Test
   void aFloodHidesNoMissedRangeOfTheAccountsWindow() throws IOException {
     long first = rig.log.decide(WORKER + 1).leaf().slot();
     for (int other = 0; other < 1100; other++) {

@@ -42,6 +42,7 @@ class ResavedRowsTest {
   private final Map<String, String> kept = new ConcurrentHashMap<>();
   private final List<String> inAccount = new ArrayList<>();
   private final List<String> lookedUp = new ArrayList<>();
+  private String unreadableFor = "";
 
   @Test
   void aRowThatWasLoggedWithItsWrapperIsNotSentWithoutIt() throws IOException {
@@ -274,6 +275,17 @@ class ResavedRowsTest {
     assertThat(rows.getLast()).contains("id_conflict");
   }
 
+  /** Expected to fail: the log answers for all the rows of a question, or for none. */
+  @Test
+  void aRowWhoseAccountCannotBeReadHoldsUpNoOther() throws IOException {
+    List<String> ids = List.of("01HZX3K9QW7RTB5NMC2VJD8FYA", "01HZX3K9QW7RTB5NMC2VJD8GZB");
+    assertThat(read(ids, logOf(), Duration.ZERO)).allMatch(row -> row.startsWith("sent"));
+
+    unreadableFor = ids.getLast();
+
+    assertThat(read(ids, logOf(), Duration.ZERO)).allMatch(row -> row.contains("\"retry\""));
+  }
+
   @Test
   void noRowIsSentOnceALookUpHasFailed() throws IOException {
     List<String> rows =
@@ -346,6 +358,9 @@ class ResavedRowsTest {
   }
 
   private Set<String> respeltAmong(List<Spelling> rows) {
+    if (rows.stream().anyMatch(row -> row.id().equals(unreadableFor) && row.payee().isPresent())) {
+      throw Problem.unavailable("A lane has no leader.");
+    }
     Set<String> respelt =
         rows.stream()
             .filter(row -> isKeptOtherwise(row.id()) || isInAccountOtherwise(row))

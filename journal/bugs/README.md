@@ -23,6 +23,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [backup-from-before-rollback-pays-twice](backup-from-before-rollback-pays-twice.md) | A replica from before a rollback joined its shard with other contents, and paid twice |
 | [backup-of-010-pays-twice-beside-empty-watches](backup-of-010-pays-twice-beside-empty-watches.md) | A ledger restored from backups of 0.1.0 paid again beside watches that had lost their marks |
 | [backup-of-020-revives-undone-return](backup-of-020-revives-undone-return.md) | A return that was undone after the upgrade came back with a backup of 0.2.0 |
+| [backup-of-a-running-node-as-if-stopped](backup-of-a-running-node-as-if-stopped.md) | `backup` copied a running replica as if it were stopped |
 | [backup-through-link-is-empty](backup-through-link-is-empty.md) | `backup` of a linked data directory copied nothing and succeeded |
 | [bank-options-were-ignored](bank-options-were-ignored.md) | A bank was sent kinds that its `kinds` left out |
 | [bank-settings-were-guessed](bank-settings-were-guessed.md) | Three things about a bank were guessed |
@@ -31,6 +32,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [batch-entry-is-called-unbacked](batch-entry-is-called-unbacked.md) | A gateway's own file, booked as one sum, was called unbacked |
 | [batch-in-the-query-pays-at-once](batch-in-the-query-pays-at-once.md) | An unknown parameter was ignored, so `?batch=` paid with no approval |
 | [bic-account-was-called-altered](bic-account-was-called-altered.md) | A sound debit to `BIC/NUMBER` was called altered |
+| [block-back-under-another-code](block-back-under-another-code.md) | A payer's block that came back under another code rejected up to nine wages |
 | [blocked-currency-account-rejects-payday](blocked-currency-account-rejects-payday.md) | A blocked account in one currency had its payday rejected |
 | [blocked-payees-never-end-after-pending](blocked-payees-never-end-after-pending.md) | Blocked payees were not rejected at a bank that answers `pending` |
 | [blocked-payer-in-single-reports](blocked-payer-in-single-reports.md) | A blocked payer had payments rejected or returned, one report at a time |
@@ -53,6 +55,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [camt-without-the-first-debit-records-return](camt-without-the-first-debit-records-return.md) | A payment was recorded as returned from a camt that need not hold its first debit |
 | [cancel-collapse](cancel-collapse.md) | A crowd of long cancellations stopped all other work |
 | [cancellation-in-doubt-is-never-finished](cancellation-in-doubt-is-never-finished.md) | A cancellation in doubt was never finished for what was uncleared or frozen |
+| [cancellation-reaches-the-ledger-first](cancellation-reaches-the-ledger-first.md) | A cancellation could reach the ledger before the book, and be rolled back |
 | [cancellations-starve-a-bank-file](cancellations-starve-a-bank-file.md) | Steady cancellations kept a bank file's other transfers from leaving |
 | [cancelled-doubts-were-paid](cancelled-doubts-were-paid.md) | A cancelled batch was paid, if its payouts were in doubt |
 | [cancelled-file-is-fetched](cancelled-file-is-fetched.md) | A cancelled payout left in a bank file that had not yet been fetched |
@@ -91,6 +94,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [clock-step-strands-payouts](clock-step-strands-payouts.md) | After a forward step of the leader's clock, a payout was neither paid nor listed |
 | [closed-stray-hid-a-later-one](closed-stray-hid-a-later-one.md) | A closed stray debit hid an equal one that was advised later |
 | [closing-hid-a-later-stray](closing-hid-a-later-stray.md) | Closing a day hid an equal debit on another statement |
+| [closing-hid-a-second-event](closing-hid-a-second-event.md) | `--close` hid a later event that read the same |
 | [cold-cluster-on-starved-cores](cold-cluster-on-starved-cores.md) | A cold cluster on starved cores pays little while it is flooded |
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
 | [commented-row-paid-twice](commented-row-paid-twice.md) | A paid row that was commented out was paid again |
@@ -118,7 +122,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [damaged-key-check-drops-bank](damaged-key-check-drops-bank.md) | A damaged key check in a trust file made the log drop a bank's key |
 | [damaged-newest-window-stops-seals](damaged-newest-window-stops-seals.md) | A flipped bit in the newest window's records took a replica out at its next seal |
 | [damaged-raft-log-on-every-replica](damaged-raft-log-on-every-replica.md) | A bad frame in the Raft log of every replica stops the group, and costs the bond |
+| [damaged-record-hides-its-tile](damaged-record-hides-its-tile.md) | One damaged record made its 31 neighbours unreadable |
 | [damaged-report-blocks-inbox](damaged-report-blocks-inbox.md) | One damaged report blocked the whole inbox |
+| [damaged-stretch-costs-many-bonds](damaged-stretch-costs-many-bonds.md) | One damaged stretch of history cost one bond after another |
 | [damaged-trust-file-halts-nodes](damaged-trust-file-halts-nodes.md) | A damaged trust file halted the running nodes that read it |
 | [dashboard-hides-the-cause](dashboard-hides-the-cause.md) | The dashboard gave the wrong cause of two faults |
 | [debit-passes-reconcile](debit-passes-reconcile.md) | `reconcile` passed holds and claw-backs that were paid out, and debits that it took for balances |
@@ -135,6 +141,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [documents-disagreed](documents-disagreed.md) | The documents disagreed with each other in 19 places |
 | [doubt-hides-double-debit](doubt-hides-double-debit.md) | One open doubt turned a double debit's exit code from 1 into 3 |
 | [doubt-listed-at-the-next-poll](doubt-listed-at-the-next-poll.md) | A doubt was listed for a person up to 2 s after its time |
+| [doubt-reported-late-after-a-release](doubt-reported-late-after-a-release.md) | A payment read `at_bank` for up to 16 s after its gateway had given up |
 | [doubt-unlisted-after-cold-start](doubt-unlisted-after-cold-start.md) | The first list of doubts after a shard's restart left some out |
 | [doubted-return-read-paid](doubted-return-read-paid.md) | After a rollback, a returned payment read `paid` and was clawed back |
 | [doubtful-payment-gets-tick](doubtful-payment-gets-tick.md) | The bank line of a payment in doubt got a tick |
@@ -188,6 +195,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [five-voters-shrink-unremarked](five-voters-shrink-unremarked.md) | `member remove` took five voters down to three without a word |
 | [flawed-replicas-never-mend-each-other](flawed-replicas-never-mend-each-other.md) | Replicas that were damaged in different places never mended each other |
 | [flipped-bit-in-early-file-stops-replica](flipped-bit-in-early-file-stops-replica.md) | A flipped bit in an early file stopped a ledger replica for good |
+| [flood-hides-a-missed-range](flood-hides-a-missed-range.md) | A flood of convictions hid a missed range from the account whose entry it held |
 | [follower-in-a-file-is-not-recalled](follower-in-a-file-is-not-recalled.md) | A replacement in an unfetched file was paid beside its first |
 | [footnote-mark-is-paid-as-a-digit](footnote-mark-is-paid-as-a-digit.md) | A table paid `125¹` as 1,251.00 |
 | [forced-lane-never-issues-again](forced-lane-never-issues-again.md) | A lane that was forced back to before a change of windows never issued again |
@@ -200,6 +208,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [fourth-restart-stops-the-board](fourth-restart-stops-the-board.md) | With three board nodes down, the restart of a fourth stopped the board |
 | [free-convictions-hide-the-real-one](free-convictions-hide-the-real-one.md) | Free convictions hid the one about the account |
 | [free-convictions-outlast-a-statement](free-convictions-outlast-a-statement.md) | Thousands of convictions kept a statement from being complete on a slow link |
+| [freeze-on-a-restored-site-lifts-itself](freeze-on-a-restored-site-lifts-itself.md) | A freeze on a restored site lifted itself |
+| [frozen-misfit-blocks-a-release](frozen-misfit-blocks-a-release.md) | A `pay` at a frozen bank kept a sound release waiting |
 | [frozen-stopping-replica-reopens-windows](frozen-stopping-replica-reopens-windows.md) | A stopping replica that froze let the lane reserve windows again |
 | [full-bucket-slashes-honest-operator](full-bucket-slashes-honest-operator.md) | 513 chosen accounts cost an honest operator every bond |
 | [full-holds-halt-the-lane](full-holds-halt-the-lane.md) | A list of 34 releases halted a lane |
@@ -220,6 +230,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [grouped-dinars-paid-a-thousandth](grouped-dinars-paid-a-thousandth.md) | `250.000` dinars were paid as 250 |
 | [half-a-return-reads-as-whole](half-a-return-reads-as-whole.md) | Half a return read as a whole one |
 | [half-return-advised-at-two-times](half-return-advised-at-two-times.md) | Half a return that was advised at two times was recorded as the whole |
+| [held-back-doubts-are-not-listed](held-back-doubts-are-not-listed.md) | After a rollback, `doubts` lacked what the log held back |
 | [held-payouts-told-wrongly](held-payouts-told-wrongly.md) | Three wrong answers about payouts that a limit or a batch held |
 | [hold-after-a-release-in-one-list](hold-after-a-release-in-one-list.md) | In one list, a hold that followed a release was cancelled or barred |
 | [hold-at-its-bank-reads-unsent](hold-at-its-bank-reads-unsent.md) | A hold that was at a slow bank was answered `not_sent` |
@@ -239,6 +250,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [item-reported-after-its-end](item-reported-after-its-end.md) | The client reported an item after it had ended |
 | [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
 | [journal-is-not-refilled-from-a-watch](journal-is-not-refilled-from-a-watch.md) | A journal of ids that was cut short everywhere stayed so, and stopped every cancellation of a free id |
+| [json-id-paid-again-in-capitals](json-id-paid-again-in-capitals.md) | A random id that was paid as JSON was paid again by a table in capitals |
 | [json-reason-spoils-an-export](json-reason-spoils-an-export.md) | A reason that looked like a receipt broke every reader's export |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
 | [key-rotate-waits-for-a-removed-replica](key-rotate-waits-for-a-removed-replica.md) | `key rotate` told the operator to start a removed replica |
@@ -251,11 +263,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [late-booking-called-missing](late-booking-called-missing.md) | Sound payments were called `missing` or `unbacked` |
 | [late-taker-is-barred-though-all-fit](late-taker-is-barred-though-all-fit.md) | A claw-back that was told `retry` was barred by another, though both fitted |
 | [later-decision-passes-one-awaiting-its-ref](later-decision-passes-one-awaiting-its-ref.md) | Of two decisions with one id, the later won if the earlier waited for its `ref` |
+| [later-failed-row-passes](later-failed-row-passes.md) | A row that failed after its debit's day was passed over |
 | [later-line-wins-after-outage](later-line-wins-after-outage.md) | The later of two lines with one id was paid if the earlier had timed out |
 | [later-repeat-sent-back-reads-returned](later-repeat-sent-back-reads-returned.md) | A payment was recorded as returned when only a repeat of it came back |
+| [later-request-takes-an-acknowledged-part](later-request-takes-an-acknowledged-part.md) | A later request took the part of a row that was acknowledged |
 | [leader-halves-board-time](leader-halves-board-time.md) | A lying leader could halve board time for ever |
 | [leader-records-false-founding](leader-records-false-founding.md) | A lying board leader could stop the ledger from ever growing |
 | [leader-sets-the-date](leader-sets-the-date.md) | One board leader's clock dated every statement |
+| [leaderless-freeze-lost-in-a-rollback](leaderless-freeze-lost-in-a-rollback.md) | A freeze that no lane had taken was lost in a rollback |
 | [leaders-wrong-address-blames-the-node](leaders-wrong-address-blames-the-node.md) | `up` blamed a board node for its leader's wrong address |
 | [ledger-and-watches-go-back-together](ledger-and-watches-go-back-together.md) | A shard that went back to snapshots with all of its watches paid again |
 | [ledger-changed-after-its-statement](ledger-changed-after-its-statement.md) | `reconcile` missed what the ledger learnt after the debit was read |
@@ -277,15 +292,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lone-ledger-halts-at-start](lone-ledger-halts-at-start.md) | A shard of one replica could halt as it started |
 | [lone-payer-fault-cannot-be-freed](lone-payer-fault-cannot-be-freed.md) | A file's only transfer could not be freed after a fault of the payer |
 | [lone-replica-slashed-by-init-node](lone-replica-slashed-by-init-node.md) | Listing a second node stopped a lane of one from sealing |
+| [lone-witness-lost-beside-a-rollback](lone-witness-lost-beside-a-rollback.md) | A rollback paid twice when the only watch that had seen the grant was lost |
 | [long-cold-look-up-is-always-refused](long-cold-look-up-is-always-refused.md) | A look-up of many old payouts was refused every time |
 | [long-lists-weigh-one-item](long-lists-weigh-one-item.md) | A lane's leader admitted a list of 10,000 ids as one item |
 | [long-table-filled-the-heap](long-table-filled-the-heap.md) | A long table filled the heap |
 | [look-up-behind-the-answer](look-up-behind-the-answer.md) | A look-up said `at_bank` just after a final outcome was told |
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
 | [loops-exceed-stripes-transfers](loops-exceed-stripes-transfers.md) | A few gateways with many loops had more than 36 transfers out at Stripe |
+| [lost-cancellation-ends-rejected](lost-cancellation-ends-rejected.md) | A cancellation that a rollback lost ended as `rejected` |
 | [lost-counts-wait-for-a-store](lost-counts-wait-for-a-store.md) | A lane that had lost its counts waited for an object store before it sealed |
 | [lost-entry-blanks-later-outcomes](lost-entry-blanks-later-outcomes.md) | After one lost entry, every later payment read `unknown` in statements |
 | [lost-entry-blocks-feed-and-backlog](lost-entry-blocks-feed-and-backlog.md) | One lost entry held up other workers' payouts, the feed and the lists |
+| [lost-entry-silences-its-family](lost-entry-silences-its-family.md) | One entry that was given up kept its relatives waiting, and off the list |
 | [lost-entry-stops-packing](lost-entry-stops-packing.md) | An entry that nobody had stopped the packing for good |
 | [lost-entry-stops-the-index](lost-entry-stops-the-index.md) | An entry that was lost for good stopped the index for ever |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
@@ -294,6 +312,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lost-outcomes-leave-no-next-step](lost-outcomes-leave-no-next-step.md) | A connection lost while outcomes loaded left no next step |
 | [lost-priority](lost-priority.md) | On three lanes or more, a whole file was treated as cash-outs |
 | [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md) | One lost slot could take every later bond |
+| [lost-stretch-is-given-up-eight-windows-at-a-time](lost-stretch-is-given-up-eight-windows-at-a-time.md) | A lost stretch was given up only eight windows at a time |
 | [lost-tile-stops-packing](lost-tile-stops-packing.md) | A lost tile of hashes stopped the packing for good |
 | [lost-transfer-never-resent-at-low-rate](lost-transfer-never-resent-at-low-rate.md) | A lost transfer was never sent again at a low rate limit |
 | [lost-turn-of-a-batch](lost-turn-of-a-batch.md) | Across an election, a batch's cancellation succeeded and cancelled nothing |
@@ -306,6 +325,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [memory-snapshot-goes-unnoticed](memory-snapshot-goes-unnoticed.md) | A node that was resumed from a snapshot of its memory went on as if nothing had happened |
 | [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |
 | [merge-is-undone-by-older-amendment](merge-is-undone-by-older-amendment.md) | `init merge` reported success, and an older amendment undid it on every node |
+| [misfit-hold-blocks-a-hold](misfit-hold-blocks-a-hold.md) | A hold that could never go kept a sound hold at `retry` |
 | [misfit-keeps-a-claw-back-waiting](misfit-keeps-a-claw-back-waiting.md) | A claw-back that fitted waited behind one that could never go |
 | [misfit-payment-blocks-a-release](misfit-payment-blocks-a-release.md) | A payment that no longer fitted its hold kept a sound release at `retry` |
 | [missing-payment-was-forgotten](missing-payment-was-forgotten.md) | A missing payment was forgotten, and equal payments were called a repeat |
@@ -340,6 +360,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [one-doubt-stops-a-rate-limited-bank](one-doubt-stops-a-rate-limited-bank.md) | One doubt stopped a bank with a low rate limit |
 | [one-exception-ended-the-reconciler](one-exception-ended-the-reconciler.md) | One exception ended a leader's work on payouts, with no word |
 | [one-gap-takes-a-bond-for-each-ordinal](one-gap-takes-a-bond-for-each-ordinal.md) | One gap of several ordinals cost a bond for each |
+| [one-lift-rejects-a-short-backlog](one-lift-rejects-a-short-backlog.md) | One brief lift of the payer's block rejected up to nine wages |
 | [one-minus-returns-whole-payday](one-minus-returns-whole-payday.md) | A negative balance made an unsigned list of payments read as returns |
 | [one-misdeed-takes-every-bond](one-misdeed-takes-every-bond.md) | One malformed leaf, already paid for, forfeited each later bond |
 | [one-node-refuses-a-tenure](one-node-refuses-a-tenure.md) | One board node's word refused a lane's tenure, or confirmed it against another's |
@@ -356,6 +377,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [ordinal-paid-for-in-advance](ordinal-paid-for-in-advance.md) | A missed demand for a future ordinal made that entry free for good |
 | [ordinary-files-now-refused](ordinary-files-now-refused.md) | Ordinary files were refused |
 | [orphan-makes-lists-fail](orphan-makes-lists-fail.md) | One orphan whose bank was down made the lists of payouts answer 503 |
+| [other-code-pages-paid-an-id-twice](other-code-pages-paid-an-id-twice.md) | An id that was misread in most code pages was paid again |
 | [other-debit-settles-unpaid-payment](other-debit-settles-unpaid-payment.md) | Any debit that mentioned a forgotten payment settled it |
 | [other-directory-frees-sent-transfer](other-directory-frees-sent-transfer.md) | A gateway with another directory freed a transfer that had left |
 | [other-half-of-a-double-payment-returns](other-half-of-a-double-payment-returns.md) | A worker kept nothing of a double payment, and nobody was told |
@@ -407,7 +429,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [payers-code-recorded-a-return](payers-code-recorded-a-return.md) | `--record` took the payer's codes for the payee's |
 | [payment-over-limit-pauses-bank](payment-over-limit-pauses-bank.md) | One payment over a limit kept its whole bank paused |
 | [payment-state-outwaits-its-limit](payment-state-outwaits-its-limit.md) | A payment's state took 45 s, and not 5 |
+| [payments-slow-beside-a-stopped-watch](payments-slow-beside-a-stopped-watch.md) | Payments were slow while one of two watches was stopped |
 | [payouts-waited-for-the-wrong-gateway](payouts-waited-for-the-wrong-gateway.md) | Payouts waited for a gateway that was dead or had no bank, while another would pay them |
+| [pending-second-try-is-forgotten](pending-second-try-is-forgotten.md) | `--record` recorded a return while the bank's second try was pending |
 | [plain-complaint-screens-a-false-count](plain-complaint-screens-a-false-count.md) | A watch's plain complaint kept its forward audit from those windows |
 | [printed-report-holds-passbook](printed-report-holds-passbook.md) | A printed report carried the passbook |
 | [public-callers-exhaust-log-heap](public-callers-exhaust-log-heap.md) | Public callers within every limit filled a node's heap |
@@ -486,6 +510,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [retired-certificate-works-elsewhere](retired-certificate-works-elsewhere.md) | A retired certificate went on working at the other parties |
 | [retired-keys](retired-keys.md) | `verify` believed four keys that had left the board |
 | [retired-token-works-after-chown](retired-token-works-after-chown.md) | A retired token went on working if its successor arrived under another owner |
+| [retry-costs-a-list-its-holds](retry-costs-a-list-its-holds.md) | A `retry` for one row cost its list a hold |
 | [return-dropped-while-outcome-open](return-dropped-while-outcome-open.md) | A return was dropped while the ledger waited for the bank's answer |
 | [return-recorded-without-such-credit](return-recorded-without-such-credit.md) | Whole returns were recorded that the statement had not booked |
 | [return-straight-after-paid-is-dropped](return-straight-after-paid-is-dropped.md) | A return that came straight after `paid` was not recorded |
@@ -495,12 +520,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [returned-payment-repeat-reads-executed](returned-payment-repeat-reads-executed.md) | A repeat read `executed` after its return had been recorded |
 | [returned-reads-executed](returned-reads-executed.md) | A returned payout read `executed` |
 | [returns-in-doubt-are-on-no-list](returns-in-doubt-are-on-no-list.md) | A return that a resumption had put in doubt was on no list for a person |
-| [reuse-of-a-withheld-ordinal](reuse-of-a-withheld-ordinal.md) | The reuse of an ordinal goes unpunished if its first use is kept back |
+| [reuse-after-a-sound-entry](reuse-after-a-sound-entry.md) | The reuse of a withheld ordinal kept the bond if the account had an earlier entry |
+| [reuse-of-a-withheld-ordinal](reuse-of-a-withheld-ordinal.md) | The reuse of an ordinal went unpunished if its first use was kept back |
 | [reversal-of-several-was-ignored](reversal-of-several-was-ignored.md) | One reversal of several payments stopped no ruling |
 | [revocation-waits-for-a-watch](revocation-waits-for-a-watch.md) | `token revoke` had no effect while a restored lane waited for a watch |
 | [revoked-token-reads-events](revoked-token-reads-events.md) | A revoked token went on reading payouts |
 | [revoked-tokens-call-fails-though-paid](revoked-tokens-call-fails-though-paid.md) | The Java client failed a call with 401, though its payout may have been made |
 | [roll-call-after-a-missed-seat-change](roll-call-after-a-missed-seat-change.md) | A node that had missed a change of seats stopped the board after a power cut |
+| [rollback-brings-a-parking-back](rollback-brings-a-parking-back.md) | A payout that was resumed after a backup had to be resumed again |
 | [rollback-cancels-a-sound-reissue](rollback-cancels-a-sound-reissue.md) | A rollback cancelled the reissue of a returned release |
 | [rollback-cancels-the-first-hold](rollback-cancels-the-first-hold.md) | After a rollback, true rulings cancelled a sound hold |
 | [rollback-claws-back-a-returned-payment](rollback-claws-back-a-returned-payment.md) | After a rollback, a payment that had come back read `paid`, and was clawed back |
@@ -527,10 +554,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [second-block-rejects-the-backlog](second-block-rejects-the-backlog.md) | A block of the payer's account that came back rejected every waiting wage |
 | [second-force-loses-confirmed-payments](second-force-loses-confirmed-payments.md) | A second `recover --force` lost confirmed payments |
 | [second-header-pays-hundredfold](second-header-pays-hundredfold.md) | Rows under a second header were paid by the first one |
+| [second-return-after-an-undo](second-return-after-an-undo.md) | A bank's new return is ignored after an undo |
 | [second-return-has-no-event](second-return-has-no-event.md) | An undo, and a return after it, had no event |
 | [second-rollback-hides-returns](second-rollback-hides-returns.md) | After a second restore beside empty watches, later returns had no event |
+| [second-try-passes-for-the-first-debit](second-try-passes-for-the-first-debit.md) | `--record` took a second try for the first debit, and recorded across a gap |
 | [sent-after-ruled-rejected](sent-after-ruled-rejected.md) | A transfer left after it was ruled rejected |
 | [settle-ignored-money-that-came-back](settle-ignored-money-that-came-back.md) | `--settle` ruled paid what had come back |
+| [settle-ignores-a-cut-failure](settle-ignores-a-cut-failure.md) | `--settle` ruled a payment paid beside a failure with a cut reference |
 | [settled-after-rejected-stays-rejected](settled-after-rejected-stays-rejected.md) | The engine was told `rejected` after the bank had settled |
 | [settled-beside-a-failed-row](settled-beside-a-failed-row.md) | `--settle` ruled a payment paid beside its failure or pending return |
 | [shard-used-before-gateways-reach-it](shard-used-before-gateways-reach-it.md) | `use-shards` was taken though the gateways could not reach the new shards |
@@ -541,6 +571,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [short-batch-reconciles-clean](short-batch-reconciles-clean.md) | A batch that debited less than its transfers reconciled clean |
 | [short-pauses-kept-a-queue-young](short-pauses-kept-a-queue-young.md) | Pauses of up to 45 minutes did not count as age |
 | [short-row-swallowed-by-quotes](short-row-swallowed-by-quotes.md) | Two stray quotation marks still hid a short row |
+| [shown-leaves-cost-a-bond-each](shown-leaves-cost-a-bond-each.md) | After a missed seal, each lost entry cost a bond though its leaf was shown |
 | [shut-out-entry-reads-in-doubt](shut-out-entry-reads-in-doubt.md) | A statement's entry went from `cancelled` to `in_doubt` and back |
 | [signed-leaf-hides-the-sealed-one](signed-leaf-hides-the-sealed-one.md) | A range demand ended without its malformed leaf, if the operator had reported a receipt for that slot |
 | [silent-first-node-stalls-commands](silent-first-node-stalls-commands.md) | One frozen node stalled a cancellation for 30 s |
@@ -553,6 +584,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [sleeping-gateway-sends-after-ruling](sleeping-gateway-sends-after-ruling.md) | A gateway whose machine had slept could send after a ruling |
 | [slow-backlog-moves-the-lead](slow-backlog-moves-the-lead.md) | A group whose disks were all behind changed its leader for nothing |
 | [slow-board-moves-a-shards-lead](slow-board-moves-a-shards-lead.md) | A slow board sent a shard's lead round its replicas |
+| [slow-board-spaces-marks-too-widely](slow-board-spaces-marks-too-widely.md) | A slow board spaced marks so widely that a shard's lease ran out |
 | [slow-clock-resends-expired-key](slow-clock-resends-expired-key.md) | A slow clock sent an expired idempotency key again |
 | [slow-clocks-ended-the-wait-for-the-log](slow-clocks-ended-the-wait-for-the-log.md) | Slow clocks ended the board's wait for the log |
 | [slow-disk-blocks-every-election](slow-disk-blocks-every-election.md) | One slow disk blocked every election, and an honest operator lost the bond |
@@ -562,6 +594,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [slow-share-never-sends-gathered-file](slow-share-never-sends-gathered-file.md) | On a slow share, a full gathered file never left |
 | [slow-witness-stops-payments-unnamed](slow-witness-stops-payments-unnamed.md) | A slow witness stopped all payments, and nothing said so |
 | [snapshot-of-running-lane-signs-twice](snapshot-of-running-lane-signs-twice.md) | A snapshot of a running lane signed slots twice |
+| [sound-entry-behind-a-lost-one](sound-entry-behind-a-lost-one.md) | One lost entry made its account's older entries cost a bond each |
 | [sound-ref-listed-as-awaiting](sound-ref-listed-as-awaiting.md) | A hold whose `ref` was paid was listed as `awaiting_ref` |
 | [spelt-out-sign-gets-tick](spelt-out-sign-gets-tick.md) | A pasted bank line with its sign in words got a tick |
 | [split-unit-was-an-amount](split-unit-was-an-amount.md) | `125⁺` and `E125UR` were read as amounts |
@@ -596,11 +629,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stray-receipts-convict-nobody](stray-receipts-convict-nobody.md) | Two kinds of false receipt convicted nobody |
 | [stray-transfer-and-return-cancelled-out](stray-transfer-and-return-cancelled-out.md) | A transfer to a stranger and the payee's return cancelled out |
 | [streamed-answer-with-charset-unreadable](streamed-answer-with-charset-unreadable.md) | A bank's streamed answer was unreadable if it named a charset |
+| [stretch-lost-before-the-upgrade](stretch-lost-before-the-upgrade.md) | A bond that a range took under 0.3.0 paid for no stretch |
 | [stripe-claw-backs-pass-the-rate-limit](stripe-claw-backs-pass-the-rate-limit.md) | Claw-backs sent Stripe nearly twice its rate limit |
 | [stripe-limits-were-overrun](stripe-limits-were-overrun.md) | The Stripe adapter overran Stripe's limits, and misread its errors |
 | [stripe-reversal-lost-after-a-month](stripe-reversal-lost-after-a-month.md) | A Stripe reversal was lost if no gateway ran for 30 days |
 | [stripe-reversal-of-another-transfer](stripe-reversal-of-another-transfer.md) | The reversal of another Stripe transfer returned a payout |
 | [stripe-test-key-pays-twice](stripe-test-key-pays-twice.md) | A Stripe account's test key made a live transfer pay twice |
+| [stuck-file-outlives-a-rollback](stuck-file-outlives-a-rollback.md) | A stuck bank file was still named after a rollback had made it void |
 | [successful-recall-answers-in-doubt](successful-recall-answers-in-doubt.md) | A cancellation by id answered `in_doubt` though it had succeeded |
 | [successors-successor-pays-twice](successors-successor-pays-twice.md) | A reissue of a failed reissue was paid, though the original had been paid after all |
 | [suspense-account-hid-a-stray-return](suspense-account-hid-a-stray-return.md) | A return or reversal through the bank's own account stopped nothing |
@@ -633,6 +668,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [undocumented-look-up-reasons](undocumented-look-up-reasons.md) | `/v1/payouts` gave two reasons that no page named |
 | [undone-part-reads-returned](undone-part-reads-returned.md) | A part that had been undone was told again while the ledger was silent |
 | [undone-return-reads-returned](undone-return-reads-returned.md) | A return that was undone read `returned` again |
+| [unfetched-release-outranks-a-fetched-one](unfetched-release-outranks-a-fetched-one.md) | A release in an unfetched file was not recalled if a later one had left |
 | [unknown-look-up-keeps-bank-down](unknown-look-up-keeps-bank-down.md) | A bank with keys stayed down if it answered a look-up of an unknown transfer with 400 or 404 |
 | [unknown-outcome-gets-tick](unknown-outcome-gets-tick.md) | A bank line for a cancelled payment got a green tick |
 | [unknown-word-return-matched](unknown-word-return-matched.md) | In an export without signs, a return in unknown words was matched |
@@ -640,6 +676,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [unpinned-watch-signs-for-an-hour](unpinned-watch-signs-for-an-hour.md) | An unpinned watch's outcomes verified for another hour |
 | [unpinned-witness-hides-restore](unpinned-witness-hides-restore.md) | A restored shard paid again if its only witness had been unpinned |
 | [unread-report-is-on-no-list](unread-report-is-on-no-list.md) | A report that could not be read was on no list |
+| [unreadable-account-holds-up-a-table](unreadable-account-holds-up-a-table.md) | One unreadable account holds up a whole table |
 | [unreadable-object-stopped-checks](unreadable-object-stopped-checks.md) | One object that a store could not read stopped all checks of that store |
 | [unrecorded-founding-goes-unreported](unrecorded-founding-goes-unreported.md) | Nothing said that a shard from 0.1.0 was not yet on the board's record |
 | [unsent-follower-gives-its-receipt](unsent-follower-gives-its-receipt.md) | A payout with a `ref` gave away its whole receipt before any gateway had it |
@@ -650,12 +687,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [verify-fails-payouts-own-lines](verify-fails-payouts-own-lines.md) | `verify` called true receipts false in the file that `payout` wrote |
 | [verify-passes-statement-without-conviction](verify-passes-statement-without-conviction.md) | A conviction could be dropped from a saved statement |
 | [waiting-rows-hold-up-their-bank](waiting-rows-hold-up-their-bank.md) | Rows that waited held up their bank's sound ones |
+| [watch-forgets-a-shown-leaf](watch-forgets-a-shown-leaf.md) | A watch forgot a lost entry's shown leaf, and no statement was complete again |
 | [watch-pass-exhausts-log-heap](watch-pass-exhausts-log-heap.md) | A watch's pass lifted the limits on its connection |
+| [watch-stays-minutes-behind-a-lost-tile](watch-stays-minutes-behind-a-lost-tile.md) | Watches stayed minutes behind one lost tile |
 | [watch-write-waits-behind-the-public](watch-write-waits-behind-the-public.md) | A watch's write to the board waited among the public's, once it was relayed |
 | [watches-drop-their-search](watches-drop-their-search.md) | The watches gave up searching a false root |
 | [watches-starved-behind-a-lost-bond](watches-starved-behind-a-lost-bond.md) | An operator that had lost a bond could starve the watches under the next |
 | [whole-statement-called-incomplete](whole-statement-called-incomplete.md) | Whole statements were called incomplete |
 | [windows-1252-return-matched-as-paid](windows-1252-return-matched-as-paid.md) | A return in a Windows-1252 statement was matched as paid |
+| [withheld-entry-beyond-32-reads-clean](withheld-entry-beyond-32-reads-clean.md) | A withheld window concerned only its first 32 workers |
 | [woken-leader-grants-after-rollback](woken-leader-grants-after-rollback.md) | A frozen leader woke among replicas on old disks, and granted at once |
 | [worker-and-date-ids-refused-as-paid](worker-and-date-ids-refused-as-paid.md) | Daily ids of a worker's number and the date were refused as paid |
 | [wrong-bank-line-gets-tick](wrong-bank-line-gets-tick.md) | A bank line of the wrong direction or currency got a tick |

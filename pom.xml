@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.tallyway</groupId>
   <artifactId>tallyway</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Tallyway</name>
   <description>A bonded, verifiable log between a payout engine and the banks</description>

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tallyway
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     Every HTTP route of every node. An operation's tags name the roles that serve it, and
     trust.json gives each node's address. api.md has the conventions, and formats.md the encoded

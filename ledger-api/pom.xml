@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.tallyway</groupId>
     <artifactId>tallyway</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tallyway-ledger-api</artifactId>
 

@@ -23,7 +23,7 @@
     <dependency>
       <groupId>org.tallyway</groupId>
       <artifactId>tallyway-client</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
   </dependencies>
 

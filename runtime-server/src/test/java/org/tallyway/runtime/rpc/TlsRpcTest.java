@@ -210,8 +210,8 @@ class TlsRpcTest {
   /** An older node hangs up on any version but the first. */
   @ParameterizedTest
   @CsvSource({
-    "gateway-0, ledger-0-a, 4",
-    "log-0-a, ledger-0-a, 4",
+    "gateway-0, ledger-0-a, 5",
+    "log-0-a, ledger-0-a, 5",
     "watch-0, ledger-0-a, 1",
     "board-1, board-0, 1",
     "log-0-a, board-0, 1",

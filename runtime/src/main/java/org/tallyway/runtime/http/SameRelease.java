@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SameRelease {
   /** Raise it in each release that changes a call among the log, the ledger and the gateways. */
-  public static final int PEER_VERSION = 4;
+  public static final int PEER_VERSION = 5;
 
   /** The field of a node's health that gives it. Releases before 0.4.0 have none. */
   public static final String FIELD = "peer_version";

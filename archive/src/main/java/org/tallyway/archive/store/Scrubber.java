@@ -10,12 +10,18 @@ import org.tallyway.runtime.store.DamagedException;
 public final class Scrubber {
   private static final int PIECE_BYTES = 256 << 10;
 
+  /** The positions in damage that are tried at once. Garbage makes that cost as much as a piece. */
+  private static final int SEEK_BYTES = 4 << 10;
+
   private final List<SegmentedFile> files;
   private int file;
   private long position;
 
   /** The size of the stream when its turn began, so that a growing one cannot hold the pass up. */
   private long end = -1;
+
+  /** Whether the position lies in damage that has been reported. */
+  private boolean inDamage;
 
   public Scrubber(List<SegmentedFile> files) {
     this.files = files;
@@ -24,7 +30,7 @@ public final class Scrubber {
   /**
    * Checks about this many more bytes, and returns whether that ended a pass.
    *
-   * @throws DamagedException at a bad record; the next call goes on with the next stream
+   * @throws DamagedException at a bad record; the next call goes on behind that damage
    */
   public boolean check(long bytes) {
     for (long left = bytes; file < files.size(); nextFile()) {
@@ -37,8 +43,13 @@ public final class Scrubber {
           return false;
         }
         long from = position;
-        checkPiece((int) Math.min(left, PIECE_BYTES));
-        left -= position - from;
+        if (inDamage) {
+          seekSoundRecord();
+          left -= PIECE_BYTES;
+        } else {
+          checkPiece((int) Math.min(left, PIECE_BYTES));
+          left -= position - from;
+        }
       }
     }
     file = 0;
@@ -54,14 +65,22 @@ public final class Scrubber {
         position = stream.start();
         return;
       }
-      nextFile();
+      inDamage = true;
       throw damage;
     }
+  }
+
+  /** A bad record's length is not known, so each position after it is tried. */
+  private void seekSoundRecord() {
+    SegmentedFile stream = files.get(file);
+    position = stream.seek(position, SEEK_BYTES);
+    inDamage = stream.soundRecord(position).isEmpty();
   }
 
   private void nextFile() {
     file++;
     position = 0;
     end = -1;
+    inDamage = false;
   }
 }

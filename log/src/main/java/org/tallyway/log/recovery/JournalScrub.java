@@ -84,6 +84,13 @@ final class JournalScrub {
                         .loop()
                         .schedule(
                             STEP_PAUSE,
-                            ended.orElse(true) ? then : () -> repeat(store, step, then)));
+                            ended.orElseGet(() -> !isCurrent(store))
+                                ? then
+                                : () -> repeat(store, step, then)));
+  }
+
+  /** A step that met a bad record has no result either, and the pass goes on behind it. */
+  private boolean isCurrent(LaneStore store) {
+    return lane.machine().map(LaneMachine::store).filter(store::equals).isPresent();
   }
 }

@@ -165,7 +165,9 @@ public final class Archive implements AutoCloseable {
             counts,
             windows,
             Recount.owedBelow(index) > 0,
-            fillsIndex -> new Recount(directory, windows, index, reach.firstKept(), fillsIndex),
+            reach::firstKept,
+            fillsFrom ->
+                new Recount(directory, windows, index, fillsFrom.orElse(0L), fillsFrom.isPresent()),
             () -> misnumbered.complete(LongStream.empty()),
             this::whileOpen);
     if (manifest.counts() instanceof CountsMark.Journal) {

@@ -9,9 +9,6 @@ import org.tallyway.runtime.store.DamagedException;
 
 /** Decides how far back an archive keeps the undo records of its counts. Any thread may use it. */
 final class CountsReach {
-  /** Covers a complaint that was delivered at the last moment, for when the board is not heard. */
-  private static final int REACHES_TO_REBUILD_UNHEARD = 3;
-
   /** Requests that began under the last certificates may still be proving counts. */
   private static final int ALWAYS_KEPT_WINDOWS = Prover.MAX_DISPUTED_WINDOWS + 2;
 
@@ -35,13 +32,14 @@ final class CountsReach {
     return window < neededFrom.get().orElse(0L) && ageMs(window) > keptMs;
   }
 
-  /** The first window whose undo records a repair must make again. */
-  long firstKept() {
-    return Bisection.first(
-        windows.sealedWindows(),
-        neededFrom.get().isPresent()
-            ? window -> !hasExpired(window)
-            : window -> ageMs(window) / REACHES_TO_REBUILD_UNHEARD <= keptMs);
+  /**
+   * The first window whose undo records a repair must make again. Complaints can keep any window in
+   * reach, so it is empty while the board is unheard and some window is old enough to be out of it.
+   */
+  Optional<Long> firstKept() {
+    return neededFrom.get().isEmpty() && ageMs(0) > keptMs
+        ? Optional.empty()
+        : Optional.of(Bisection.first(windows.sealedWindows(), window -> !hasExpired(window)));
   }
 
   /** It is 0 for the last few windows, and when unsure. */

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.counts.Borrowing;
@@ -42,7 +43,8 @@ public final class CountsRepair {
 
   private final CountsMap counts;
   private final WindowStore windows;
-  private final Function<Boolean, Recount> recounts;
+  private final Supplier<Optional<Long>> firstKept;
+  private final Function<Optional<Long>, Recount> recounts;
   private final Runnable onIndexFilled;
   private final UnaryOperator<Executor> whileOpen;
   private volatile boolean owesIndex;
@@ -59,18 +61,24 @@ public final class CountsRepair {
   private int lender;
   private long falseLinks;
 
-  /** {@code whileOpen} makes an executor whose tasks never overlap the archive's closing. */
+  /**
+   * @param firstKept the first window whose past counts the index must have, once that is known
+   * @param recounts makes a recount, which fills the index if it is given that window
+   * @param whileOpen makes an executor whose tasks never overlap the archive's closing
+   */
   CountsRepair(
       CountsMap counts,
       WindowStore windows,
       boolean owesIndex,
-      Function<Boolean, Recount> recounts,
+      Supplier<Optional<Long>> firstKept,
+      Function<Optional<Long>, Recount> recounts,
       Runnable onIndexFilled,
       UnaryOperator<Executor> whileOpen) {
     this.counts = counts;
     this.windows = windows;
     this.owesIndex = owesIndex;
     owesLinkSums = !counts.hasLinkSums();
+    this.firstKept = firstKept;
     this.recounts = recounts;
     this.onIndexFilled = onIndexFilled;
     this.whileOpen = whileOpen;
@@ -180,16 +188,22 @@ public final class CountsRepair {
     if (!fetching.isDone()) {
       return CompletableFuture.completedFuture(false);
     }
-    // The index needs every entry, and the lane needs only the counts.
-    boolean fillsIndex = owesIndex && !(needsCounting() && windows.lost.areGivenUp());
+    // The index needs every entry and the board's word, and the lane needs only the counts.
+    Optional<Long> fillsFrom =
+        owesIndex && !(needsCounting() && windows.lost.areGivenUp())
+            ? firstKept.get()
+            : Optional.empty();
     Recount earlier = recount;
-    if (earlier != null && isUseless(earlier, fillsIndex)) {
+    if (earlier != null && isUseless(earlier, fillsFrom.isPresent())) {
       close();
+    }
+    if (recount == null && fillsFrom.isEmpty() && !needsCounting()) {
+      return CompletableFuture.completedFuture(false);
     }
     try {
       if (recount == null) {
         LOG.log(System.Logger.Level.WARNING, "Working the counts out again from every entry");
-        recount = recounts.apply(fillsIndex);
+        recount = recounts.apply(fillsFrom);
       }
       Recount running = recount;
       boolean wasLevel = running.isLevel();

@@ -414,6 +414,33 @@ class CountsRepairTest {
     assertThat(log.archive.countProof(tag(0), 400 - Prover.MAX_DISPUTED_WINDOWS)).isPresent();
   }
 
+  /** Complaints can keep a seal in reach for any time, and only the board knows of them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostIndexWaitsForTheBoardAndDropsNoCountThatCanBeNamed(boolean countsAreLostToo) {
+    sealWindows(log, 400);
+    log.board.accept(log.archive.closeWindow().join());
+    log.board.mirrorTo(log.archive, 10 * Timing.DEFAULT.searchMs());
+    log.archive.persist(MARKER).join();
+    index = new MemoryKeyValue();
+    if (countsAreLostToo) {
+      directory.delete(TILES);
+    }
+    log.archive = open();
+    log.archive.keepCountsFor(Timing.DEFAULT, Optional::empty);
+
+    for (int step = 0; step < 50; step++) {
+      var _ = step();
+    }
+    assertThat(log.archive.repair().lacksCounts()).as("a seal waits for no board").isFalse();
+    log.archive.keepCountsFor(Timing.DEFAULT, () -> Optional.of(0L));
+    while (log.archive.repair().isNeeded()) {
+      var _ = step();
+    }
+
+    assertThat(log.archive.countProof(tag(0), 0)).isPresent();
+  }
+
   private boolean provesFirstWindowAt(long timeMs) {
     log.board.accept(log.archive.closeWindow().join());
     log.board.mirrorTo(log.archive, timeMs);

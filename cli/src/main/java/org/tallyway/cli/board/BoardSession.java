@@ -62,6 +62,10 @@ final class BoardSession implements AutoCloseable {
     return network.http();
   }
 
+  BoardApi api() {
+    return board;
+  }
+
   Genesis genesis() {
     return target.trust().genesis();
   }

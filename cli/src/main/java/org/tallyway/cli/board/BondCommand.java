@@ -3,6 +3,7 @@ package org.tallyway.cli.board;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.board.http.StatusJson;
 import org.tallyway.cli.shell.Exit;
@@ -105,6 +106,7 @@ public final class BondCommand extends Group {
       name = "post",
       description = {
         "Post a bond, add to it, or call off a withdrawal.",
+        "A new bond first waits until no older demand could take it.",
         "Needs the operator's offline account key."
       },
       footer = "  tallyway bond post")
@@ -128,11 +130,21 @@ public final class BondCommand extends Group {
             "--amount is out of range",
             "Give a whole number that the operator's balance covers.");
       }
+      if (before.value().bond() == 0) {
+        var _ = board.accountKey();
+        BondWait.await(conditions(board), err());
+      }
       long lacking = Math.max(0, board.genesis().operator().minimumBond() - before.value().bond());
       return board.order(
           new AccountOrder.PostBond(amount == null ? lacking : amount),
           before.value(),
           "See `tallyway bond show` for the balance and `tallyway status` for open windows.");
+    }
+
+    /** In order. The demands come last, since an earlier condition may cause some to be filed. */
+    private static List<BondWait.Condition> conditions(BoardSession board) {
+      return List.of(
+          new OlderDemands(board.api(), board.genesis().timing(), () -> board.funds().status()));
     }
   }
 

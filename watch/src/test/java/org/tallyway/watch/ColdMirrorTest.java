@@ -14,14 +14,20 @@ import org.tallyway.client.board.Progress;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Offence;
+import org.tallyway.protocol.statement.RelevantConvictions;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
 import org.tallyway.testkit.MemoryFolders;
+import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.testkit.SimulatedStore;
+import org.tallyway.watch.statement.ConvictionIndex;
+import org.tallyway.watch.statement.RangeOwners;
 
 /** A watch whose old windows are only in its store. */
 class ColdMirrorTest {
@@ -38,6 +44,7 @@ class ColdMirrorTest {
     rig.disk.objects = Optional.of(objects);
     rig.crashWatch();
     oldReceipt = Filing.ofReceipt(rig.log.receipt(rig.log.decide(RARE).leaf()));
+    rig.decide(40);
     rig.runHonestly(8);
     ObjectId first = mirror().packed().object(0);
     store.plant(
@@ -88,6 +95,47 @@ class ColdMirrorTest {
     rig.runHonestly(3);
 
     assertEquals(List.of(Offence.COUNT_TOO_LOW), rig.board.offences());
+  }
+
+  @Test
+  void moreMissedRangesThanAWordHoldsAreStillPlacedInWindowsThatAreOnlyInTheStore() {
+    store.set(SimulatedStore.Condition.WELL);
+
+    assertPlacesAFlood(RangeOwners.inMirrorsOf(rig.watch, loop));
+  }
+
+  @Test
+  void andInALaneThatAnotherProcessHolds() {
+    assertPlacesAFlood(RangeOwners.askedOf(rig.servers.getFirst(), rig.board));
+  }
+
+  private void assertPlacesAFlood(RangeOwners owners) {
+    for (int i = 0; i < 1100; i++) {
+      rig.board.miss(
+          new Demand.Range(0, i / Demand.Range.MAX_SLOTS, 1 + i % Demand.Range.MAX_SLOTS));
+    }
+    int all = rig.board.convictions.size();
+    assertTrue(all > RelevantConvictions.MAX_INDEXES);
+    var index =
+        new ConvictionIndex(
+            rig.board.genesis,
+            rig.board,
+            () -> Optional.of(rig.board.certificate().status()),
+            owners,
+            loop,
+            loop,
+            MemoryKeyValue::new);
+    rig.run(60);
+
+    assertEquals(List.of(), listed(index, Hash.ZERO, all));
+    assertTrue(listed(index, PaperLog.passbook(RARE).tag(), all).contains(0L));
+  }
+
+  private List<Long> listed(ConvictionIndex index, Hash tag, int all) {
+    RelevantConvictions word =
+        index.relevant(tag, all, rig.board.operatorKey).orElseThrow().message();
+    assertEquals(all, word.convictions());
+    return word.indexes();
   }
 
   private Archive mirror() {

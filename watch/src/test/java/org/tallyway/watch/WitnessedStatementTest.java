@@ -115,8 +115,10 @@ class WitnessedStatementTest {
         WatchWord.sign(new Pinning(of.publicKey(), untilUtcMs), rig.board.genesis, by));
   }
 
-  private Optional<List<Hash>> ownersOf(Demand.Range range) {
-    return RangeOwners.inMirrorsOf(rig.watch).of(range).filter(_ -> indexSeesMirror);
+  private CompletableFuture<Optional<List<Hash>>> ownersOf(Demand.Range range) {
+    return RangeOwners.inMirrorsOf(rig.watch, indexing)
+        .of(range)
+        .thenApply(tags -> tags.filter(_ -> indexSeesMirror));
   }
 
   /** The real watch, called directly. */

@@ -164,13 +164,24 @@ public final class WatchNode {
     Path directory = node.config().dataDir().resolve("convictions");
     FileWork.orHalt("delete the index of convictions", () -> FileTrees.delete(directory));
     Loop loop = node.newLoop("convictions");
+    HttpClient http = node.httpClient(loop);
+    BoardApi board = BoardClient.overHttp(node::trust, loop, http);
+    Executor worker = node.newWorker("conviction-index");
+    RangeOwners own = RangeOwners.inMirrorsOf(watch, worker);
+    RangeOwners ofTeammates =
+        RangeOwners.askedOf(
+            new HttpArchive(
+                http,
+                node.trust().genesis(),
+                lane -> List.of(WatchTeam.holder(node.config().self(), lane, node.trust()).url())),
+            board);
     return new ConvictionIndex(
         node.trust().genesis(),
-        BoardClient.overHttp(node::trust, loop, node.httpClient(loop)),
+        board,
         watch::boardStatus,
-        RangeOwners.inMirrorsOf(watch),
+        range -> (watch.lane(range.lane()).isPresent() ? own : ofTeammates).of(range),
         loop,
-        node.newWorker("conviction-index"),
+        worker,
         () -> RocksKeyValue.open(directory));
   }
 

@@ -1,6 +1,7 @@
 package org.tallyway.watch.statement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,16 +54,21 @@ public final class ConvictionIndex implements AutoCloseable {
   /** A page of the largest convictions still comes within the call's time-out. */
   private static final int PAGE = 256;
 
-  /** Statements wait while ranges are placed, so a window is read in pieces. */
   private static final int SLOTS_IN_PIECE = 1024;
 
   private static final int SLOTS_IN_TURN = 16 * SLOTS_IN_PIECE;
+
+  /** What a read counts as if it gives fewer, or fails. */
+  private static final int LEAST_SLOTS_IN_READ = 64;
 
   private static final byte[] FOR_EVERYONE = {0};
   private static final byte[] UNPLACED = {2};
   private static final int NAMING = 1;
   private static final int HOLDING_UP = 3;
   private static final int WITHHELD_WINDOW = 4;
+
+  /** What is left to place of a conviction's range. */
+  private record Unplaced(long index, Demand.Range range) {}
 
   private final Genesis genesis;
   private final BoardApi board;
@@ -192,61 +197,65 @@ public final class ConvictionIndex implements AutoCloseable {
   }
 
   private void placeLater() {
-    loop.schedule(
-        PERIOD,
-        () -> {
-          var _ =
-              CompletableFuture.runAsync(this::placeSome, worker)
-                  .whenCompleteAsync((_, _) -> placeLater(), loop);
-        });
+    loop.schedule(PERIOD, () -> worker.execute(() -> placeSome(SLOTS_IN_TURN)));
   }
 
-  /** Tries a page of the unplaced ranges, all in turn. */
-  private synchronized void placeSome() {
-    if (store == null) {
+  /**
+   * Tries the unplaced ranges in turn, a piece at a time, until it has read about so many slots.
+   */
+  private void placeSome(int slots) {
+    Optional<Unplaced> next = slots > 0 ? nextUnplaced() : Optional.empty();
+    if (next.isEmpty()) {
+      placeLater();
       return;
     }
+    Demand.Range range = next.get().range();
+    var piece =
+        new Demand.Range(range.lane(), range.firstSlot(), Math.min(SLOTS_IN_PIECE, range.count()));
+    var _ =
+        completedFuture(piece)
+            .thenCompose(owners::of)
+            .exceptionally(_ -> Optional.empty())
+            .thenAcceptAsync(tags -> placeSome(slots - place(next.get(), tags)), worker);
+  }
+
+  /** Empty at the end of each round. */
+  private synchronized Optional<Unplaced> nextUnplaced() {
     try {
-      var batch = new Batch();
-      List<Long> page = between(UNPLACED, nextToPlace, indexed, PAGE);
-      nextToPlace = page.size() < PAGE ? 0 : page.getLast() + 1;
-      int slots = 0;
-      for (long index : page) {
-        if (slots >= SLOTS_IN_TURN) {
-          nextToPlace = index;
-          break;
-        }
-        byte[] stored = requireNonNull(store.get(key(UNPLACED, index)));
-        slots += place(index, rangeIn(stored), SLOTS_IN_TURN - slots, batch);
-      }
-      if (!batch.changes().isEmpty()) {
-        store.write(batch);
+      for (long index : between(UNPLACED, nextToPlace, indexed, 1)) {
+        byte[] stored = requireNonNull(requireNonNull(store).get(key(UNPLACED, index)));
+        return Optional.of(new Unplaced(index, rangeIn(stored)));
       }
     } catch (DamagedException damage) {
       giveUp(damage);
     }
+    nextToPlace = 0;
+    return Optional.empty();
   }
 
-  /** Places about so many of a range's slots at most, and says how many it has read. */
-  private int place(long index, Demand.Range range, int most, Batch batch) {
-    int done = 0;
-    while (done < most) {
-      int count = Math.min(SLOTS_IN_PIECE, range.count() - done);
-      Optional<List<Hash>> tags =
-          owners.of(new Demand.Range(range.lane(), range.firstSlot() + done, count));
-      if (tags.isEmpty()) {
-        return done + count;
-      }
-      tags.get().forEach(tag -> batch.put(key(prefixOf(HOLDING_UP, tag), index), new byte[0]));
-      done += tags.get().size();
-      if (tags.get().size() < count || done == range.count()) {
-        batch.delete(key(UNPLACED, index));
-        break;
-      }
+  /** Takes the owners of a range's first slots, and says how many slots that counts as. */
+  private synchronized int place(Unplaced unplaced, Optional<List<Hash>> tags) {
+    long index = unplaced.index();
+    if (tags.isEmpty() || store == null) {
+      nextToPlace = index + 1;
+      return LEAST_SLOTS_IN_READ;
+    }
+    Demand.Range range = unplaced.range();
+    int done = tags.get().size();
+    var batch = new Batch();
+    tags.get().forEach(tag -> batch.put(key(prefixOf(HOLDING_UP, tag), index), new byte[0]));
+    if (done == 0 || done == range.count()) {
+      batch.delete(key(UNPLACED, index));
+    } else {
       var rest = new Demand.Range(range.lane(), range.firstSlot() + done, range.count() - done);
       batch.put(key(UNPLACED, index), toBytes(rest));
     }
-    return done;
+    try {
+      store.write(batch);
+    } catch (DamagedException damage) {
+      giveUp(damage);
+    }
+    return Math.max(done, LEAST_SLOTS_IN_READ);
   }
 
   /** A demand's own bytes cannot hold a whole window. */

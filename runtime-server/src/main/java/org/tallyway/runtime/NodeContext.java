@@ -315,6 +315,9 @@ public final class NodeContext implements AutoCloseable {
                   default -> accepting(token);
                 },
             new Passes(config.name(), this::trust, newWorker("passes"))::recognise);
+    if (Boolean.TRUE.equals(config.settings().behindProxy())) {
+      server.believeProxy();
+    }
     server
         .routes()
         .get(

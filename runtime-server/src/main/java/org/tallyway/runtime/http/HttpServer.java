@@ -83,6 +83,11 @@ public final class HttpServer {
         () -> (double) serverLimits.inFlight(true).limitBytes());
   }
 
+  /** From now on, a caller on loopback is the last address in its {@code X-Forwarded-For}. */
+  public void believeProxy() {
+    serverLimits.believeProxy();
+  }
+
   public Routes routes() {
     return routes;
   }

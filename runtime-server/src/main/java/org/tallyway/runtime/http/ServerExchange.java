@@ -271,7 +271,8 @@ final class ServerExchange implements Exchange {
   public Requester requester() {
     return requester != null
         ? requester
-        : Requester.behind(connection.peer(), header("x-forwarded-for"));
+        : Requester.behind(
+            connection.peer(), serverLimits.isBehindProxy() ? header("x-forwarded-for") : null);
   }
 
   @Override

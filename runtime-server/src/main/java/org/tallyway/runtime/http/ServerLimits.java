@@ -58,6 +58,7 @@ final class ServerLimits {
   private final long multiplier = new SecureRandom().nextLong() | 1;
   private final AtomicReferenceArray<Allowance> allowances =
       new AtomicReferenceArray<>(1 << ALLOWANCE_BITS);
+  private volatile boolean behindProxy;
   private volatile boolean leaving;
   private volatile boolean calledWhileLeaving;
   private volatile boolean draining;
@@ -128,6 +129,14 @@ final class ServerLimits {
     }
     int slot = (int) ((prefix * multiplier) >>> (Long.SIZE - ALLOWANCE_BITS));
     return allowances.compareAndSet(slot, null, fresh) ? fresh : allowances.get(slot);
+  }
+
+  void believeProxy() {
+    behindProxy = true;
+  }
+
+  boolean isBehindProxy() {
+    return behindProxy;
   }
 
   void startLeaving() {

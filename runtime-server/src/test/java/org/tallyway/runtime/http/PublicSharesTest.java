@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,8 @@ import org.tallyway.runtime.TestDeployment;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.NodeSettings;
 import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
@@ -58,6 +61,24 @@ class PublicSharesTest {
   @BeforeEach
   void start(@TempDir Path directory) {
     deployment = new TestDeployment(directory);
+    serve(true);
+  }
+
+  private void serve(@Nullable Boolean behindProxy) {
+    NodeConfig config = deployment.config("board-0");
+    NodeSettings old = config.settings();
+    PrivateFiles.write(
+        config.files().settings("board-0"),
+        JsonFiles.text(
+            new NodeSettings(
+                old.version(),
+                old.dataDir(),
+                null,
+                List.of(),
+                List.of(),
+                old.limits(),
+                null,
+                behindProxy)));
     server = deployment.start("board-0");
     node = server.config().self();
     server.serveHttp(
@@ -82,6 +103,22 @@ class PublicSharesTest {
       socket.close();
     }
     deployment.close();
+  }
+
+  @Test
+  void aCallerCanNameItselfOnlyToANodeThatIsToldOfAProxy() {
+    assertThat(nameOfOneWhoClaims("192.0.2.1")).isEqualTo("192.0.2.1");
+
+    deployment.close();
+    serve(null);
+
+    assertThat(nameOfOneWhoClaims("192.0.2.1")).isEqualTo("127.0.0.1");
+  }
+
+  private String nameOfOneWhoClaims(String address) {
+    var asked = Request.get(node.url(), "/who", LONG).withHeader("x-forwarded-for", address);
+    var answer = (HttpResult.Answered) server.httpClient(server.loop()).send(asked).join();
+    return Json.parse(answer.response().body()).text("who");
   }
 
   @Test

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param banks for a gateway: the banks it serves
  * @param limits whole numbers that replace a role's defaults, by name
  * @param objectStores for a watch: where else it keeps its closed history
+ * @param behindProxy whether a proxy on loopback adds each caller's address to {@code
+ *     X-Forwarded-For}. It is off by default, since a proxy that does not would pass on a forged
+ *     one.
  */
 public record NodeSettings(
     int version,
@@ -21,7 +24,19 @@ public record NodeSettings(
     List<String> pinnedWatches,
     List<BankSettings> banks,
     Map<String, Long> limits,
-    @Nullable ObjectStoreSettings objectStores) {
+    @Nullable ObjectStoreSettings objectStores,
+    @Nullable Boolean behindProxy) {
+
+  public NodeSettings(
+      int version,
+      String dataDir,
+      @Nullable String listen,
+      List<String> pinnedWatches,
+      List<BankSettings> banks,
+      Map<String, Long> limits,
+      @Nullable ObjectStoreSettings objectStores) {
+    this(version, dataDir, listen, pinnedWatches, banks, limits, objectStores, null);
+  }
 
   public NodeSettings(
       int version,
@@ -34,10 +49,12 @@ public record NodeSettings(
   }
 
   public NodeSettings withBanks(List<BankSettings> others) {
-    return new NodeSettings(version, dataDir, listen, pinnedWatches, others, limits, objectStores);
+    return new NodeSettings(
+        version, dataDir, listen, pinnedWatches, others, limits, objectStores, behindProxy);
   }
 
   public NodeSettings withDataDir(String other) {
-    return new NodeSettings(version, other, listen, pinnedWatches, banks, limits, objectStores);
+    return new NodeSettings(
+        version, other, listen, pinnedWatches, banks, limits, objectStores, behindProxy);
   }
 }

@@ -695,12 +695,12 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/payments/departures:
+  /v1/payments/take-back:
     post:
-      operationId: postPaymentsDepartures
+      operationId: postPaymentsTakeBack
       tags: [gateway]
-      summary: Whether open transfers have left in a bank's file
-      description: The log makes this call by itself, when a recall has not stopped a payment that no longer fits. A result is `unknown` if the ledger does not answer.
+      summary: Withdraw payouts from bank files that have not left, and cancel none
+      description: The log makes this call by itself, when an outcome has changed that a payout rests on. One that is withdrawn, now or when its file's turn comes, is `not_sent` and parked. A result is `unknown` unless the ledger has recorded the call.
       security: [gateway: []]
       requestBody:
         required: true
@@ -709,7 +709,7 @@ paths:
             schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
             example: {slots: [{lane: 0, slot: 5}]}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {type: object, required: [file], properties: {file: {type: string, enum: [fetched, not_fetched, unknown]}}}}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/payments/follow:
     post:

@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.tallyway.client.gateway.FileState;
 import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -27,7 +26,6 @@ import org.tallyway.gateway.doubt.AmountCheck;
 import org.tallyway.gateway.doubt.CurrentStatus;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.FactFeed;
-import org.tallyway.gateway.doubt.FetchedFiles;
 import org.tallyway.gateway.doubt.Inquiries;
 import org.tallyway.gateway.doubt.Issuance;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
@@ -91,17 +89,6 @@ public final class GatewayRoutes {
             out.writeEndObject();
           });
 
-  private static final ListRequest.Form<SlotId, FileState> FILES =
-      new ListRequest.Form<>(
-          OUTCOMES.field(),
-          OUTCOMES.reader(),
-          (_, _) -> FileState.UNKNOWN,
-          (out, state) -> {
-            out.writeStartObject();
-            out.writeStringField("file", Codes.of(state));
-            out.writeEndObject();
-          });
-
   private interface Service {
     void serve(List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results);
   }
@@ -153,7 +140,7 @@ public final class GatewayRoutes {
     routes.post("/v1/payments/park", Access.TOKEN, call -> park(call, true));
     routes.post("/v1/payments/unpark", Access.TOKEN, call -> park(call, false));
     routes.post("/v1/payments/recall", Access.TOKEN, this::recall);
-    routes.post("/v1/payments/departures", Access.TOKEN, this::fetched);
+    routes.post("/v1/payments/take-back", Access.TOKEN, this::takeBack);
     routes.get("/v1/banks", Access.TOKEN, this::banks);
     routes
         .taking("lane", "slot", "end")
@@ -298,9 +285,9 @@ public final class GatewayRoutes {
     OUTCOMES.handler((slots, done) -> Recalls.recall(world, slots, done)).accept(call);
   }
 
-  private void fetched(Exchange call) {
-    LedgerApi ledger = core(call).world().ledger();
-    FILES.handler((slots, done) -> FetchedFiles.read(ledger, slots, done)).accept(call);
+  private void takeBack(Exchange call) {
+    World world = core(call).world();
+    OUTCOMES.handler((slots, done) -> Recalls.takeBack(world, slots, done)).accept(call);
   }
 
   private void banks(Exchange call) {

@@ -34,9 +34,10 @@ public record Departure(HeldAttempt held, String bank, String expected, String f
   public static final String FROZEN = "frozen";
 
   /**
-   * Given as the file, it cancels the payment if a cancellation has met it, even at a frozen bank.
-   * The caller vouches that nothing has left under the expected name. It is also the answer to that
-   * if the payment is cancelled, now or before.
+   * Given as the file, it withdraws the attempt if a cancellation has met it or the log wants it
+   * back, even at a frozen bank. The caller vouches that nothing has left under the expected name.
+   * It is also the answer to that if the attempt is withdrawn or the payment cancelled, now or
+   * before.
    */
   public static final String CANCELLED = "cancelled";
 

@@ -113,6 +113,12 @@ public interface LedgerApi extends OutcomeReader {
   /** Parks cancelled payouts, and lets those that are held be withdrawn from their files. */
   void recall(int shard, List<SlotId> slots, Consumer<Boolean> done);
 
+  /**
+   * Lets the slots' held attempts be withdrawn from bank files that have not left. A slot whose
+   * attempt is withdrawn is unspent and parked.
+   */
+  void takeBack(int shard, List<SlotId> slots, Consumer<Boolean> done);
+
   /** Adds these freezes to the shard's, even while it grants nothing. */
   void freezes(int shard, ShardFreezes.Offer offer, Consumer<Optional<ShardFreezes>> done);
 

@@ -273,6 +273,11 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void takeBack(int shard, List<SlotId> slots, Consumer<Boolean> done) {
+    command(shard, LedgerMethods.TAKE_BACK, LedgerWire.SLOTS.encode(slots), done);
+  }
+
+  @Override
   public void recall(int shard, List<SlotId> slots, Consumer<Boolean> done) {
     command(shard, LedgerMethods.RECALL, LedgerWire.SLOTS.encode(slots), done);
   }

@@ -34,6 +34,7 @@ public final class LedgerMethods {
   public static final RpcMethod PARK = RpcMethod.of("ledger.park", Role.GATEWAY);
   public static final RpcMethod UNPARK = RpcMethod.of("ledger.unpark", Role.GATEWAY);
   public static final RpcMethod RECALL = RpcMethod.of("ledger.recall", Role.GATEWAY);
+  public static final RpcMethod TAKE_BACK = RpcMethod.of("ledger.takeBack", Role.GATEWAY);
   public static final RpcMethod FREEZES = RpcMethod.of("ledger.freezes", Role.GATEWAY);
   public static final RpcMethod RECORD_ACT = RpcMethod.of("ledger.recordAct", Role.GATEWAY);
   public static final RpcMethod ACTS = RpcMethod.of("ledger.acts", Role.GATEWAY);

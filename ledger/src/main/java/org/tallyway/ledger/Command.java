@@ -40,14 +40,16 @@ record Command(Type type, byte[] body) implements Wire {
     /** The leader's own, once, on a shard that release 0.2.0 recorded returns in. */
     NUMBER_RETURNS,
     DEPART,
-    EXECUTE_LATE,
+    /** Written by older releases only, which made no fact of a late acceptance. */
+    SILENT_EXECUTE_LATE,
     /** Written by release 0.2.1 only. */
     BARE_ENROL,
     /** The leader's own. */
     ROSTER,
     SETTLE,
     SHARE,
-    RETELL,
+    /** Like {@link #SILENT_EXECUTE_LATE}. */
+    SILENT_RETELL,
     /** The leader's own, ahead of all else while an older release's earmarks stand. */
     ORPHAN_EARMARKS,
     ENROL,
@@ -70,7 +72,10 @@ record Command(Type type, byte[] body) implements Wire {
     TAKE_MAP,
     /** Holds another command. See {@link #withAmountsHidden}. */
     ENCRYPTED,
-    RECALL
+    RECALL,
+    TAKE_BACK,
+    EXECUTE_LATE,
+    RETELL
   }
 
   static Command beginEra(RandomGenerator random) {

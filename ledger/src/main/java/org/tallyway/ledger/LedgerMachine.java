@@ -185,12 +185,21 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case SHARE_DESPITE_BAR ->
                 share(spending::shareDespiteBar, LedgerWire.ATTEMPT.decode(body));
             case DEPART -> depart(LedgerWire.DEPARTURES.decode(body));
-            case EXECUTE_LATE -> executeLate(LedgerWire.LATE_EXECUTION.decode(body));
+            case SILENT_EXECUTE_LATE -> executeLate(LedgerWire.LATE_EXECUTION.decode(body));
+            case EXECUTE_LATE -> {
+              LateExecution word = LedgerWire.LATE_EXECUTION.decode(body);
+              yield announcing(List.of(word), executeLate(word));
+            }
             case RETURNS_READ -> returnsRead(ReturnsRead.FORMAT.decode(body));
-            case RETELL -> retell(LedgerWire.RETELLING.decode(body));
+            case SILENT_RETELL -> retell(LedgerWire.RETELLING.decode(body));
+            case RETELL -> {
+              Retelling told = LedgerWire.RETELLING.decode(body);
+              yield announcing(told.words(), retell(told));
+            }
             case DISOWN -> done(sourcing::disown, LedgerWire.DISOWNING.decode(body));
             case PARK -> park(LedgerWire.SLOTS.decode(body), true);
             case RECALL -> recall(LedgerWire.SLOTS.decode(body));
+            case TAKE_BACK -> takeBack(LedgerWire.SLOTS.decode(body));
             case UNPARK -> park(LedgerWire.SLOTS.decode(body), false);
             case ENROL -> done(sourcing::enrol, Decoder.parse(body, BankRegister.Entry::decode));
             case BARE_ENROL ->
@@ -267,6 +276,19 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private Supplier<byte[]> recall(List<SlotId> slots) {
     slots.forEach(slot -> InvalidException.require(holds(slot.run()), "wrong shard"));
     return done(all -> all.forEach(spending::recall), slots);
+  }
+
+  private Supplier<byte[]> takeBack(List<SlotId> slots) {
+    slots.forEach(slot -> InvalidException.require(holds(slot.run()), "wrong shard"));
+    return done(all -> all.forEach(departing::wantBack), slots);
+  }
+
+  private Supplier<byte[]> announcing(List<LateExecution> words, Supplier<byte[]> taking) {
+    return () -> {
+      byte[] answer = taking.get();
+      words.forEach(word -> spending.announceIfReopened(word.slot()));
+      return answer;
+    };
   }
 
   private Supplier<byte[]> executeLate(LateExecution word) {

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.ledgerapi.FactPosition;
 import org.tallyway.ledgerapi.Grounds;
+import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.Settlements;
@@ -64,6 +65,8 @@ class FactsTest extends WitnessedShard {
     var dice = new SplittableRandom(7);
     var read = new ArrayList<Fact>();
     present(59, new Presentation.RecordOnly("bank-0", false));
+    end(60, Ending.REJECTED);
+    gateway.executeLate(new LateExecution(slot(60), 1, "bank-0", false), _ -> {});
     for (int step = 1; step <= 300; step++) {
       act(dice.nextInt(60), dice);
       if (step % 70 == 0) {

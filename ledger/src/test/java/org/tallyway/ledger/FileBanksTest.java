@@ -129,6 +129,67 @@ class FileBanksTest {
   }
 
   @Test
+  void anAttemptThatIsTakenBackFreesItsReceiptAndIsVoidForEver() {
+    present(new Presentation.Claim(BANK, 2));
+    depart(2, BANK, UNNAMED, "a");
+    takeBack();
+    reopen();
+    assertThat(depart(2, BANK, "a", Departure.CANCELLED)).isEqualTo(Departure.CANCELLED);
+    assertThat(machine.spending().look(SLOT)).isEqualTo(new SlotState.Open());
+    assertThat(machine.store().parked().has(SLOT)).isTrue();
+
+    reopen();
+    present(new Presentation.Claim(BANK, 3));
+    assertThat(depart(3, BANK, UNNAMED, "b")).isEqualTo("b");
+    assertThat(depart(3, BANK, "b", Departure.CANCELLED)).as("the next attempt").isEqualTo("b");
+    assertThat(depart(2, BANK, "a", Departure.CANCELLED)).isEqualTo(Departure.CANCELLED);
+
+    settle(3, Ending.EXECUTED);
+    reopen();
+    assertThat(depart(2, BANK, "a", Departure.CANCELLED)).isEqualTo(Departure.CANCELLED);
+    assertThat(depart(2, BANK, "a", Departure.handedOver("a", "t"))).isEqualTo(Departure.SPENT);
+  }
+
+  @Test
+  void aCancellationPrevailsOverATakeBack() {
+    present(new Presentation.Claim(BANK, 2));
+    apply(Command.Type.RECALL, LedgerWire.SLOTS.encode(List.of(SLOT)));
+    takeBack();
+
+    depart(2, BANK, UNNAMED, Departure.CANCELLED);
+
+    assertThat(machine.store().page(SLOT.run()).whole(SLOT.offset()).fate())
+        .isEqualTo(Fate.CANCELLED);
+  }
+
+  @Test
+  void nothingIsTakenBackUnderARollbacksBar() {
+    present(new Presentation.Claim(BANK, 2));
+    depart(2, BANK, UNNAMED, "a");
+    takeBack();
+    resume();
+
+    assertThat(depart(2, BANK, "a", Departure.CANCELLED)).isEqualTo(Departure.BARRED);
+    assertThat(machine.store().takeBacks().takenBackIn(SLOT)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EXECUTE_LATE, true", "SILENT_EXECUTE_LATE, false"})
+  void aLateAcceptanceIsAFactUnlessAnOlderReleaseLoggedIt(Command.Type type, boolean isFact) {
+    present(new Presentation.Claim(BANK, 2));
+    settle(2, Ending.REJECTED);
+    apply(Command.Type.CLOSE_FACTS, Command.closeFacts(1).body());
+
+    apply(type, LedgerWire.LATE_EXECUTION.encode(new LateExecution(SLOT, 2, BANK, false)));
+
+    assertThat(machine.store().facts().hasOpen()).isEqualTo(isFact);
+  }
+
+  private void takeBack() {
+    apply(Command.Type.TAKE_BACK, LedgerWire.SLOTS.encode(List.of(SLOT)));
+  }
+
+  @Test
   void anEndedAttemptLeavesInNoFileAndTheNextStartsAfresh() {
     present(new Presentation.Claim(BANK, 2));
     depart(2, BANK, UNNAMED, "a");

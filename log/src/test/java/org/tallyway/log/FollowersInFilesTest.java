@@ -1,7 +1,6 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.log.RefRig.decision;
 import static org.tallyway.log.RefRig.successor;
 
@@ -15,15 +14,19 @@ import org.tallyway.protocol.decision.PaymentReport;
 class FollowersInFilesTest {
   private static final Decision WAGE = decision("wage", Kind.PAY, 100, null);
 
-  private final RefRig log = new RefRig(1, 1);
+  /** Seconds. One that was taken back is parked until all earlier tries have died down. */
+  static final int UNTIL_IT_GOES_ON = 90;
+
+  private final RefRig log = new RefRig(1, 1).withUsualAgeLimit();
 
   @Test
   void aReplacementIsRecalledOnceItsFirstIsPaidAfterAll() {
     replaceTheWage();
     log.undo("wage");
 
+    assertIsLeftToAPerson("again");
+    new Caller(log.rig).cancel(log.rig.node(2), "again");
     assertThat(log.listed()).isEmpty();
-    assertThat(log.outcome("again")).isEqualTo("cancelled");
   }
 
   @Test
@@ -34,8 +37,7 @@ class FollowersInFilesTest {
     assertThat(log.listed()).containsExactly("wage paid_and_replaced");
 
     log.rig.gateway.takesNoParking = false;
-    assertThat(log.listed()).isEmpty();
-    assertThat(log.outcome("again")).isEqualTo("cancelled");
+    assertIsLeftToAPerson("again");
   }
 
   @Test
@@ -47,8 +49,7 @@ class FollowersInFilesTest {
     assertThat(log.outcome("out")).isEqualTo("at_bank");
 
     log.giveBack("hold");
-    assertThat(log.listed()).isEmpty();
-    assertThat(log.outcome("out")).isEqualTo("cancelled");
+    assertIsLeftToAPerson("out");
   }
 
   @Test
@@ -60,6 +61,7 @@ class FollowersInFilesTest {
     putInFile(decision("again", Kind.RELEASE, 60, "hold"));
 
     log.undo("first");
+    log.rig.run(20);
 
     assertThat(log.listed()).isEmpty();
     assertThat(log.outcome("again")).isEqualTo("cancelled");
@@ -78,20 +80,71 @@ class FollowersInFilesTest {
 
     claimForAFile("again");
 
-    assertThat(log.outcome("again")).isEqualTo("cancelled");
+    assertIsLeftToAPerson("again");
   }
 
-  /** Expected to fail: the log gets no news of a late acceptance, which only reads as unknown. */
   @Test
   void aReplacementIsRecalledOnceItsFirstIsAcceptedAfterAll() {
+    replaceAndReopenTheWage();
+    assertThat(log.outcome("again")).isEqualTo("not_sent");
+
+    log.rig.gateway.recordExecution(log.keyOf("wage"));
+
+    assertIsLeftToAPerson("again");
+  }
+
+  @Test
+  void aReplacementThatWasTakenBackIsPaidIfItsFirstFailsAfterAll() {
+    replaceAndReopenTheWage();
+    assertThat(log.executed).isEmpty();
+
+    log.rig.gateway.reports.put(log.keyOf("wage"), PaymentReport.of(PaymentOutcome.REJECTED));
+    log.rig.run(UNTIL_IT_GOES_ON);
+
+    assertThat(log.executed).containsExactly("again");
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void aReleaseIsTakenBackWhileAnEarlierOneIsAcceptedAfterAll() {
+    log.pay("hold", Kind.HOLD, 60, null);
+    log.end(decision("first", Kind.RELEASE, 60, "hold"), PaymentOutcome.REJECTED);
+    putInFile(decision("again", Kind.RELEASE, 60, "hold"));
+
+    log.rig.gateway.reopen(log.keyOf("first"));
+    log.rig.run(UNTIL_IT_GOES_ON);
+
+    assertThat(log.outcome("again")).isEqualTo("not_sent");
+  }
+
+  @Test
+  void aSoundRelativeStaysInItsFileBesideAMisfitThatHasLeft() {
+    log.pay(WAGE);
+    log.pay("hold", Kind.HOLD, 30, "wage");
+    log.pay("other", Kind.HOLD, 30, "wage");
+    putInFile(decision("misfit", Kind.RELEASE, 30, "hold"));
+    putInFile(decision("sound", Kind.RELEASE, 30, "other"));
+    log.rig.gateway.inUnfetchedFile.remove(log.keyOf("misfit"));
+
+    log.giveBack("hold");
+    log.rig.run(20);
+
+    assertThat(log.rig.gateway.wantedBack).containsExactly(log.keyOf("misfit"));
+  }
+
+  private void replaceAndReopenTheWage() {
     log.end(WAGE, PaymentOutcome.REJECTED);
     putInFile(successor("again", WAGE));
-    log.rig.gateway.reports.put(log.keyOf("wage"), PaymentReport.UNKNOWN);
+    log.rig.gateway.reopen(log.keyOf("wage"));
     log.rig.run(30);
-    String outcome = log.outcome("again");
+  }
 
-    assertThatThrownBy(() -> assertThat(outcome).isNotEqualTo("at_bank"))
-        .isInstanceOf(AssertionError.class);
+  /** Only a person knows whether a {@code pay} is still due. */
+  private void assertIsLeftToAPerson(String id) {
+    log.rig.run(UNTIL_IT_GOES_ON);
+    assertThat(log.outcome(id)).isEqualTo("not_sent");
+    assertThat(log.listed()).contains(id + " awaiting_ref");
+    assertThat(log.executed).doesNotContain(id);
   }
 
   private void replaceTheWage() {
@@ -106,6 +159,7 @@ class FollowersInFilesTest {
     log.pay(payment);
     claimForAFile(payment.id());
     assertThat(log.outcome(payment.id())).isEqualTo("at_bank");
+    log.turnedAway.remove(payment.id());
   }
 
   private void claimForAFile(String id) {

@@ -14,6 +14,7 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.PayoutRules;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Details;
 import org.tallyway.protocol.decision.Kind;
@@ -40,7 +41,10 @@ final class RefRig {
     rig.gateway.script =
         receipt -> {
           String id = receipt.open().id();
-          if (turnedAway.contains(id)) {
+          if (rig.gateway.parked.contains(
+              StandInGateway.key(receipt.publicPart().lane(), receipt.publicPart().slot()))) {
+            return Optional.empty();
+          } else if (turnedAway.contains(id)) {
             return Optional.of(
                 new PaymentReply(new PaymentResult.Retry(PaymentResult.Delay.BANK_DOWN, "", 500)));
           } else if (!executed.contains(id)) {
@@ -48,6 +52,16 @@ final class RefRig {
           }
           return Optional.empty();
         };
+  }
+
+  /** With the age limit of a real deployment, in place of the rig's short one. */
+  RefRig withUsualAgeLimit() {
+    rig.nodes.forEach(node -> node.maxPayoutAge = PayoutRules.USUAL_MAX_AGE);
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.forEach(RigNode::restart);
+    rig.node(0).lead();
+    rig.run(3);
+    return this;
   }
 
   static Decision decision(String id, Kind kind, long minor, @Nullable String ref) {

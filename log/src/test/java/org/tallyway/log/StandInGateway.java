@@ -52,7 +52,7 @@ final class StandInGateway {
   final Set<Long> followed = new HashSet<>();
   final Set<Long> inUnfetchedFile = new HashSet<>();
 
-  final Set<Long> inFetchedFile = new HashSet<>();
+  final Set<Long> wantedBack = new HashSet<>();
   final Queue<PaymentResult> firstAnswers = new ArrayDeque<>();
 
   /** What the ledger says of a slot, in place of paid or not sent. */
@@ -87,6 +87,12 @@ final class StandInGateway {
   void recordReturn(long slot, PaymentReport after) {
     reports.put(slot, after);
     facts.add(slotOf(slot), Fact.ofReturn(slotOf(slot), after, ""));
+  }
+
+  /** The bank accepts a payment that had ended unpaid. */
+  void reopen(long slot) {
+    reports.put(slot, PaymentReport.UNKNOWN);
+    facts.add(slotOf(slot), Fact.of(slotOf(slot), Fact.Kind.REOPENED));
   }
 
   void recordExecution(long slot) {
@@ -164,7 +170,7 @@ final class StandInGateway {
       case "/v1/payments/follow" -> reportsOn(request, followed::add);
       case "/v1/payments/park" -> reportsOn(request, parked::add);
       case "/v1/payments/recall" -> reportsOn(request, this::recall);
-      case "/v1/payments/departures" -> filesOf(request);
+      case "/v1/payments/take-back" -> reportsOn(request, this::takeBack);
       case "/v1/payments/unpark" -> reportsOn(request, parked::remove);
       default -> new byte[0];
     };
@@ -185,21 +191,17 @@ final class StandInGateway {
     }
   }
 
-  private byte[] filesOf(Request request) {
-    return Json.list(
-        "results",
-        Json.parse(request.body())
-            .list("slots", slot -> key(slot.count("lane"), slot.number("slot"))),
-        (out, slot) -> {
-          String file = inFetchedFile.contains(slot) ? "fetched" : "not_fetched";
-          out.writeStartObject();
-          out.writeStringField("file", ledgerDown ? "unknown" : file);
-          out.writeEndObject();
-        });
+  void takeBack(long slot) {
+    wantedBack.add(slot);
+    if (inUnfetchedFile.remove(slot)) {
+      reports.remove(slot);
+      parked.add(slot);
+    }
   }
 
   private byte[] reportsOn(Request request, Consumer<Long> first) {
-    boolean refused = ledgerDown || (takesNoParking && request.path().matches(".*(park|recall)"));
+    boolean refused =
+        ledgerDown || (takesNoParking && request.path().matches(".*(park|recall|take-back)"));
     return Json.list(
         "results",
         Json.parse(request.body())

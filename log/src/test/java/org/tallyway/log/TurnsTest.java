@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.control.Freeze;
 import org.tallyway.client.payout.PayoutResult;
@@ -101,58 +102,61 @@ class TurnsTest {
     assertThat(log.outcome("large")).isEqualTo("cancelled");
   }
 
+  /** The later is in a fetched file or a plain outbox, or is pending at a bank without files. */
   @Test
   void aReleaseThatHasLeftCountsBeforeAnEarlierOneInAnUnfetchedFile() {
-    sendTwoReleasesInPlaceOfOne();
-    log.rig.gateway.inFetchedFile.add(log.keyOf("later"));
+    sendTwoReleasesInPlaceOfOne(30, 30);
+    log.rig.gateway.inUnfetchedFile.add(log.keyOf("earlier"));
 
-    log.undo("first");
+    assertThat(outcomesAfterTheUndo()).containsExactly("cancelled", "at_bank");
+  }
 
-    assertThat(log.listed()).isEmpty();
-    assertThat(List.of("earlier", "later"))
-        .map(log::outcome)
-        .containsExactly("cancelled", "at_bank");
+  @ParameterizedTest
+  @CsvSource({"30, 30, paid, cancelled", "40, 10, cancelled, paid", "40, 50, cancelled, cancelled"})
+  void releasesThatAreTakenBackTogetherGoOnInTurnAsFarAsTheyFit(
+      long earlier, long later, String ofEarlier, String ofLater) {
+    sendTwoReleasesInPlaceOfOne(earlier, later);
+    log.rig.gateway.inUnfetchedFile.addAll(List.of(log.keyOf("earlier"), log.keyOf("later")));
+
+    assertThat(outcomesAfterTheUndo()).containsExactly(ofEarlier, ofLater);
   }
 
   @Test
-  void aReleaseThatFitsIsKeptThoughTheRecallOfALaterOneTakesTime() {
-    sendTwoReleasesInPlaceOfOne();
+  void oneOfTwoReleasesIsPaidThoughTheRecallOfTheLaterTakesTime() {
+    sendTwoReleasesInPlaceOfOne(30, 30);
+    log.rig.gateway.inUnfetchedFile.add(log.keyOf("earlier"));
+    outcomesAfterTheUndo();
+    assertThat(log.rig.gateway.wantedBack).contains(log.keyOf("later"));
 
-    log.undo("first");
-    log.rig.run(8);
+    log.rig.gateway.inUnfetchedFile.add(log.keyOf("later"));
+    log.rig.gateway.takeBack(log.keyOf("later"));
+    log.rig.run(FollowersInFilesTest.UNTIL_IT_GOES_ON);
 
-    assertThat(log.rig.gateway.parked).contains(log.keyOf("later"));
-    assertThat(log.outcome("earlier")).isEqualTo("at_bank");
+    assertThat(log.executed).containsExactly("hold", "first", "later");
+    assertThat(log.listed()).isEmpty();
   }
 
-  /** Both read as at the bank, and the earlier lies in a file that has not been fetched. */
-  private void sendTwoReleasesInPlaceOfOne() {
-    log = new RefRig(1, 1);
+  /** Both read as at the bank. */
+  private void sendTwoReleasesInPlaceOfOne(long earlier, long later) {
+    log = new RefRig(1, 1).withUsualAgeLimit();
     log.pay("hold", Kind.HOLD, 90, null);
     log.pay("first", Kind.RELEASE, 60, "hold");
     log.giveBack("first");
     log.rig.run(3);
     for (String id : List.of("earlier", "later")) {
       log.turnedAway.add(id);
-      log.pay(id, Kind.RELEASE, 30, "hold");
+      log.pay(id, Kind.RELEASE, id.equals("earlier") ? earlier : later, "hold");
       log.rig.gateway.reports.put(log.keyOf(id), PaymentReport.of(PaymentOutcome.AT_BANK));
     }
-    log.rig.gateway.inUnfetchedFile.add(log.keyOf("earlier"));
-    log.rig.run(8);
+    log.rig.run(30);
+    log.turnedAway.clear();
   }
 
-  /** Expected to fail: the ledger knows that a transfer has left only if it left in a file. */
-  @Test
-  void aReleaseThatIsPendingAtABankWithoutFilesCountsBeforeOneInAnUnfetchedFile() {
-    sendTwoReleasesInPlaceOfOne();
-
+  private List<String> outcomesAfterTheUndo() {
     log.undo("first");
-    log.rig.run(8);
-
-    String outcome = log.outcome("earlier");
-    assertThatThrownBy(() -> assertThat(outcome).isEqualTo("cancelled"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("at_bank");
+    log.rig.run(FollowersInFilesTest.UNTIL_IT_GOES_ON);
+    assertThat(log.listed()).isEmpty();
+    return List.of(log.outcome("earlier"), log.outcome("later"));
   }
 
   @Test

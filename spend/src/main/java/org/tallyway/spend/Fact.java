@@ -34,7 +34,11 @@ public record Fact(long number, long utcMs, Run run, BitSet offsets, Kind kind, 
     /** Only {@link Detail#returnedMinor} came back, in all. Zero undoes a return. */
     PART_RETURNED,
     /** They were spent, and no money moved. */
-    RECORDED
+    RECORDED,
+    /**
+     * They had ended unpaid, and their bank has accepted them after all. That is no outcome yet.
+     */
+    REOPENED
   }
 
   /**

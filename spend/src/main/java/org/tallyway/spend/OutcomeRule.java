@@ -23,6 +23,7 @@ public final class OutcomeRule {
       case REJECTED, CANCELLED -> !hasEnded(before);
       case RECORDED -> !before.isCarriedOut() && before != PaymentOutcome.RETURNED;
       case RETURNED, PART_RETURNED -> true;
+      case REOPENED -> false;
     };
   }
 
@@ -34,6 +35,7 @@ public final class OutcomeRule {
       case REJECTED -> PaymentReport.of(PaymentOutcome.REJECTED, 0, detail.bankCode());
       case CANCELLED -> PaymentReport.of(PaymentOutcome.CANCELLED);
       case RECORDED -> PaymentReport.of(PaymentOutcome.RECORDED);
+      case REOPENED -> PaymentReport.UNKNOWN;
       case RETURNED -> PaymentReport.of(PaymentOutcome.RETURNED, 0, detail.bankCode());
       case PART_RETURNED ->
           PaymentReport.of(PaymentOutcome.PAID, detail.returnedMinor(), detail.bankCode());

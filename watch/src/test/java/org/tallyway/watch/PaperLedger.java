@@ -132,6 +132,11 @@ final class PaperLedger implements LedgerApi {
   }
 
   @Override
+  public void takeBack(int shard, List<SlotId> slots, Consumer<Boolean> done) {
+    throw new UnsupportedOperationException("only gateways call this");
+  }
+
+  @Override
   public void recall(int shard, List<SlotId> slots, Consumer<Boolean> done) {
     park(shard, slots, true, done);
   }

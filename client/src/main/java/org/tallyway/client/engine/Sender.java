@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import org.tallyway.client.gateway.FileState;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
@@ -255,9 +254,9 @@ public final class Sender {
     new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
   }
 
-  /** For the log: which of these transfers no recall can take out of their files any more. */
-  public void fetched(List<SlotId> slots, Duration patience, Progress<FileState> progress) {
-    var api = new FetchedApi(outcomes.gateways(), outcomes.token());
+  /** For the log: takes payouts out of bank files that have not left, and cancels none. */
+  public void takeBack(List<SlotId> slots, Duration patience, Progress<PaymentReport> progress) {
+    var api = new OutcomesApi("/v1/payments/take-back", outcomes.gateways(), outcomes.token());
     new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
   }
 

@@ -17,7 +17,7 @@ import org.tallyway.runtime.flow.Countdown;
 
 /** Reads what became of many slots from their shards. It asks no bank, and changes nothing. */
 public final class LedgerOutcomes {
-  private interface FirstStep {
+  interface FirstStep {
     void take(int shard, List<SlotId> slots, Consumer<Boolean> ready);
   }
 
@@ -35,13 +35,8 @@ public final class LedgerOutcomes {
     read(ledger, slots, (shard, own, ready) -> ledger.park(shard, own, parked, ready), done);
   }
 
-  /** The same, once they are {@linkplain LedgerApi#recall recalled}. */
-  static void readOnceRecalled(
-      LedgerApi ledger, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
-    read(ledger, slots, ledger::recall, done);
-  }
-
-  private static void read(
+  /** The same, once each shard has taken a first step. */
+  static void read(
       LedgerApi ledger, List<SlotId> slots, FirstStep first, Consumer<List<PaymentReport>> done) {
     var outcomes = new ArrayList<>(Collections.nCopies(slots.size(), PaymentReport.UNKNOWN));
     Map<Integer, List<Integer>> byShard =

@@ -10,15 +10,29 @@ import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.flow.Countdown;
 
-/** Stops cancelled payouts that may be on their way, as far as they can still be stopped. */
+/** Stops payouts that may be on their way, as far as they can still be stopped. */
 public final class Recalls {
   private Recalls() {}
 
-  /** Gives their outcomes afterwards. Use it on the world's loop. */
+  /** Cancels them, and gives their outcomes afterwards. Use it on the world's loop. */
   public static void recall(World world, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
-    LedgerOutcomes.readOnceRecalled(
+    withdraw(world, slots, world.ledger()::recall, done);
+  }
+
+  /** The same, but those that it stops are unsent again, and may still be paid. */
+  public static void takeBack(World world, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
+    withdraw(world, slots, world.ledger()::takeBack, done);
+  }
+
+  private static void withdraw(
+      World world,
+      List<SlotId> slots,
+      LedgerOutcomes.FirstStep order,
+      Consumer<List<PaymentReport>> done) {
+    LedgerOutcomes.read(
         world.ledger(),
         slots,
+        order,
         reports -> {
           List<String> held =
               IntStream.range(0, slots.size())

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallyway.client.gateway.FileState;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -26,8 +25,8 @@ import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.gateway.bank.Transfer;
-import org.tallyway.gateway.doubt.FetchedFiles;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
+import org.tallyway.gateway.doubt.Recalls;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.ledger.MemoryShard;
 import org.tallyway.ledgerapi.Bundle;
@@ -273,30 +272,31 @@ class FaultsTest {
         .hasMessageContaining("parked");
   }
 
-  @Test
-  void theLedgerSaysWhetherATransferHasLeftInAFile() {
-    assertThat(fileState()).isEqualTo(FileState.NOT_FETCHED);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTransferIsTakenBackUnlessItHasLeftInItsFile(boolean left) {
     bank.fences = false;
     claimAndDie();
     side.runFor(Duration.ofSeconds(3));
     OpenClaim held = side.doubts().getFirst();
-    assertThat(fileState()).isEqualTo(FileState.NOT_FETCHED);
+    String name = left ? Departure.handedOver("file", "ticket") : "file";
+    name(held, Departure.UNNAMED, name, name);
+    takeBack();
 
-    name(held, Departure.UNNAMED, "file");
-    assertThat(fileState()).isEqualTo(FileState.NOT_FETCHED);
+    name(held, "file", Departure.CANCELLED, left ? name : Departure.CANCELLED);
 
-    name(held, "file", Departure.handedOver("file", "ticket"));
-    assertThat(fileState()).isEqualTo(FileState.FETCHED);
+    assertThat(takeBack().outcome())
+        .isEqualTo(left ? PaymentOutcome.IN_DOUBT : PaymentOutcome.NOT_SENT);
   }
 
-  private FileState fileState() {
+  private PaymentReport takeBack() {
     List<SlotId> slots = List.of(SlotId.of(receipt.publicPart()));
-    CompletableFuture<List<FileState>> states =
-        side.on(1, (core, done) -> FetchedFiles.read(core.world().ledger(), slots, done));
-    return side.clock.await(states).getFirst();
+    CompletableFuture<List<PaymentReport>> reports =
+        side.on(1, (core, done) -> Recalls.takeBack(core.world(), slots, done));
+    return side.clock.await(reports).getFirst();
   }
 
-  private void name(OpenClaim held, String expected, String file) {
+  private void name(OpenClaim held, String expected, String file, String answer) {
     var step =
         new Departure(new HeldAttempt(held.slot(), held.attempt()), held.bank(), expected, file);
     CompletableFuture<Optional<List<String>>> names =
@@ -306,7 +306,7 @@ class FaultsTest {
               LedgerApi ledger = core.world().ledger();
               ledger.depart(ledger.shardOf(held.slot()), List.of(step), done);
             });
-    assertThat(side.clock.await(names)).contains(List.of(file));
+    assertThat(side.clock.await(names)).contains(List.of(answer));
   }
 
   @Test

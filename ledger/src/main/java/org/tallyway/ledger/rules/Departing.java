@@ -49,6 +49,12 @@ public final class Departing {
       return Departure.BARRED;
     }
     WholeClaim claim = heldIn(slot);
+    long attempt = departure.held().attempt();
+    if (withdraws
+        && (claim == null || claim.attempt() != attempt)
+        && store.takeBacks().takenBackIn(slot).contains(attempt)) {
+      return Departure.CANCELLED;
+    }
     if (claim == null) {
       ClaimState state = new StoredSlot(store, slot, 0).state();
       if (withdraws && state == ClaimState.CANCELLED) {
@@ -57,7 +63,7 @@ public final class Departing {
       boolean spent = state == ClaimState.EXECUTED || state == ClaimState.REJECTED;
       return spent ? Departure.SPENT : Departure.NEVER;
     }
-    if (claim.attempt() != departure.held().attempt() || !claim.bank().equals(departure.bank())) {
+    if (claim.attempt() != attempt || !claim.bank().equals(departure.bank())) {
       return Departure.NEVER;
     }
     String named = departures.of(slot);
@@ -72,10 +78,31 @@ public final class Departing {
       return named;
     }
     if (withdraws) {
-      return spending.withdraw(slot, claim) ? Departure.CANCELLED : named;
+      return spending.withdraw(slot, claim) || takeBack(slot, claim) ? Departure.CANCELLED : named;
     }
     departures.keep(slot, departure.file());
     return departure.file();
+  }
+
+  /** The log wants the slot's held attempt back, unless it has left. */
+  public void wantBack(SlotId slot) {
+    if (heldIn(slot) != null) {
+      store.takeBacks().wanted().set(slot, true);
+    }
+  }
+
+  /**
+   * Frees the receipt of an attempt that never left, if the log wants it back. The slot is parked,
+   * since a request that rests on the log's earlier verdict may still be on its way.
+   */
+  private boolean takeBack(SlotId slot, WholeClaim held) {
+    if (!store.takeBacks().wanted().has(slot) || !spending.release(slot, held)) {
+      return false;
+    }
+    store.takeBacks().noteTakenBack(slot, held.attempt());
+    store.parked().set(slot, true);
+    departures.forget(slot);
+    return true;
   }
 
   private static boolean isStepToBank(Departure asked, String named) {

@@ -76,7 +76,9 @@ public record FactListing(ClaimStore store, Spending spending, LongPredicate wit
    * Whoever reads that a payment failed or came back pays anew, so none that is in doubt is told.
    */
   private Fact lessDoubted(Fact fact) {
-    if (fact.kind() == Fact.Kind.EXECUTED || fact.kind() == Fact.Kind.RECORDED) {
+    if (fact.kind() == Fact.Kind.EXECUTED
+        || fact.kind() == Fact.Kind.RECORDED
+        || fact.kind() == Fact.Kind.REOPENED) {
       return fact;
     }
     var sure = new BitSet();

@@ -304,6 +304,24 @@ public final class Spending {
     return true;
   }
 
+  /** Frees a claim that never left, and says whether it did. No rollback's bar may cover it. */
+  boolean release(SlotId id, WholeClaim held) {
+    StoredSlot slot = at(id);
+    if (slot.state() != ClaimState.HELD
+        || !LedgerRule.settle(slot, held.attempt(), Settlement.Ending.RELEASED)) {
+      return false;
+    }
+    openClaims.ended(new Settlement(id, held.attempt(), Settlement.Ending.RELEASED), held);
+    return true;
+  }
+
+  /** Tells the log of a late acceptance, since others may rest on the ending that it reopens. */
+  public void announceIfReopened(SlotId id) {
+    if (at(id).isReopened()) {
+      store.facts().reopened(id);
+    }
+  }
+
   /** Lets any gateway send a held attempt, and says whether that is now so. */
   public boolean share(Sharing wish) {
     HeldAttempt asked = wish.held();

@@ -57,6 +57,7 @@ public final class ClaimStore {
   private final ClaimSources sources;
   private final ParkedSlots parked;
   private final ParkedSlots cancelling;
+  private final TakeBacks takeBacks;
   private final StoredFreezes freezes;
   private final ActList acts;
   private final LatePayers latePayers;
@@ -102,6 +103,7 @@ public final class ClaimStore {
     sources = new ClaimSources(store);
     parked = new ParkedSlots(store, Keys.PARKED);
     cancelling = new ParkedSlots(store, Keys.CANCELLING);
+    takeBacks = new TakeBacks(store);
     freezes = new StoredFreezes(store);
     acts = new ActList(store, Keys.ACTS.first()[0]);
     latePayers = new LatePayers(store, history);
@@ -167,6 +169,10 @@ public final class ClaimStore {
   /** Those whose cancellations met a doubt. The log's next claim completes the cancellation. */
   public ParkedSlots cancelling() {
     return cancelling;
+  }
+
+  public TakeBacks takeBacks() {
+    return takeBacks;
   }
 
   public StoredFreezes freezes() {
@@ -364,6 +370,7 @@ public final class ClaimStore {
     sources.writeTo(batch);
     parked.writeTo(batch);
     cancelling.writeTo(batch);
+    takeBacks.writeTo(batch);
     freezes.writeTo(batch);
     acts.writeTo(batch);
     latePayers.writeTo(batch);

@@ -15,6 +15,7 @@ import org.tallyway.ledgerapi.FactPosition;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.Run;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -123,6 +124,10 @@ public final class Facts {
       }
     }
     add(Fact.of(run.slot(offset), kind));
+  }
+
+  public void reopened(SlotId slot) {
+    add(Fact.of(slot, Fact.Kind.REOPENED));
   }
 
   void add(Fact fact) {

@@ -48,6 +48,12 @@ enum Keys {
   PARKED('q'),
   /** The same for those whose cancellations met a doubt. */
   CANCELLING('C'),
+
+  /** The same for the held attempts that the log wants back. See {@link TakeBacks}. */
+  WANTED_BACK('W'),
+
+  /** A slot's attempts that were taken back, for ever. */
+  TAKEN_BACK('T'),
   /** See {@link StoredFreezes}. */
   FREEZES('Z'),
   /** The {@code ActList}, which has keys of its own form. */

@@ -88,6 +88,7 @@ public final class StoredSlot implements Slot {
     WholeClaim claim = whole();
     if (next == ClaimState.OPEN) {
       page.clear(id.offset());
+      store.takeBacks().wanted().set(id, false);
       store.sources().set(id, ClaimSources.Source.NONE);
       noteChange();
     } else if (claim == null) {
@@ -153,6 +154,7 @@ public final class StoredSlot implements Slot {
   private void put(WholeClaim claim, boolean shrink) {
     page.put(id.offset(), claim);
     if (!claim.isHeld()) {
+      store.takeBacks().wanted().set(id, false);
       store.sources().set(id, ClaimSources.Source.NONE);
     }
     Fate fate = claim.fate();

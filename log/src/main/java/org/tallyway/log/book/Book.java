@@ -47,6 +47,9 @@ public final class Book {
   private static final byte[] NOTHING = {};
   private static final byte[] ONLY_AWAITING = {1};
 
+  /** A reopening changes no standing, so a review that began before it could not be told apart. */
+  private static final byte[] REVIEW_TWICE = {1};
+
   /** A page that is being changed, and the shares that the store has for it. */
   private record Open(Page page, Map<Group, Share> stored, Map<String, BatchCounts> batches) {
     Open(Page page) {
@@ -366,6 +369,11 @@ public final class Book {
               });
       return;
     }
+    if (fact.kind() == Fact.Kind.REOPENED) {
+      fact.offsets().stream()
+          .forEach(at -> unwritten.put(Keys.OVERTURNED.of(first + at), REVIEW_TWICE));
+      return;
+    }
     if (!toChange(first).hasAll(fact.offsets())) {
       noteUnopened();
     }
@@ -456,10 +464,14 @@ public final class Book {
 
   /** Ends the review of each decision that still stands as it was reviewed. */
   public void reviewed(long index, List<Change> standings) {
+    writeOut();
     if (isNew(index)) {
       for (Change seen : standings) {
-        if (stands(seen)) {
-          unwritten.delete(Keys.OVERTURNED.of(seen.slot()));
+        byte[] mark = Keys.OVERTURNED.of(seen.slot());
+        if (Arrays.equals(store.get(mark), REVIEW_TWICE)) {
+          unwritten.put(mark, NOTHING);
+        } else if (stands(seen)) {
+          unwritten.delete(mark);
         }
       }
       publish();

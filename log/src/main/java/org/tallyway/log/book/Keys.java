@@ -34,10 +34,7 @@ enum Keys {
   RESERVATIONS('Z'),
   /** One empty record, by the first slot that is known to be logged by a release that reserves. */
   RESERVING_FROM('Y'),
-  /**
-   * By slot. Empty, and present from a change that may bear on a listing until the leader has
-   * reviewed it.
-   */
+  /** By slot. Present from a change that may bear on a listing until the leader has reviewed it. */
   OVERTURNED('X'),
   /** One record, the slot from which older releases' returns may lack that mark. */
   UNREVIEWED_FROM('V'),

@@ -331,7 +331,12 @@ final class Courier {
       }
       SlotId slot = slots.get(index);
       Note note = delivered.note(slot.slot(), urgency == Urgency.INSTANT);
-      unsent.computeIfAbsent(slot.lane(), _ -> new ArrayList<>()).add(note);
+      List<Note> news = unsent.computeIfAbsent(slot.lane(), _ -> new ArrayList<>());
+      if (followers.containsKey(index) && delivered.isParked()) {
+        // It may have been taken back from a file, and then goes on once its ref allows that.
+        news.add(new Note(slot.slot(), Note.Next.AWAIT_REF));
+      }
+      news.add(note);
       if ((urgency == Urgency.INSTANT || urgency == Urgency.BULK)
           && outcome instanceof Outcome.Answered<PaymentReply>(PaymentReply reply)
           && reply.result() instanceof PaymentResult.AlreadySpent) {

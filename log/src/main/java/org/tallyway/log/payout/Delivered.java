@@ -91,6 +91,10 @@ record Delivered(
         || (outcome != PaymentOutcome.NOT_SENT && outcome != PaymentOutcome.UNKNOWN);
   }
 
+  boolean isParked() {
+    return refusal.filter(why -> why.reason() == PaymentResult.Refusal.PARKED).isPresent();
+  }
+
   /** Whether it shows that its bank is at work. */
   boolean isBanksWord() {
     return outcome == PaymentOutcome.PAID

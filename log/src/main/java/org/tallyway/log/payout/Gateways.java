@@ -21,7 +21,6 @@ import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.engine.Sender;
 import org.tallyway.client.engine.Shunning;
-import org.tallyway.client.gateway.FileState;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -234,14 +233,13 @@ public final class Gateways {
         done);
   }
 
-  /** Which of these have left in a bank's file. */
-  void fetched(Loop loop, List<SlotId> slots, Consumer<List<FileState>> done) {
+  /** The same, once those that have not left are on their way back to being unsent. */
+  void takeBack(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
     ask(
         loop,
         slots,
         QUERY_PATIENCE,
-        FileState.UNKNOWN,
-        progress -> from(loop).fetched(slots, QUERY_PATIENCE, progress),
+        progress -> from(loop).takeBack(slots, QUERY_PATIENCE, progress),
         done);
   }
 
@@ -267,22 +265,12 @@ public final class Gateways {
       Duration patience,
       Consumer<Progress<PaymentReport>> call,
       Consumer<List<PaymentReport>> done) {
-    ask(loop, slots, patience, PaymentReport.UNKNOWN, call, done);
-  }
-
-  private <T> void ask(
-      Loop loop,
-      List<SlotId> slots,
-      Duration patience,
-      T unheard,
-      Consumer<Progress<T>> call,
-      Consumer<List<T>> done) {
-    List<T> unknown = Collections.nCopies(slots.size(), unheard);
+    List<PaymentReport> unknown = Collections.nCopies(slots.size(), PaymentReport.UNKNOWN);
     if (slots.isEmpty() || !areKnown()) {
       done.accept(unknown);
       return;
     }
-    var collector = new Collector<T>(slots.size(), () -> {});
+    var collector = new Collector<PaymentReport>(slots.size(), () -> {});
     call.accept(collector);
     var all = collector.all();
     if (patience.compareTo(QUERY_PATIENCE) < 0) {
@@ -297,9 +285,9 @@ public final class Gateways {
                     : answers.stream()
                         .map(
                             answer ->
-                                answer instanceof Outcome.Answered<T>(var outcome)
+                                answer instanceof Outcome.Answered<PaymentReport>(var outcome)
                                     ? outcome
-                                    : unheard)
+                                    : PaymentReport.UNKNOWN)
                         .toList()),
         loop);
   }

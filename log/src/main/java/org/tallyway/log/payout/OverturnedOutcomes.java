@@ -224,18 +224,19 @@ final class OverturnedOutcomes implements Errand {
       return Reserving.restore(questions, unreserved).thenApply(_ -> Set.of());
     }
     return recall
-        .ofMisfits(relatives.followersAtBank(known))
+        .takeBackMisfits(relatives)
         .thenComposeAsync(
-            result ->
-                switch (result) {
-                  case NONE_TO_STOP -> list(known, relatives, anyOlder);
-                  case UNANSWERED -> list(known, relatives, anyOlder).thenApply(_ -> Set.of());
-                  case SOME_CANCELLED -> CompletableFuture.completedFuture(Set.of());
-                },
+            unsettled -> {
+              Set<String> settled = new TreeSet<>(known);
+              unsettled.forEach(id -> relatives.around(id).ifPresent(settled::removeAll));
+              return list(known, relatives, anyOlder)
+                  .thenApply(inStep -> inStep ? settled : Set.<String>of());
+            },
             world.readers());
   }
 
-  private CompletableFuture<Set<String>> list(
+  /** Says whether all listings were right already. */
+  private CompletableFuture<Boolean> list(
       Set<String> known, Relatives relatives, boolean anyOlder) {
     return relatives
         .findings(known, anyOlder)
@@ -245,6 +246,6 @@ final class OverturnedOutcomes implements Errand {
                     byLane.entrySet().stream()
                         .map(own -> ListingDesk.tell(questions, own.getKey(), own.getValue()))
                         .toList()))
-        .thenApply(inStep -> inStep.contains(false) ? Set.of() : known);
+        .thenApply(inStep -> !inStep.contains(false));
   }
 }

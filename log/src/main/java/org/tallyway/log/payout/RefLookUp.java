@@ -63,13 +63,16 @@ record RefLookUp(
     }
   }
 
-  /** Whether one that must wait reserves too, and the ids that count as executed. */
-  private record Terms(boolean evenIfWaiting, Set<String> gone) {}
+  /**
+   * @param evenIfWaiting whether one that must wait reserves too
+   * @param last whether each counts after all others that a bank or an engine has
+   */
+  private record Terms(boolean evenIfWaiting, boolean last) {}
 
-  /** As {@link #judge}, where the decisions with the ids in {@code gone} have left. */
-  CompletableFuture<Verdicts> judgeAfter(Set<String> gone, List<Decision> followers) {
+  /** For those that a gateway has: whether each still fits, if every other such one has left. */
+  CompletableFuture<Verdicts> judgeLast(List<Decision> followers) {
     return look(followers, List.of())
-        .thenCompose(alone -> reserve(followers, alone, new Terms(false, gone)));
+        .thenCompose(alone -> reserve(followers, alone, new Terms(false, true)));
   }
 
   /** Takes as long as the lanes do. It also finds the ids in {@code beside}. */
@@ -106,7 +109,7 @@ record RefLookUp(
 
   private CompletableFuture<Verdicts> reserve(
       List<Decision> followers, Verdicts alone, boolean evenIfWaiting) {
-    return reserve(followers, alone, new Terms(evenIfWaiting, Set.of()));
+    return reserve(followers, alone, new Terms(evenIfWaiting, false));
   }
 
   private CompletableFuture<Verdicts> reserve(
@@ -154,7 +157,7 @@ record RefLookUp(
             i, new Reserving.Need(new ReservedPart(follower.id(), taken, 0, held), link, named));
       }
     }
-    return Reserving.reserve(questions, List.copyOf(needs.values()), terms.gone(), this::clear)
+    return Reserving.reserve(questions, List.copyOf(needs.values()), terms.last(), this::clear)
         .thenAccept(
             results -> {
               Iterator<RefVerdict> next = results.iterator();

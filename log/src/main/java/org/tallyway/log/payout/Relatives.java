@@ -123,16 +123,22 @@ final class Relatives {
     return nearLoss.contains(member.decision().id());
   }
 
-  /** The log's own payments among these that name another, and may still lie in a bank's file. */
-  List<Payout> followersAtBank(Set<String> ids) {
-    return ids.stream()
-        .map(this::payoutOf)
-        .filter(each -> each.asked() && each.outcome() == PaymentOutcome.AT_BANK)
-        .filter(
-            each ->
-                each.decision().filter(its -> its.kind().paysWorker() && its.follows()).isPresent())
-        .distinct()
-        .toList();
+  /** The log's own payments that name another, and may still lie in a bank's file. */
+  List<Payout> followersAtBank() {
+    return new TreeMap<>(payouts)
+        .values().stream()
+            .filter(Payout::asked)
+            .filter(
+                each ->
+                    each.outcome() == PaymentOutcome.AT_BANK
+                        || each.outcome() == PaymentOutcome.IN_DOUBT)
+            .filter(
+                each ->
+                    each.decision()
+                        .filter(its -> its.kind().paysWorker() && its.follows())
+                        .isPresent())
+            .distinct()
+            .toList();
   }
 
   /** The parts that those of these which were executed lack, as after they had once failed. */

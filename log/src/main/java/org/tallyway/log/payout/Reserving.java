@@ -138,8 +138,8 @@ final class Reserving {
   private Releases releases = Releases.NONE;
   private Chain chain = FoundIds.NONE.chain();
 
-  /** The ids that have left in a bank's file, which count as executed. */
-  private Set<String> gone = Set.of();
+  /** Whether rivals that are out of reach count as executed, and so before what is wanted. */
+  private boolean rivalsHaveLeft;
 
   private Reserving(Questions questions) {
     this.questions = questions;
@@ -151,9 +151,9 @@ final class Reserving {
    * @param clear is given the rivals that can never go, and would keep one of these waiting
    */
   static CompletableFuture<List<RefVerdict>> reserve(
-      Questions questions, List<Need> needs, Set<String> gone, Consumer<List<Payout>> clear) {
+      Questions questions, List<Need> needs, boolean rivalsHaveLeft, Consumer<List<Payout>> clear) {
     var attempt = new Reserving(questions);
-    attempt.gone = gone;
+    attempt.rivalsHaveLeft = rivalsHaveLeft;
     List<Supplier<RefVerdict>> verdicts = needs.stream().map(attempt::add).toList();
     List<Source> asked = List.copyOf(attempt.sources.values());
     return attempt
@@ -460,7 +460,10 @@ final class Reserving {
       return RefRule.overRef(0, true);
     }
     if (!want.isHold()) {
-      return new Standings(source.limit, parts).judge(want, CONTESTED);
+      var standings = new Standings(source.limit, parts);
+      return rivalsHaveLeft
+          ? standings.judgeLast(want, CONTESTED)
+          : standings.judge(want, CONTESTED);
     }
     Standings holds = amongHolds(source, want, logged);
     var wanted = new ReservedPart(want.id(), want.heldMinor());
@@ -611,11 +614,7 @@ final class Reserving {
               withEngine.contains(id) ? Progress.OUT_OF_REACH : Progress.UNSENT,
               Optional.empty());
       case AT_BANK, IN_DOUBT ->
-          new Standings.Part(
-              id,
-              part.minor(),
-              gone.contains(id) ? Progress.EXECUTED : Progress.OUT_OF_REACH,
-              Optional.empty());
+          new Standings.Part(id, part.minor(), Progress.OUT_OF_REACH, Optional.empty());
       // It has a part only if it was wanted as it failed, and the next attempt frees that.
       case CANCELLED, REJECTED, RETURNED ->
           new Standings.Part(

@@ -64,6 +64,17 @@ public record Standings(long limit, List<Part> parts) {
         .judge(want, contested);
   }
 
+  /**
+   * The same for a part that a gateway has, if every other that is out of reach has left. It allows
+   * whatever {@link #judge} allowed when the part was sent, unless an outcome has changed since.
+   */
+  public RefVerdict judgeLast(ReservedPart want, RefVerdict contested) {
+    Comparator<Part> ownLast =
+        Comparator.comparing(
+            part -> part.progress() == Progress.OUT_OF_REACH && part.id().equals(want.id()));
+    return new Standings(limit, parts.stream().sorted(ownLast).toList()).judge(want, contested);
+  }
+
   /** The ids that are logged and unsent, and can never go as things stand. */
   public List<String> misfits() {
     return parts.stream()

@@ -64,7 +64,8 @@ public interface Register {
   }
 
   /**
-   * Ends as {@link Departure#CANCELLED} those that a cancellation has met.
+   * Ends as {@link Departure#CANCELLED} those that a cancellation has met, or that the log wants
+   * back.
    *
    * @param unsent for each, a name under which it has not left
    * @return those that {@linkplain Departure#isVoid nobody may send}, if all were answered

@@ -19,10 +19,10 @@ import org.tallyway.ledgerapi.Departure;
 import org.tallyway.protocol.wire.InvalidException;
 
 /**
- * Takes cancelled transfers out of the files that have not left, and those whose cancellation a
- * rollback may have lost. The ledger decides each, so a transfer is either withdrawn or handed
- * over. A file is never rewritten: it goes back to {@code waiting}, and its other transfers leave
- * under a new message id. Calls block.
+ * Takes transfers out of the files that have not left: those that are cancelled or wanted back, and
+ * those whose cancellation a rollback may have lost. The ledger decides each, so a transfer is
+ * either withdrawn or handed over. A file is never rewritten: it goes back to {@code waiting}, and
+ * its other transfers leave under a new message id. Calls block.
  */
 final class Withdrawals {
   /** What became of a file. */
@@ -119,7 +119,7 @@ final class Withdrawals {
       }
       stuck.delete(
           file,
-          "is deleted, since a transfer in it is cancelled, or the ledger has been rolled back. Send no copy of it. Rule on its payments with the bank's word.");
+          "is deleted, since a transfer in it is cancelled or taken back, or the ledger has been rolled back. Send no copy of it. Rule on its payments with the bank's word.");
     }
   }
 

@@ -87,15 +87,15 @@ paths:
     put:
       operationId: putLimits
       tags: [log]
-      summary: Replace all limits
-      description: Needs `admin`. It answers once every lane has them.
+      summary: Change the limits
+      description: Needs `admin`. It answers with the limits in force, once every lane has them. If it would remove a limit that `lift` does not name, it gets 409 `would_lift`.
       security: [log: []]
       requestBody:
         required: true
         content:
           application/json:
             schema: {$ref: "#/components/schemas/Limits"}
-            example: {limits: [{currency: NZD, per_payout_minor: 500000, per_bank_hour_minor: 200000000}]}
+            example: {limits: [{currency: NZD, per_payout_minor: 500000, per_bank_hour_minor: 200000000}], keep_others: true}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -164,7 +164,7 @@ paths:
       operationId: resumePayouts
       tags: [engine, log]
       summary: Pay what waits for a person and was never sent
-      description: Give either `ids` or `bank`. A repeat pays nothing twice, and with `seen_at_ms` it ends no later listing. What is over a limit needs another caller than its sender, who gets 403 `own_payout` if nothing else is resumed.
+      description: To resume all of a bank, list its payouts and give their ids. A repeat pays nothing twice, and with `seen_at_ms` it ends no later listing. What is over a limit needs another caller than its sender, who gets 403 `own_payout` if nothing else is resumed.
       security: [log: []]
       requestBody:
         required: true
@@ -172,11 +172,10 @@ paths:
           application/json:
             schema:
               type: object
+              required: [ids]
               properties:
                 ids: {type: array, maxItems: 10000, items: {type: string}}
-                bank: {type: string}
                 seen_at_ms: {type: object, additionalProperties: {type: integer, minimum: 0}, description: "For any of `ids`, the `outcome_at_ms` with which it was listed. One with a later event is left `unchanged`."}
-                over_limit: {type: boolean, description: "With `bank`: those that are over a limit, in place of the others."}
                 reason: {type: string}
             example: {ids: [wk01-000016]}
       responses:
@@ -1822,6 +1821,8 @@ components:
       required: [limits]
       properties:
         limits: {type: array, items: {type: object, required: [currency], properties: {currency: {type: string, description: "`*` stands for all that are not listed."}, per_payout_minor: {$ref: "#/components/schemas/Count"}, per_bank_hour_minor: {$ref: "#/components/schemas/Count"}}}}
+        lift: {type: array, items: {type: string}, description: "In an order: the limits to remove, such as `EUR.per_payout_minor` or `*.per_bank_hour_minor`. `all` stands for every one that is not given."}
+        keep_others: {type: boolean, description: "In an order: the limits that it does not mention stay. Otherwise it must mention each that is in force."}
         reason: {type: string}
 
     NamedBatch:

@@ -95,7 +95,7 @@ class LiveFuzzTest {
             .isIn(200, 400, 404, 429, 503);
         operation.checkReply(reply);
         if (reply.status() == 200 && operation.toString().equals("PUT /v1/limits")) {
-          byte[] none = "{\"limits\": []}".getBytes(UTF_8);
+          byte[] none = "{\"limits\": [], \"lift\": [\"all\"]}".getBytes(UTF_8);
           assertThat(
                   Web.call(node.node().url(), "PUT", path, operation.tokenOn(node), none).status())
               .isEqualTo(200);

@@ -56,8 +56,10 @@ class NeedsPersonTest {
       Web.until("four are paid", () -> cluster.paidIds().size() >= 4);
       assertThat(cluster.paidIds()).containsExactlyInAnyOrderElementsOf(listed.subList(0, 4));
 
-      assertThat(cluster.run("payout", "--resume", "--bank", "bank-3").json().number("resumed"))
-          .isEqualTo(8);
+      String shown = cluster.run("payout", "--resume", "--bank", "bank-3").expect(1).err();
+      String confirmed =
+          "payout --resume --bank bank-3 " + shown.lines().toList().getLast().strip();
+      assertThat(cluster.run(confirmed.split(" ")).expect(0).json().number("resumed")).isEqualTo(8);
       Web.until(
           "all are paid", () -> cluster.paidIds().size() >= ids.size() && gauge(cluster) == 0);
       assertThat(cluster.paidIds()).containsExactlyInAnyOrderElementsOf(ids);

@@ -110,7 +110,7 @@ class OutsideToolsTest {
     try {
       assertThat(outputOf(command).expect(1).err()).contains(id + " needs a person");
     } finally {
-      byte[] none = "{\"limits\": []}".getBytes(StandardCharsets.UTF_8);
+      byte[] none = "{\"limits\": [], \"lift\": [\"all\"]}".getBytes(StandardCharsets.UTF_8);
       assertThat(Web.call(log, "PUT", "/v1/limits", token, none).status()).isEqualTo(200);
     }
     String approver = "approves-" + id;

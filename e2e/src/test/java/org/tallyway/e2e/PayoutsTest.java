@@ -152,6 +152,7 @@ class PayoutsTest {
         "{}",
         "{\"ids\": [1]}",
         "{\"bank\": \"mistyped\"}",
+        "{\"bank\": \"bank-3\"}",
         "{\"ids\": [], \"bank\": \"bank-3\"}",
         "{\"bank\": \"bank-3\", \"worker\": \"anna\"}"
       })

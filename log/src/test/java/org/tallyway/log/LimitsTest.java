@@ -19,7 +19,7 @@ import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Origin;
-import org.tallyway.log.clearing.Clearing;
+import org.tallyway.log.clearing.LimitSettings;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Terms;
 import org.tallyway.protocol.decision.Decision;
@@ -27,7 +27,6 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.Problem;
-import org.tallyway.runtime.store.Settings;
 
 class LimitsTest {
   private static final Remarks OVER = Remarks.waiting(WaitReason.OVER_LIMIT);
@@ -204,7 +203,7 @@ class LimitsTest {
   void aPayoutThatIsOvertakenByTheFirstLimitsIsJudgedByThem() {
     var rig = new Rig(1, 1);
     var engine = new RigEngine(rig, rig.node(0));
-    var first = Settings.of(Clearing.LIMITS, 1, Clearing.asSetting(limits("EUR", 99, -1)));
+    var first = LimitSettings.first(limits("EUR", 99, -1));
     rig.commands =
         command -> {
           if (Decoder.parse(command, Command::decode) instanceof Command.IssueTracked) {
@@ -270,10 +269,7 @@ class LimitsTest {
   @Test
   void aDeploymentsFirstLimitsHoldFromItsFirstDecisionUntilOthersAreSet() {
     var rig = new Rig(1, 2, 0);
-    rig.nodes.forEach(
-        node ->
-            node.operator.foundWith(
-                Settings.of(Clearing.LIMITS, 1, Clearing.asSetting(limits("EUR", 99, -1)))));
+    rig.nodes.forEach(node -> node.operator.foundWith(LimitSettings.first(limits("EUR", 99, -1))));
     for (Decision decision : hundreds.subList(0, 30)) {
       assertThat(rig.decide(decision)).isNotInstanceOf(DecisionResult.Issued.class);
       rig.run(0.05);

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.brakes.Limits;
 import org.tallyway.ledgerapi.LedgerActs;
+import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
@@ -122,11 +125,80 @@ class OrdersTest {
   @Test
   void limitsWhoseRecordIsSlowDoNotReplaceLaterOnes() {
     var limits = LimitsTest.limits("EUR", 100, -1);
-    var lifted = slowOrder("PUT", "/v1/limits", "{'limits': []}");
+    var lifted = slowOrder("PUT", "/v1/limits", "{'limits': [], 'lift': ['all']}");
     var set = order("PUT", "/v1/limits", new String(Json.object(limits::writeFields), UTF_8));
 
     assertThat(List.of(lifted, set)).allMatch(answer -> rig.clock.await(answer).status() == 200);
     assertThat(get("/v1/limits").get("limits").list()).hasSize(1);
+  }
+
+  @Test
+  void anOrderRemovesNoLimitThatItDoesNotName() {
+    String euros = "{'currency': 'EUR', 'per_payout_minor': 5, 'per_bank_hour_minor': 90}";
+    String raised = "{'currency': 'EUR', 'per_bank_hour_minor': 900}";
+    String others = "{'currency': '*', 'per_payout_minor': 0}";
+    String dollars = "{'currency': 'USD', 'per_bank_hour_minor': 7}";
+    assertThat(putLimits("[%s, %s]".formatted(euros, others)).status()).isEqualTo(200);
+    Limits before = limits();
+
+    Map.of(
+            "[]",
+            "EUR.per_bank_hour_minor",
+            "[%s]".formatted(euros),
+            "*.per_payout_minor",
+            "[%s, %s]".formatted(raised, others),
+            "EUR.per_payout_minor",
+            "[%s], 'lift': ['EUR.per_payout_minor']".formatted(raised),
+            "*.per_payout_minor",
+            "[%s], 'keep_others': true".formatted(dollars),
+            "USD.per_payout_minor")
+        .forEach(
+            (body, lost) -> {
+              Problem refusal = Problem.from(putLimits(body));
+              assertThat(refusal.status()).isEqualTo(409);
+              assertThat(refusal.detail()).contains(lost);
+            });
+    assertThat(putLimits("[], 'lift': ['EUR']").status()).isEqualTo(400);
+    assertThat(limits()).isEqualTo(before);
+    assertThat(actionsIn(feed(""))).containsExactly("set_limits");
+
+    assertThat(putLimits("[%s], 'keep_others': true".formatted(raised)).status()).isEqualTo(200);
+    assertThat(limits().of("EUR")).isEqualTo(LimitsTest.limits("EUR", 5, 900).of("EUR"));
+    putLimits("[%s, %s], 'lift': ['EUR.per_payout_minor']".formatted(raised, others));
+    assertThat(limits().of("EUR")).isEqualTo(LimitsTest.limits("EUR", -1, 900).of("EUR"));
+    assertThat(limits().of("USD")).isEqualTo(before.of("USD"));
+  }
+
+  @Test
+  void twoOrdersThatCrossAtTwoNodesKeepEachOthersLimits() {
+    Function<Integer, CompletableFuture<Response>> limit =
+        node ->
+            http.begin(
+                rig.node(node),
+                "PUT",
+                "/v1/limits",
+                RigHttp.OPERATOR,
+                "{'limits': [{'currency': '%s', 'per_payout_minor': 5}]}"
+                    .formatted(node == 1 ? "EUR" : "USD"));
+
+    assertThat(List.of(limit.apply(1), limit.apply(2)))
+        .allMatch(answer -> rig.clock.await(answer).status() == 200);
+    assertThat(limits().each()).extracting(Limits.Limit::currency).containsExactly("EUR", "USD");
+  }
+
+  private Response putLimits(String fromItsList) {
+    return rig.clock.await(order("PUT", "/v1/limits", "{'limits': " + fromItsList + "}"));
+  }
+
+  private Limits limits() {
+    return Limits.read(get("/v1/limits"));
+  }
+
+  @Test
+  void aResumptionThatNamesOnlyABankIsRefused() {
+    String body = "{'bank': '%s', 'over_limit': true}".formatted(Rig.BANK);
+
+    assertThat(rig.clock.await(order("POST", "/v1/payouts/resume", body)).status()).isEqualTo(400);
   }
 
   @Test

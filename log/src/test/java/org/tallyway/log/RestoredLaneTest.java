@@ -331,7 +331,7 @@ class RestoredLaneTest {
             () -> ok("POST", "/v1/payouts/resume", "{'ids': ['large']}"),
             () -> ok("POST", "/v1/batches/b/cancel", ""),
             () -> ok("DELETE", "/v1/tokens/ann", ""),
-            () -> ok("PUT", "/v1/limits", "{'limits': []}"),
+            () -> ok("PUT", "/v1/limits", "{'limits': [], 'lift': ['all']}"),
             () -> rig.run(5),
             () -> ok("POST", "/v1/freezes", "{'reason': 'x'}"));
     Set<Class<?>> kinds = new HashSet<>();

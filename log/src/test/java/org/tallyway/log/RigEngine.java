@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.brakes.Limits;
+import org.tallyway.client.brakes.LimitsOrder;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.EventPage;
 import org.tallyway.client.payout.Payout;
@@ -75,7 +76,8 @@ record RigEngine(Rig rig, RigNode node) {
 
   void setLimits(Limits limits) {
     var routes = new BrakeRoutes(node.core.settings(), node.core.batches(), node.core.acts());
-    var _ = rig.clock.await(routes.set(limits, completedFuture(true)));
+    var _ =
+        rig.clock.await(routes.set(LimitsOrder.replacingAll(limits), () -> completedFuture(true)));
   }
 
   /**

@@ -25,6 +25,12 @@ abstract class BrakesCommand extends Subcommand {
     try (var network = new Network(target::trust)) {
       return run(new Brakes(network.http(), target.urls(Role.LOG), target.token(Token.LOG)));
     } catch (Problem problem) {
+      if (problem.reason().equals(Brakes.WOULD_LIFT)) {
+        throw new Failure(
+            Exit.REFUSED,
+            problem.detail().replaceFirst("\\.$", ""),
+            "Nothing was changed. To lift a limit, give it as CUR=none.");
+      }
       throw Set.of("own_batch", "no_such_batch", "mismatch", "cancelled").contains(problem.reason())
           ? new Failure(
               Exit.REFUSED, problem.detail().replaceFirst("\\.$", ""), "Nothing was changed.")

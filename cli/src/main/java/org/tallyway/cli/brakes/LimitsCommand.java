@@ -15,12 +15,13 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "limits",
     description = {
-      "Show the limits on what the log pays, or replace all of them.",
+      "Show the limits on what the log pays, or change those that are given.",
       "What is over a limit is logged, and waits for a person: see `payout --needs-person`."
     },
     footer = {
       "  tallyway limits",
-      "  tallyway limits --per-payout EUR=5000 --per-bank-hour EUR=2000000"
+      "  tallyway limits --per-payout EUR=5000 --per-bank-hour EUR=2000000",
+      "  tallyway limits --per-bank-hour EUR=none"
     })
 public final class LimitsCommand extends BrakesCommand {
   @Mixin private LimitOptions options = new LimitOptions();
@@ -30,13 +31,16 @@ public final class LimitsCommand extends BrakesCommand {
   @Override
   Exit run(Brakes log) {
     Limits limits =
-        options.stated().map(wanted -> log.setLimits(wanted, reason.text())).orElseGet(log::limits);
+        options
+            .order(log::limits)
+            .map(order -> log.setLimits(order, reason.text()))
+            .orElseGet(log::limits);
     Stream<String> currencies =
         Stream.concat(limits.each().stream().map(Limits.Limit::currency), Stream.of(Limits.OTHERS))
             .distinct();
     print(
         limits::writeFields,
-        limits.each().isEmpty()
+        !limits.limitsAny()
             ? "There are no limits."
             : currencies
                 .map(limits::of)

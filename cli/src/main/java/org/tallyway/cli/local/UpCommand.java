@@ -174,7 +174,7 @@ public final class UpCommand extends Subcommand {
             network.http(),
             cluster.trust().group(Role.LOG, 0).stream().map(Node::url).toList(),
             token)
-        .set(plan, patience());
+        .set(plan, _ -> false, patience());
   }
 
   private Duration patience() {

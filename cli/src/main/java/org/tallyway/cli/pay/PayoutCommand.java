@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.brakes.BankResumption;
 import org.tallyway.cli.brakes.BatchCommand;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -95,7 +96,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
       names = "--resume",
       order = 6,
       description =
-          "Pay what waits for a person and was never sent: one --id, all of a --bank, or the lines of --needs-person in FILE.")
+          "Pay what waits for a person and was never sent: one --id, the lines of --needs-person in FILE, or those of a --bank, which it shows first.")
   boolean resume;
 
   @Option(
@@ -118,6 +119,8 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
       description = "Log FILE as part of this batch, and pay none of it until that is approved.")
   @Nullable String batch;
 
+  @Mixin BankResumption byBank = new BankResumption();
+
   @Mixin ReasonOption reason = new ReasonOption();
 
   @Override
@@ -137,7 +140,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
         || (check && (file == null || resume))
         || (resume && lists)
         || (batch != null && (file == null || resume))
-        || (overLimit && (!resume || bank == null))
+        || ((overLimit || byBank.isGiven()) && (!resume || bank == null))
         || (bank != null && !resume && !lists)
         || (unpaidForSeconds != null && unpaidForSeconds < 0)) {
       throw new Failure(
@@ -153,7 +156,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
           new PayoutQueries(network.http(), target.urls(Role.LOG), target.token(Token.LOG))
               .because(reason.text());
       if (resume) {
-        return bank == null ? resumeIds(log) : resumeBank(log, bank);
+        return bank == null ? resumeIds(log) : byBank.run(log, bank, overLimit, out(), err());
       }
       if (cancel) {
         return cancel(log);
@@ -214,12 +217,6 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
       }
     }
     return exit;
-  }
-
-  private Exit resumeBank(PayoutQueries log, String name) {
-    long count = (overLimit ? log.resumeOverLimit(name) : log.resumeBank(name)).count();
-    print(out -> out.writeNumberField("resumed", count));
-    return Exit.DONE;
   }
 
   /** Those of --id or FILE, a request at a time. */

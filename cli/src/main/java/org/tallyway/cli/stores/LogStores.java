@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.log.node.ObjectStoreRoutes;
@@ -43,13 +44,18 @@ public final class LogStores {
     }
   }
 
-  /** Returns once lane 0 has the plan in its replicated log. */
-  public void set(StorePlan plan, Duration patience) throws InterruptedException {
+  /**
+   * Returns once lane 0 has the plan in its replicated log.
+   *
+   * @param mayRemove says which of the stores in use the plan may leave out
+   */
+  public void set(StorePlan plan, Predicate<StoreUrl> mayRemove, Duration patience)
+      throws InterruptedException {
     long began = System.nanoTime();
     do {
       for (URI node : nodes) {
         if (viewOf(node)
-            .flatMap(now -> send(change(node, now.number("version"), plan)))
+            .flatMap(now -> send(change(node, versionIfKept(now, plan, mayRemove), plan)))
             .isPresent()) {
           return;
         }
@@ -60,6 +66,20 @@ public final class LogStores {
         Exit.UNKNOWN,
         "the log is out of reach, or lane 0 has no leader",
         "Check `tallyway status`, then run the command again.");
+  }
+
+  /** The log takes a change only to the version that was checked here. */
+  private static long versionIfKept(JsonValue now, StorePlan plan, Predicate<StoreUrl> mayRemove) {
+    for (StoreUrl store : now.list("stores", url -> StoreUrl.parse(url.text()))) {
+      if (plan.stores().stream().noneMatch(kept -> kept.place().equals(store.place()))
+          && !mayRemove.test(store)) {
+        throw new Failure(
+            Exit.REFUSED,
+            "this would stop copying history to " + store.place(),
+            "Nothing was changed. List that store too, or name it with `tallyway stores set --remove`.");
+      }
+    }
+    return now.number("version");
   }
 
   /** Empty if the node does not answer. */

@@ -10,6 +10,7 @@ import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.objects.StorePlan;
+import org.tallyway.objects.StoreUrl;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import picocli.CommandLine.Command;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Parameters;
     name = "set",
     description = {
       "Have every lane keep its closed history in these S3 buckets. Give the whole list each time.",
-      "A store that is left out gets nothing new, and is still read until the others have its objects."
+      "A store that is removed gets nothing new, and is still read until the others have its objects."
     },
     footer = "  tallyway stores set https://s3.one.example/log https://s3.two.example/log")
 final class StoresSetCommand extends Subcommand {
@@ -40,6 +41,12 @@ final class StoresSetCommand extends Subcommand {
   @Option(names = "--none", description = "Use no store: each node fetches all history back.")
   private boolean none;
 
+  @Option(
+      names = "--remove",
+      paramLabel = "URL",
+      description = "A store in use that the list leaves out on purpose. Once for each.")
+  private List<String> removed = new ArrayList<>();
+
   @Mixin private Target target = new Target();
 
   @Override
@@ -48,9 +55,11 @@ final class StoresSetCommand extends Subcommand {
       throw new Failure(Exit.USAGE, "it takes either URLs or --none", "Give one of the two.");
     }
     StorePlan plan = LogStores.planOf(urls, dropLocalCopies);
+    List<String> places =
+        LogStores.planOf(removed, false).stores().stream().map(StoreUrl::place).toList();
     try (var network = new Network(target::trust)) {
       new LogStores(network.http(), target.urls(Role.LOG), target.token(Token.LOG))
-          .set(plan, PATIENCE);
+          .set(plan, store -> none || places.contains(store.place()), PATIENCE);
     }
     report(
         Map.of("stores", urls, "drop_local_copies", dropLocalCopies),

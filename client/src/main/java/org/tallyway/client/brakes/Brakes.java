@@ -18,6 +18,10 @@ import org.tallyway.runtime.json.JsonValue;
  */
 public final class Brakes {
   public static final String LIMITS_PATH = "/v1/limits";
+
+  /** The reason of the 409 for an order that would remove a limit which it does not name. */
+  public static final String WOULD_LIFT = "would_lift";
+
   public static final String OPEN_PATH = "/v1/batches";
   public static final String BATCHES_PATH = OPEN_PATH + "/";
 
@@ -33,9 +37,16 @@ public final class Brakes {
     return Limits.read(ask(log -> Request.get(log, LIMITS_PATH, TIMEOUT)));
   }
 
-  /** Replaces all limits, and returns once every lane has them. A reason may be empty. */
+  /**
+   * Changes the limits, and returns those in force once every lane has them. A reason may be empty.
+   */
+  public Limits setLimits(LimitsOrder order, String reason) {
+    return Limits.read(send("PUT", LIMITS_PATH, order::writeFields, reason));
+  }
+
+  /** The same for all limits at once. The log refuses it if one that is in force is left out. */
   public Limits setLimits(Limits limits, String reason) {
-    return Limits.read(send("PUT", LIMITS_PATH, limits::writeFields, reason));
+    return setLimits(new LimitsOrder(limits, List.of(), false), reason);
   }
 
   /** The names of the batches that are neither approved nor cancelled. */

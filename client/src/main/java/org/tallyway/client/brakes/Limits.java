@@ -4,10 +4,15 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.json.Json;
@@ -25,8 +30,11 @@ public record Limits(List<Limit> each) {
 
   private static final Limit UNLIMITED =
       new Limit(OTHERS, OptionalLong.empty(), OptionalLong.empty());
-  private static final String PER_PAYOUT = "per_payout_minor";
-  private static final String PER_BANK_HOUR = "per_bank_hour_minor";
+  public static final String PER_PAYOUT = "per_payout_minor";
+  public static final String PER_BANK_HOUR = "per_bank_hour_minor";
+
+  private static final Pattern NAME =
+      Pattern.compile("([A-Z]{3}|\\*)\\.(" + PER_PAYOUT + "|" + PER_BANK_HOUR + ")");
 
   /** An amount that is left out is not limited. */
   public record Limit(String currency, OptionalLong perPayoutMinor, OptionalLong perBankHourMinor) {
@@ -75,6 +83,59 @@ public record Limits(List<Limit> each) {
 
   public void writeFields(JsonGenerator out) throws IOException {
     Json.writeList(out, "limits", each, Limit::write);
+  }
+
+  /** Such as {@code EUR.per_payout_minor}. */
+  public static String nameOf(String currency, String kind) {
+    return currency + "." + kind;
+  }
+
+  static boolean isNameOfLimit(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  /** Each amount under {@link #nameOf its name}, and a zero under each currency that is listed. */
+  public SortedMap<String, Long> byName() {
+    SortedMap<String, Long> all = new TreeMap<>();
+    for (Limit limit : each) {
+      all.put(limit.currency, 0L);
+      limit.perPayoutMinor.ifPresent(most -> all.put(nameOf(limit.currency, PER_PAYOUT), most));
+      limit.perBankHourMinor.ifPresent(
+          most -> all.put(nameOf(limit.currency, PER_BANK_HOUR), most));
+    }
+    return all;
+  }
+
+  /** These, with each entry of {@link #byName} that is named set or removed. */
+  public Limits with(Map<String, OptionalLong> changes) {
+    Map<String, OptionalLong> all = new TreeMap<>();
+    byName().forEach((name, amount) -> all.put(name, OptionalLong.of(amount)));
+    all.putAll(changes);
+    all.values().removeIf(OptionalLong::isEmpty);
+    return new Limits(
+        all.keySet().stream()
+            .map(name -> name.replaceFirst("\\..*", ""))
+            .distinct()
+            .sorted(Comparator.comparing(OTHERS::equals))
+            .map(
+                currency ->
+                    new Limit(
+                        currency,
+                        all.getOrDefault(nameOf(currency, PER_PAYOUT), OptionalLong.empty()),
+                        all.getOrDefault(nameOf(currency, PER_BANK_HOUR), OptionalLong.empty())))
+            .toList());
+  }
+
+  /** Whether any amount is limited. */
+  public boolean limitsAny() {
+    return each.stream()
+        .anyMatch(line -> line.perPayoutMinor.isPresent() || line.perBankHourMinor.isPresent());
+  }
+
+  /** Those that hold for a currency, as if it were listed. */
+  Limits asLineOf(String currency) {
+    Limit its = of(currency);
+    return new Limits(List.of(new Limit(currency, its.perPayoutMinor, its.perBankHourMinor)));
   }
 
   public Limit of(String currency) {

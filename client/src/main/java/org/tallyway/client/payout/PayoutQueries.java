@@ -29,6 +29,9 @@ public final class PayoutQueries {
   /** The reason of the 404 for an id with no slot. */
   public static final String NO_SUCH_ID = "no_such_id";
 
+  /** The reason of the 403 for a caller who resumes only what it sent over a limit itself. */
+  public static final String OWN_PAYOUT = "own_payout";
+
   public static final String SEEN = "seen_at_ms";
 
   /** Longer than the log waits for an event, or for a gateway. */
@@ -133,9 +136,10 @@ public final class PayoutQueries {
             }));
   }
 
-  /** The same for all of one bank's payouts, but those that are over a limit. */
-  public Resumed resumeBank(String bank) {
-    return resume(order(out -> out.writeStringField("bank", bank)));
+  /** One bank's payouts that could be resumed: those that are over a limit, or the others. */
+  public WaitingPayouts waitingAt(String bank, boolean overLimit) {
+    var filter = new PayoutFilter(Optional.empty(), true, Duration.ZERO, Optional.of(bank));
+    return WaitingPayouts.read(after -> list(filter, after), overLimit);
   }
 
   private byte[] order(Json.Fields subject) {
@@ -146,16 +150,6 @@ public final class PayoutQueries {
             out.writeStringField("reason", reason);
           }
         });
-  }
-
-  /** The same for just those. */
-  public Resumed resumeOverLimit(String bank) {
-    return resume(
-        order(
-            out -> {
-              out.writeStringField("bank", bank);
-              out.writeBooleanField("over_limit", true);
-            }));
   }
 
   private Resumed resume(byte[] body) {

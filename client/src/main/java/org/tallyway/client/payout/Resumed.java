@@ -11,7 +11,7 @@ import org.tallyway.runtime.json.JsonValue;
  * The answer to a request to resume payouts.
  *
  * @param count how many the log has taken up again
- * @param results one for each id, in order; none if a bank was named
+ * @param results one for each id, in order
  */
 public record Resumed(long count, List<Result> results) {
   public enum Status {

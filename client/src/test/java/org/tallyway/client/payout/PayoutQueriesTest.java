@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.tallyway.runtime.Loop;
@@ -25,12 +26,11 @@ class PayoutQueriesTest {
     PayoutQueries log =
         new PayoutQueries(new Log(), List.of(URI.create("http://log")), "token").because("meant");
     log.resume(List.of("wage"));
-    log.resumeBank("bank-0");
-    log.resumeOverLimit("bank-0");
+    log.resume(List.of("wage"), Map.of("wage", 1L));
 
     assertThat(sent)
         .map(request -> Json.parse(request.body()).text("reason"))
-        .containsExactly("meant", "meant", "meant");
+        .containsExactly("meant", "meant");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.tallyway.log.brakes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -8,15 +9,18 @@ import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.brakes.Brakes;
 import org.tallyway.client.brakes.Limits;
+import org.tallyway.client.brakes.LimitsOrder;
 import org.tallyway.log.callers.Acts;
 import org.tallyway.log.callers.SettingsExchange;
-import org.tallyway.log.clearing.Clearing;
+import org.tallyway.log.clearing.LimitSettings;
+import org.tallyway.runtime.http.Caller;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.Routes.Access;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.store.Act;
 
 /** The HTTP side of limits and batches. */
@@ -43,39 +47,63 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
   }
 
   private void showLimits(Exchange call) {
-    call.after(
-        settings.refresh(),
-        current -> {
-          if (!current) {
-            throw Problem.unavailable(
-                "No lane has a leader that is known to have its whole history.");
-          }
-          call.respond(Response.json(Clearing.limitsIn(settings.known())::writeFields));
-        });
+    call.after(currentLimits(), limits -> call.respond(Response.json(limits::writeFields)));
+  }
+
+  private CompletableFuture<Limits> currentLimits() {
+    return settings
+        .refresh()
+        .thenApply(
+            current -> {
+              if (!current) {
+                throw Problem.unavailable(
+                    "No lane has a leader that is known to have its whole history.");
+              }
+              return LimitSettings.in(settings.known());
+            });
   }
 
   private void setLimits(Exchange call) {
-    Limits limits = Limits.read(call.json().only(Set.of("limits", Act.REASON)));
-    var recorded =
-        acts.record(
-            call.caller(),
-            "set_limits",
-            Act.reason(call.json().get(Act.REASON)),
-            limits::writeFields);
-    call.after(set(limits, recorded), _ -> call.respond(Response.json(limits::writeFields)));
+    JsonValue body =
+        call.json().only(Set.of("limits", LimitsOrder.LIFT, LimitsOrder.KEEP_OTHERS, Act.REASON));
+    LimitsOrder order = LimitsOrder.read(body);
+    String reason = Act.reason(body.get(Act.REASON));
+    Caller caller = call.caller();
+    call.after(
+        set(order, () -> acts.record(caller, "set_limits", reason, order::writeFields)),
+        limits -> call.respond(Response.json(limits::writeFields)));
   }
 
-  /** Completes once every lane has them, and no restore could lose them. */
-  public CompletableFuture<?> set(Limits limits, CompletableFuture<?> recorded) {
+  /** Gives the limits in force, once every lane has them and no restore could lose them. */
+  public CompletableFuture<Limits> set(
+      LimitsOrder order, Supplier<CompletableFuture<?>> recording) {
     return settings
-        .change(Clearing.LIMITS, Clearing.asSetting(limits), recorded)
+        .change(
+            currentLimits()
+                .thenCompose(
+                    now -> {
+                      refuseUnnamedLosses(order, now);
+                      return recording.get().thenApply(_ -> LimitSettings.of(order.changesTo(now)));
+                    }))
         .thenCompose(
             everywhere -> {
               if (!everywhere) {
                 throw SettingsExchange.unknown();
               }
               return batches.whenAllIsLasting("The limits are set");
-            });
+            })
+        .thenApply(_ -> LimitSettings.in(settings.known()));
+  }
+
+  private static void refuseUnnamedLosses(LimitsOrder order, Limits now) {
+    List<String> losses = order.unnamedLosses(now);
+    if (!losses.isEmpty()) {
+      throw new Problem(
+          409,
+          Brakes.WOULD_LIFT,
+          "This would remove %s. Give each an amount, or lift it by name."
+              .formatted(String.join(", ", losses)));
+    }
   }
 
   private void approve(Exchange call) {

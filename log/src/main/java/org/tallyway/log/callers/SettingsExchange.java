@@ -133,22 +133,32 @@ public final class SettingsExchange {
   }
 
   /**
-   * Sets a key once the order is recorded, over any value that was ordered earlier. It gives the
-   * same as {@link #announce}, or fails as {@code recorded} does.
+   * Sets some keys once their order is recorded, over any values that were ordered earlier. It
+   * gives the same as {@link #announce}, or fails as {@code recorded} does.
    */
   public synchronized CompletableFuture<Boolean> change(
-      String key, Bytes value, CompletableFuture<?> recorded) {
+      CompletableFuture<Map<String, Bytes>> recorded) {
     CompletableFuture<Boolean> refreshed = recorded.thenCompose(_ -> refresh());
     // By the time, so that an earlier change whose fate is unknown loses too.
     lastVersion =
         lastVersion.thenCombine(
-            refreshed.exceptionally(_ -> false),
-            (last, _) -> Math.max(Math.max(last, known.versionOf(key)) + 1, clock.millis()));
+            refreshed.thenCompose(_ -> recorded).exceptionally(_ -> Map.of()),
+            (last, values) ->
+                Math.max(
+                    values.keySet().stream().mapToLong(known::versionOf).reduce(last, Math::max)
+                        + 1,
+                    clock.millis()));
     return lastVersion.thenCompose(
         version ->
             refreshed.thenCompose(
                 current ->
-                    current ? announce(Settings.of(key, version, value)) : completedFuture(false)));
+                    current ? announce(news(recorded.join(), version)) : completedFuture(false)));
+  }
+
+  private static Settings news(Map<String, Bytes> values, long version) {
+    return values.entrySet().stream()
+        .map(each -> Settings.of(each.getKey(), version, each.getValue()))
+        .reduce(Settings.NONE, Settings::with);
   }
 
   /** True once {@link #known} has every change that had succeeded before this call. */

@@ -34,8 +34,6 @@ import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.runtime.json.Json;
-import org.tallyway.runtime.store.Settings;
 
 /**
  * Decides whether a logged decision is cleared to be paid. One in a batch is judged when it is
@@ -44,9 +42,6 @@ import org.tallyway.runtime.store.Settings;
  * ended batches to the book. Used on the replica's loop.
  */
 public final class Clearing {
-  /** The name of the setting that holds the limits, as JSON. */
-  public static final String LIMITS = "limits";
-
   /** What is saved for a lane that has never had this state. */
   public static final Bytes NEW = Bytes.wrap(new byte[0]);
 
@@ -117,20 +112,9 @@ public final class Clearing {
     }
   }
 
-  /** Takes the lane's setting of {@link #LIMITS}. */
+  /** Takes the lane's limits. */
   public void follow(Terms terms) {
-    limits = limitsIn(terms.settings());
-  }
-
-  public static Limits limitsIn(Settings settings) {
-    return settings
-        .get(LIMITS)
-        .map(json -> Limits.read(Json.parse(json.array())))
-        .orElse(Limits.NONE);
-  }
-
-  public static Bytes asSetting(Limits limits) {
-    return Bytes.wrap(Json.object(limits::writeFields));
+    limits = LimitSettings.in(terms.settings());
   }
 
   /** Any thread. */

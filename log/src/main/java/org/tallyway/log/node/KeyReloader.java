@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.tallyway.client.brakes.Limits;
-import org.tallyway.log.clearing.Clearing;
+import org.tallyway.log.clearing.LimitSettings;
 import org.tallyway.log.state.BankStanding;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Operator;
@@ -28,7 +28,6 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
-import org.tallyway.runtime.store.Settings;
 
 /** Keeps the operator's keys, and each bank's standing, in step with its files and amendments. */
 final class KeyReloader {
@@ -55,13 +54,12 @@ final class KeyReloader {
     context.reportConcerns(() -> reloader.concerns);
   }
 
-  /** Their version is the lowest, so any that are set later replace them. */
   private static void readFirstLimits(NodeConfig config, Operator operator) {
     Path file = config.files().firstLimits(config.name());
     if (Files.exists(file)) {
       try {
         Limits limits = Limits.read(Json.parse(Files.readAllBytes(file)));
-        operator.foundWith(Settings.of(Clearing.LIMITS, 1, Clearing.asSetting(limits)));
+        operator.foundWith(LimitSettings.first(limits));
       } catch (IOException | JsonException | InvalidException unreadable) {
         throw new ConfigException(file, "it cannot be read", "Copy another log node's.");
       }

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.PayoutQueries;
 import org.tallyway.client.payout.Resumed;
 import org.tallyway.log.book.DatedChange;
 import org.tallyway.log.book.Note;
@@ -19,9 +20,7 @@ import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
-import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.store.LaneStore;
-import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.config.Role;
@@ -40,34 +39,22 @@ import org.tallyway.runtime.rpc.RpcRequest;
  */
 final class Resuming {
   private static final RpcMethod SLOTS = RpcMethod.of("log.payouts.resume", Role.LOG);
-  private static final RpcMethod BANK = RpcMethod.of("log.payouts.resume_bank", Role.LOG);
-  private static final int IN_COMMAND = 4096;
-
-  private record Choice(String caller, String name, boolean overLimit) {
-    boolean takes(Tracked payout) {
-      return payout.isResumable()
-          && payout.bank().equals(name)
-          && payout.isOverLimit() == overLimit;
-    }
-  }
 
   private record Seen(long slot, long atMs) {}
 
   /** {@code own} counts those that were left out because the caller sent them. */
-  private record Chosen(List<Long> slots, int own, OptionalLong next) {}
+  private record Chosen(List<Long> slots, int own) {}
 
   private final PayoutWorld world;
   private final Parking parking;
   private final Notes notes;
   private final Questions questions;
-  private final WorkingLanes working;
 
-  Resuming(PayoutWorld world, int lane, Notes notes, Questions questions, WorkingLanes working) {
+  Resuming(PayoutWorld world, int lane, Notes notes, Questions questions) {
     this.world = world;
     parking = new Parking(world.gateways(), world.loop(), lane);
     this.notes = notes;
     this.questions = questions;
-    this.working = working;
   }
 
   /**
@@ -78,34 +65,6 @@ final class Resuming {
         .find(ids)
         .thenCompose(
             found -> resume(caller, found, seenAtMs).thenApply(slots -> answer(ids, found, slots)));
-  }
-
-  /**
-   * Those that are over a limit are resumed apart, so that the end of a bank's outage clears none.
-   */
-  CompletableFuture<Resumed> bank(String caller, String bank, boolean overLimit) {
-    return bank(new Choice(caller, bank, overLimit), 0, 0, 0, false);
-  }
-
-  private CompletableFuture<Resumed> bank(
-      Choice bank, int inLane, long from, long count, boolean ownBefore) {
-    if (inLane >= working.count()) {
-      refuseIfOnlyOwn(count, ownBefore);
-      return CompletableFuture.completedFuture(new Resumed(count, List.of()));
-    }
-    return questions
-        .ask(
-            inLane,
-            BANK,
-            out -> out.text(bank.caller).text(bank.name).bool(bank.overLimit).number(from))
-        .thenCompose(
-            reply -> {
-              long sum = count + slotsIn(reply).size();
-              boolean own = ownBefore || leavesOwn(reply);
-              return reply.has("next")
-                  ? bank(bank, inLane, reply.number("next"), sum, own)
-                  : bank(bank, inLane + 1, 0, sum, own);
-            });
   }
 
   private CompletableFuture<Set<SlotId>> resume(
@@ -157,7 +116,9 @@ final class Resuming {
   private static void refuseIfOnlyOwn(long resumed, boolean anyOwn) {
     if (resumed == 0 && anyOwn) {
       throw new Problem(
-          403, "own_payout", "This caller sent what is over a limit, so another must resume it.");
+          403,
+          PayoutQueries.OWN_PAYOUT,
+          "This caller sent what is over a limit, so another must resume it.");
     }
   }
 
@@ -197,28 +158,6 @@ final class Resuming {
                               in.text(Caller.MAX_NAME_BYTES)));
               serve(request, answers, asked.getValue(), book -> resumable(book, asked.getKey()));
             }));
-    leaders.serve(
-        BANK,
-        new BoundedReads(
-            leaders.loop(),
-            _ -> IN_COMMAND,
-            request -> {
-              Map.Entry<Choice, Long> from =
-                  Decoder.parse(
-                      request.body(),
-                      in ->
-                          Map.entry(
-                              new Choice(
-                                  in.text(Caller.MAX_NAME_BYTES),
-                                  in.text(Genesis.MAX_NAME_BYTES),
-                                  in.bool()),
-                              in.number()));
-              serve(
-                  request,
-                  answers,
-                  from.getKey().caller,
-                  book -> book.needingPerson(from.getValue(), from.getKey()::takes, IN_COMMAND));
-            }));
   }
 
   private static StoredBook.Found resumable(StoredBook book, List<Seen> asked) {
@@ -247,7 +186,7 @@ final class Resuming {
                 each -> !each.isOverLimit() || !stored.origin(each.slot()).caller().equals(caller))
             .map(Tracked::slot)
             .toList();
-    return new Chosen(slots, found.items().size() - slots.size(), found.next());
+    return new Chosen(slots, found.items().size() - slots.size());
   }
 
   private CompletableFuture<Boolean> unparkAndEnter(List<Long> slots, List<Note> news) {
@@ -272,9 +211,6 @@ final class Resuming {
               out -> {
                 Json.writeList(out, "slots", slots, (list, slot) -> list.writeNumber(slot));
                 out.writeNumberField("own", found.own());
-                if (found.next().isPresent()) {
-                  out.writeNumberField("next", found.next().getAsLong());
-                }
               };
           (news.isEmpty() ? CompletableFuture.completedFuture(true) : unparkAndEnter(slots, news))
               .thenAcceptAsync(

@@ -6,12 +6,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.EventPage;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.PayoutPage;
 import org.tallyway.client.payout.Resumed;
+import org.tallyway.client.payout.WaitingPayouts;
 import org.tallyway.log.book.Origin;
 import org.tallyway.runtime.Loop;
 
@@ -51,11 +53,32 @@ public record LookUps(Payouts payouts) {
   }
 
   public CompletableFuture<Resumed> resumeBank(String bank) {
-    return payouts.resuming().bank(Origin.OPERATOR.caller(), bank, false);
+    return resumeListed(Origin.OPERATOR.caller(), bank, false);
   }
 
   public CompletableFuture<Resumed> resumeOverLimit(String caller, String bank) {
-    return payouts.resuming().bank(caller, bank, true);
+    return resumeListed(caller, bank, true);
+  }
+
+  /** As {@code payout --resume --bank} does once it is confirmed. */
+  private CompletableFuture<Resumed> resumeListed(String caller, String bank, boolean overLimit) {
+    var filter = new PayoutFilter(Optional.empty(), true, Duration.ZERO, Optional.of(bank));
+    return all(filter, Optional.empty())
+        .thenApply(
+            all -> WaitingPayouts.read(_ -> new PayoutPage(all, Optional.empty()), overLimit))
+        .thenCompose(seen -> payouts.resuming().ids(caller, seen.ids(), seen.seenAtMs()));
+  }
+
+  private CompletableFuture<List<Payout>> all(PayoutFilter filter, Optional<String> cursor) {
+    return list(filter, cursor)
+        .thenCompose(
+            page ->
+                page.next().isEmpty()
+                    ? CompletableFuture.completedFuture(page.payouts())
+                    : all(filter, page.next())
+                        .thenApply(
+                            rest ->
+                                Stream.concat(page.payouts().stream(), rest.stream()).toList()));
   }
 
   /** As {@code GET /v1/payouts?id=} does. */

@@ -42,19 +42,19 @@ public final class Freezes implements Wire {
     Bytes value = Bytes.wrap(freeze.toBytes());
     return new Freezes(
         freeze.stands()
-            ? settings.opening(keyOf(freeze), value).with(sweeping())
+            ? settings.opening(keyOf(freeze), value).with(strikingOff())
             : settings.ending(keyOf(freeze), value));
   }
 
   /** Any node may freeze without asking another, so none knows of every freeze that stands. */
-  private Settings sweeping() {
+  private Settings strikingOff() {
     List<String> lifted =
         oldestFirst.stream()
             .filter(freeze -> !freeze.stands())
             .sorted(Comparator.comparingLong(Freeze::liftedAtMs))
             .map(Freezes::keyOf)
             .toList();
-    return settings.sweeping(PREFIX, standing.stream().map(Freezes::keyOf).toList(), true, lifted);
+    return Settings.strikingOff(PREFIX, lifted);
   }
 
   private static String keyOf(Freeze freeze) {
@@ -90,6 +90,13 @@ public final class Freezes implements Wire {
         .get(PREFIX + id)
         .filter(_ -> !id.isEmpty())
         .map(value -> Decoder.parse(value.array(), Freeze::decode));
+  }
+
+  /** Whether a freeze with this id has been lifted, however long ago. */
+  public boolean isLifted(String id) {
+    return find(id)
+        .map(freeze -> !freeze.stands())
+        .orElseGet(() -> settings.isStruckOff(PREFIX + id));
   }
 
   public List<Freeze> standing() {

@@ -484,7 +484,6 @@ class CallersTest {
     assertThat(rig.gateway.freezes.standing()).isEmpty();
   }
 
-  /** Expected to fail: no node can tell a forgotten freeze from one that it has yet to hear of. */
   @Test
   void aBackupFromThousandsOfFreezesAgoBringsNoLiftedOneBack() {
     String id = ok(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'old'}").text("id");
@@ -497,7 +496,10 @@ class CallersTest {
 
     agree(backup);
 
-    assertThat(rig.gateway.freezes.standing()).map(Freeze::id).contains(id);
+    assertThat(rig.gateway.freezes.standing()).map(Freeze::reason).containsExactly("new");
+    String again = ok(0, "POST", "/v1/freezes", OPERATOR, "{'reason': 'old'}").text("id");
+    assertThat(again).isNotEqualTo(id);
+    assertThat(rig.gateway.freezes.standing()).map(Freeze::id).contains(again);
   }
 
   @Test

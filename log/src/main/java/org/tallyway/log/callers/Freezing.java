@@ -248,7 +248,7 @@ final class Freezing {
 
   /** An earlier order to lift, which still waits for its record, must not end a later freeze. */
   private boolean isLifted(String id, Freezes freezes) {
-    return lifting.contains(id) || freezes.find(id).filter(freeze -> !freeze.stands()).isPresent();
+    return lifting.contains(id) || freezes.isLifted(id);
   }
 
   private void list(Exchange call) {

@@ -101,7 +101,7 @@ final class TokenRegistrar {
             .map(Stored::key)
             .toList();
     long afterBansMs = Math.max(nowMs, NamedCallers.bannedThroughMs(token.name(), all) + 1);
-    Settings sweep = all.sweeping(NamedCallers.PREFIX, valid, false, ended);
+    Settings sweep = all.sweeping(NamedCallers.PREFIX, valid, ended);
     return sweep.with(
         new Stored(wanted.secretsHash(), token.createdAt(afterBansMs)).newsTo(all.with(sweep)));
   }

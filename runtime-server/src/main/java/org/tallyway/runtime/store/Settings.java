@@ -49,6 +49,7 @@ public final class Settings implements Wire {
   private final NavigableMap<String, Entry> entries;
   private final int groups;
   private final Map<String, Sweep> sweeps = new HashMap<>();
+  private final List<Roll> rolls = new ArrayList<>();
 
   private Settings(NavigableMap<String, Entry> entries, int groups) {
     this.entries = entries;
@@ -58,6 +59,8 @@ public final class Settings implements Wire {
           if (isSweep(key)) {
             sweeps.put(
                 key, Decoder.parse(entry.value().array(), in -> Sweep.decode(entry.version(), in)));
+          } else if (entry.version() == Roll.VERSION) {
+            rolls.add(new Roll(entry.value()));
           }
         });
   }
@@ -115,20 +118,36 @@ public final class Settings implements Wire {
   }
 
   /**
-   * The news that forgets the oldest ended keys of a kind, if they have piled up.
-   *
-   * @param othersMayBeOpen spares every open key, at the price that an old copy can open a
-   *     forgotten one again
+   * The news that forgets the oldest ended keys of a kind, if they have piled up. Only a node that
+   * knows every open key may make it, since it forgets all others.
    */
-  public Settings sweeping(
-      String prefix, List<String> open, boolean othersMayBeOpen, List<String> endedOldestFirst) {
+  public Settings sweeping(String prefix, List<String> open, List<String> endedOldestFirst) {
     if (endedOldestFirst.size() < 2 * ENDED_KEPT) {
       return NONE;
     }
     Set<String> kept = new HashSet<>(endedOldestFirst.reversed().subList(0, ENDED_KEPT));
     kept.addAll(open);
-    var next = new Sweep(versionOf(prefix) + 1, othersMayBeOpen, kept);
+    var next = new Sweep(versionOf(prefix) + 1, false, kept);
     return of(prefix, next.generation(), Bytes.wrap(next.toBytes()));
+  }
+
+  /**
+   * The same for a kind whose keys any node may open alone. A {@link Roll} names each key that it
+   * forgets, so no old copy brings one back, and none can be opened again.
+   */
+  public static Settings strikingOff(String prefix, List<String> endedOldestFirst) {
+    int count = endedOldestFirst.size();
+    return count < 2 * ENDED_KEPT
+        ? NONE
+        : Roll.of(prefix, endedOldestFirst.subList(0, count - ENDED_KEPT));
+  }
+
+  public boolean isStruckOff(String key) {
+    if (rolls.isEmpty()) {
+      return false;
+    }
+    long digest = Roll.digestOf(key);
+    return rolls.stream().anyMatch(roll -> roll.has(digest));
   }
 
   private static boolean isSweep(String key) {
@@ -140,8 +159,13 @@ public final class Settings implements Wire {
   }
 
   private boolean forgets(Map.Entry<String, Entry> each) {
-    return !isSweep(each.getKey())
-        && sweepOf(each.getKey()).forgets(each.getKey(), each.getValue().version());
+    String key = each.getKey();
+    return isPlain(each)
+        && (sweepOf(key).forgets(key, each.getValue().version()) || isStruckOff(key));
+  }
+
+  private static boolean isPlain(Map.Entry<String, Entry> each) {
+    return !isSweep(each.getKey()) && each.getValue().version() != Roll.VERSION;
   }
 
   /** Whether the keys that start so take all the room that one kind should. */
@@ -166,7 +190,7 @@ public final class Settings implements Wire {
 
   public <T> List<T> values(Function<Decoder, T> reader) {
     return entries.entrySet().stream()
-        .filter(each -> !isSweep(each.getKey()))
+        .filter(Settings::isPlain)
         .map(each -> Decoder.parse(each.getValue().value().array(), reader))
         .toList();
   }

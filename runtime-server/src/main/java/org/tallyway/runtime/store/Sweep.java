@@ -11,7 +11,8 @@ import org.tallyway.protocol.wire.Wire;
  * generation. A key that is opened in generation g has version 2g + 1, and one that is ended 2g +
  * 2.
  *
- * @param sparesOpen whether an open key stays though it is not named
+ * @param sparesOpen whether an open key stays though it is not named, as in release 0.4.0's sweeps
+ *     of freezes
  * @param kept the keys of earlier generations that stay
  */
 record Sweep(long generation, boolean sparesOpen, Set<String> kept) implements Wire {

@@ -772,7 +772,7 @@ paths:
       description: >-
         The ledger records the hand-over first, so no file is ever given twice. The answer is empty if none waits.
         A gateway that sends the bank no files answers 503.
-      security: [admin: []]
+      security: [fetch: [], admin: []]
       parameters:
         - $ref: "#/components/parameters/Bank"
       responses:
@@ -783,18 +783,20 @@ paths:
       operationId: postBanksFetchedByBank
       tags: [gateway]
       summary: Confirm that the transport has a file
-      description: The payments of a file that is not confirmed within 5 s are in doubt until it is.
-      security: [admin: []]
+      description: >-
+        The payments of a file that is not confirmed within 5 s are in doubt until it is. `tallyway status` names a file whose
+        `upload` has `failed`, or has been `begun` for ten minutes. `reported` says that the bank has reported on the file, and so has it.
+      security: [fetch: [], admin: []]
       parameters:
         - $ref: "#/components/parameters/Bank"
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, required: [message_id], properties: {message_id: {type: string}}}
+            schema: {type: object, additionalProperties: false, required: [message_id], properties: {message_id: {type: string}, upload: {type: string, enum: [begun, failed, done], default: done}}}
             example: {message_id: TW20270105-9F2C01D47BE35A68}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, properties: {reported: {type: boolean}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}/files/{file}:
     get:
@@ -1707,6 +1709,7 @@ components:
     log: {type: http, scheme: bearer, description: "The operator's keys/log.token, or a caller's own. callers.md gives each route's scope."}
     index: {type: http, scheme: bearer, description: "The operator's keys/index.token."}
     gateway: {type: http, scheme: bearer, description: "The payment side's keys/gateway.token."}
+    fetch: {type: http, scheme: bearer, description: "The payment side's keys/fetch.token, for a file bank's transport."}
     admin: {type: http, scheme: bearer, description: keys/admin.token of the party that runs the node.}
     sandbox: {type: http, scheme: bearer, description: keys/sandbox.token.}
   responses:

@@ -81,6 +81,7 @@ public final class NewParty {
     }
     if (roles.contains(Role.GATEWAY)) {
       createToken(files, Token.GATEWAY);
+      createToken(files, Token.FETCH);
     }
     if (roles.contains(Role.BANK)) {
       createToken(files, Token.SANDBOX);

@@ -77,6 +77,7 @@ public final class Packing {
       }
       case GATEWAY -> {
         needs.add(files.token(Token.GATEWAY));
+        Stream.of(files.token(Token.FETCH)).filter(Files::exists).forEach(needs::add);
         node.banks().stream()
             .flatMap(bank -> bank.options().entrySet().stream())
             .filter(

@@ -106,7 +106,7 @@ class AccessTest {
         }
         assertThat(status != 401)
             .as("%s on the %s, with its own token: %s", operation, role, token.equals(own))
-            .isEqualTo(own.isEmpty() || token.equals(own));
+            .isEqualTo(own.isEmpty() || token.equals(own) || operation.alsoTakes(token, node));
       }
     }
   }

@@ -73,6 +73,12 @@ final class OpenApi {
           .orElse("");
     }
 
+    /** Whether a route for the transport takes this token too, as the node's own party's. */
+    boolean alsoTakes(String token, LocalNode node) {
+      return at("security").valueStream().anyMatch(scheme -> scheme.has(Token.FETCH.label()))
+          && Tokens.read(node.files().token(Token.ADMIN)).accepts(token);
+    }
+
     /** The routes that it stands for: one, or one for each value of a listed path parameter. */
     Stream<String> routes() {
       List<String> listed =

@@ -26,11 +26,11 @@ import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.testkit.Iso20022;
 
-/** A payout from a spreadsheet to the bank's statement. Here two banks take ISO 20022 files. */
+/** A payout from a spreadsheet to the bank's statement. Here some banks take ISO 20022 files. */
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
 class PayrollTest {
-  private static final List<String> FILE_BANKS = List.of("bank-7", "bank-8", "bank-9");
+  private static final List<String> FILE_BANKS = List.of("bank-6", "bank-7", "bank-8", "bank-9");
 
   private static final List<String> FETCHED = new ArrayList<>();
 
@@ -74,7 +74,7 @@ class PayrollTest {
             "sepa_characters",
             "true",
             "refuses_repeated_files",
-            String.valueOf(!bank.equals("bank-7")),
+            String.valueOf(!List.of("bank-6", "bank-7").contains(bank)),
             "sepa",
             String.valueOf(bank.equals("bank-9"))));
   }
@@ -300,6 +300,36 @@ class PayrollTest {
   }
 
   @Test
+  void theManualsTransportSendsEachFileOnceThoughItsUploadFailsAfterDelivery() throws Exception {
+    var transport = new ManualsTransport(cluster, "bank-6");
+    String heading = "id,worker,kind,amount,currency,bank,account\n";
+    save("first.csv", heading + "upload-1,w-1,pay,1,EUR,bank-6,0011\n");
+    cluster.run("payout", "first.csv", "--timeout", "1");
+    Web.until("a file is ready", transport::hasFileReady);
+
+    assertThat(transport.run(1)).isEqualTo(3);
+    assertThat(transport.run(1)).isEqualTo(3);
+
+    assertThat(transport.delivered()).hasSize(1);
+    String first = transport.delivered().getFirst();
+    String messageId = Iso20022.texts(first, "MsgId").getFirst();
+    Web.until("status names the file", () -> prints(messageId, "status"));
+
+    save("second.csv", heading + "upload-2,w-2,pay,2,EUR,bank-6,0022\n");
+    cluster.run("payout", "second.csv", "--timeout", "1");
+    Web.until("a later file is ready", transport::hasFileReady);
+    assertThat(transport.run(0)).as("the leftover is still there").isEqualTo(3);
+    assertThat(transport.delivered()).hasSize(2).doesNotHaveDuplicates();
+
+    for (String file : transport.delivered()) {
+      save("bank-6/inbox/" + file.hashCode(), Iso20022.report(file, "ACSC"));
+    }
+    Web.until("the report ends the doubt", () -> !prints(messageId, "status"));
+    assertThat(transport.run(0)).isZero();
+    assertThat(transport.delivered()).hasSize(2);
+  }
+
+  @Test
   void anEmptyFundingAccountPausesAFileBankAndItsPayoutsKeepTheirIds() throws Exception {
     String heading = "id,worker,kind,amount,currency,bank,account\n";
     save("short.csv", heading + "short-1,w-1,pay,1,EUR,bank-7,0011");
@@ -421,13 +451,17 @@ class PayrollTest {
         .formatted(amount, reference, iban);
   }
 
-  /** All that the transport of the one bank without a plain outbox has fetched by now. */
+  /** All that the transport of bank-7 has fetched by now. */
   private static List<String> fetched() throws IOException, InterruptedException {
     String printed = cluster.run("fetch", "--bank", "bank-7", "--into", "fetched").expect(0).out();
     for (String file : printed.lines().toList()) {
-      cluster.run("fetch", "--bank", "bank-7", "--into", "fetched").expect(2);
       FETCHED.add(Files.readString(cluster.file(file)));
-      Files.delete(cluster.file(file));
+    }
+    for (String file : printed.lines().toList()) {
+      cluster.run("fetch", "--bank", "bank-7", "--into", "fetched").expect(2);
+      // A loop over *.xml must not find it again.
+      assertThat(cluster.file(file)).doesNotExist();
+      Files.delete(cluster.file(file + ".maybe-sent"));
     }
     return List.copyOf(FETCHED);
   }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -48,6 +49,19 @@ class ReleaseTest {
       for (Path jar : files.filter(file -> file.toString().endsWith(".jar")).toList()) {
         assertThat(entriesOf(jar)).noneMatch(name -> name.matches("org/tallyway/.*/scale/.*"));
       }
+    }
+  }
+
+  @Test
+  void itBelievesTheMachinesAuthoritiesAndShipsNone() throws Exception {
+    assertThat(home().resolve("runtime/lib/security/cacerts")).doesNotExist();
+    try (var bank = new HttpsStandIn(Files.createDirectory(temporary.resolve("bank")))) {
+      bank.checkBy(home().resolve("tallyway"), Map.of());
+      assertThat(bank.requests()).isZero();
+
+      bank.checkBy(
+          home().resolve("tallyway"), Map.of("SSL_CERT_FILE", bank.authority().toString()));
+      assertThat(bank.requests()).isPositive();
     }
   }
 

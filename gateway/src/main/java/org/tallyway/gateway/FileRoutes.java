@@ -8,26 +8,30 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.gateway.bank.iso.Fetched;
 import org.tallyway.gateway.bank.iso.FileBank;
+import org.tallyway.gateway.bank.iso.Upload;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.Routes.Access;
+import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
 
 /**
- * The calls about a bank's files. The transport's take the admin token, since the operator holds
- * the other, and could take a file and never send it.
+ * The calls about a bank's files. The transport's do not take the gateways' token, since the
+ * operator holds that, and could take a file and never send it.
  *
  * @param banks gives the adapter on {@code loop} of a bank that takes files
  */
 record FileRoutes(Loop loop, Function<String, Optional<FileBank>> banks) {
   private static final String MESSAGE_ID = "message_id";
+  private static final String UPLOAD = "upload";
 
   void addTo(Routes routes) {
-    routes.post("/v1/banks/{bank}/fetch", Access.ADMIN, this::fetch);
-    routes.post("/v1/banks/{bank}/fetched", Access.ADMIN, this::confirm);
+    routes.post("/v1/banks/{bank}/fetch", Access.FETCH, this::fetch);
+    routes.post("/v1/banks/{bank}/fetched", Access.FETCH, this::confirm);
     routes.get("/v1/banks/{bank}/files/{file}", Access.TOKEN, this::contents);
   }
 
@@ -61,14 +65,20 @@ record FileRoutes(Loop loop, Function<String, Optional<FileBank>> banks) {
   }
 
   private void confirm(Exchange call) {
-    String messageId = call.json().only(Set.of(MESSAGE_ID)).text(MESSAGE_ID);
-    Response unknown =
-        Problem.unavailable("This gateway's directory shows no hand-over of that file.").response();
+    JsonValue body = call.json().only(Set.of(MESSAGE_ID, UPLOAD));
+    String messageId = body.text(MESSAGE_ID);
+    Upload upload = body.has(UPLOAD) ? Codes.read(body, UPLOAD, Upload.values()) : Upload.DONE;
     at(
         call,
-        bank ->
-            bank.confirmFetched(
-                messageId, done -> call.respond(done ? Response.json(_ -> {}) : unknown)));
+        bank -> bank.confirmFetched(messageId, upload, told -> call.respond(responseTo(told))));
+  }
+
+  private static Response responseTo(Fetched.Confirmed told) {
+    return told == Fetched.Confirmed.NOT_RECORDED
+        ? Problem.unavailable("This gateway's directory shows no hand-over of that file.")
+            .response()
+        : Response.json(
+            out -> out.writeBooleanField("reported", told == Fetched.Confirmed.REPORTED));
   }
 
   private void at(Exchange call, Consumer<FileBank> work) {

@@ -12,9 +12,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import javax.net.ssl.TrustManager;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
 import org.tallyway.runtime.store.ObjectStore;
+import org.tallyway.runtime.tls.SystemAuthorities;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
@@ -87,12 +89,19 @@ public final class S3Store implements ObjectStore {
             all ->
                 all.retryStrategy(
                     AwsRetryStrategy.standardRetryStrategy().toBuilder().maxAttempts(2).build()))
-        .httpClientBuilder(
-            Apache5HttpClient.builder()
-                .maxConnections(CONNECTIONS)
-                .connectionTimeout(CONNECT_PATIENCE)
-                .socketTimeout(SILENCE_PATIENCE))
+        .httpClientBuilder(http())
         .build();
+  }
+
+  private static Apache5HttpClient.Builder http() {
+    Apache5HttpClient.Builder http =
+        Apache5HttpClient.builder()
+            .maxConnections(CONNECTIONS)
+            .connectionTimeout(CONNECT_PATIENCE)
+            .socketTimeout(SILENCE_PATIENCE);
+    return SystemAuthorities.get()
+        .map(trust -> http.tlsTrustManagersProvider(() -> new TrustManager[] {trust}))
+        .orElse(http);
   }
 
   private static AwsCredentialsProvider credentials(StoreUrl url) {

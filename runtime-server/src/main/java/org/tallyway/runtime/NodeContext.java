@@ -310,6 +310,7 @@ public final class NodeContext implements AutoCloseable {
 
                   case GATEWAY -> acceptingOnceKnown(Token.GATEWAY);
                   case INDEX -> acceptingOnceKnown(Token.INDEX);
+                  case FETCH -> acceptingOnceKnown(Token.FETCH).or(accepting(Token.ADMIN));
                   case ADMIN -> accepting(Token.ADMIN);
                   case SANDBOX -> accepting(Token.SANDBOX);
                   default -> accepting(token);

@@ -155,7 +155,7 @@ public final class RotateCommand extends Group {
           "Add a new token beside the old one; then, once callers have it, retire the old.",
       footer = {"  tallyway rotate token log", "  tallyway rotate token log --retire"})
   static final class BearerToken extends Subcommand {
-    @Parameters(paramLabel = "KIND", description = "log, gateway, index or admin.")
+    @Parameters(paramLabel = "KIND", description = "log, gateway, fetch, index or admin.")
     private Token kind = Token.LOG;
 
     @Option(names = "--retire", description = "Keep only the newest token.")
@@ -168,8 +168,8 @@ public final class RotateCommand extends Group {
       List<Path> files =
           PartyDirectory.all(directory.dir()).stream()
               .filter(party -> kind != Token.GATEWAY || !onlyCallsGateways(party))
+              .filter(party -> Files.exists(party.token(kind)) || lacksFetchToken(party))
               .map(party -> party.token(kind))
-              .filter(Files::exists)
               .toList();
       if (files.isEmpty() || kind == Token.SANDBOX) {
         throw new Failure(
@@ -178,13 +178,13 @@ public final class RotateCommand extends Group {
             "Run this in the directory of the party whose nodes ask for it.");
       }
       for (Path file : files) {
-        Tokens old = Tokens.read(file);
+        Tokens old = Files.exists(file) ? Tokens.read(file) : Tokens.of();
         (retire ? Tokens.of(old.newest()) : old.withFresh()).write(file);
       }
       if (kind == Token.GATEWAY) {
         Rehearsal.handOverGatewayToken(directory.dir());
       }
-      if (kind != Token.ADMIN && kind != Token.INDEX) {
+      if (kind == Token.LOG || kind == Token.GATEWAY) {
         ClusterFile.updateToken(directory.dir(), kind, Tokens.read(files.getFirst()).newest());
       }
       String done =
@@ -195,6 +195,14 @@ public final class RotateCommand extends Group {
                   + " is the new token. Give it to the callers, then run this with --retire.";
       report(Map.of("files", files.stream().map(Path::toString).toList()), done + SPREAD);
       return Exit.DONE;
+    }
+
+    /** Releases before 0.5.0 made none. */
+    private boolean lacksFetchToken(PartyDirectory party) {
+      return kind == Token.FETCH
+          && !retire
+          && Files.exists(party.token(Token.GATEWAY))
+          && !onlyCallsGateways(party);
     }
 
     /** The operator holds a copy of the gateways' token, for its log. */

@@ -30,6 +30,8 @@ public interface Routes {
     INDEX,
     /** The party that runs the node, for repairs. */
     ADMIN,
+    /** A file bank's transport, and whoever has {@link #ADMIN}. */
+    FETCH,
     /** Holders of the sandbox token, for arming faults. */
     SANDBOX,
     /** Holders of {@link #TOKEN}, and every named caller. */

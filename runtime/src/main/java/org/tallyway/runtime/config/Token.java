@@ -12,6 +12,8 @@ public enum Token {
   SANDBOX,
   /** The calls between the operator's index and its log nodes. */
   INDEX,
+  /** Fetching a file bank's files from the gateways, and nothing else. */
+  FETCH,
   /** Repairs and other commands that a party gives to its own nodes. */
   ADMIN;
 

@@ -19,6 +19,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.Timeouts;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.tls.NodeTrustManager;
+import org.tallyway.runtime.tls.SystemAuthorities;
 import org.tallyway.runtime.tls.Tls;
 
 /** HTTP on one loop, with a pool of connections for each server. */
@@ -167,9 +168,7 @@ final class PooledClient implements HttpClient {
     if (offersHttp2) {
       builder.applicationProtocolConfig(Tls.EITHER_HTTP);
     }
-    if (trust != null) {
-      builder.trustManager(trust);
-    }
+    Optional.ofNullable(trust).or(SystemAuthorities::get).ifPresent(builder::trustManager);
     if (settings.credentials() != null) {
       builder.keyManager(Tls.presenting(settings.credentials()));
     }

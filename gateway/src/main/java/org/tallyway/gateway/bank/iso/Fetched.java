@@ -9,4 +9,12 @@ public sealed interface Fetched {
 
   /** No file is handed over. Ask again later. */
   record Unavailable(String why) implements Fetched {}
+
+  /** What came of the transport's word that it has a file. */
+  enum Confirmed {
+    NOT_RECORDED,
+    RECORDED,
+    /** It is recorded, and the bank has reported on the file, so that has arrived. */
+    REPORTED
+  }
 }

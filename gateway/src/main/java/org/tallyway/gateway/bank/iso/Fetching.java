@@ -87,21 +87,21 @@ final class Fetching {
     return new Fetched.Nothing();
   }
 
-  /** Takes the transport's word that it has a file, if that was handed over. */
-  boolean confirm(String messageId) throws IOException {
-    if (!records.knows(messageId) || !Folders.has(handedMarkOf(messageId))) {
-      return false;
-    }
+  boolean hasHandedOver(String messageId) throws IOException {
+    return records.knows(messageId) && Folders.has(handedMarkOf(messageId));
+  }
+
+  /** Takes the transport's word that it has a file that was handed over. */
+  void confirm(String messageId) throws IOException {
     Files.deleteIfExists(records.draftOf(messageId));
     Marks.sync(records.folderOf(messageId));
-    return true;
   }
 
   /** What is amiss with the transport, to follow the bank's name in a sentence. */
   Optional<String> concern() throws IOException {
     if (!ready().isEmpty() && !Folders.has(share.resolve(IN_USE))) {
       return Optional.of(
-          " has files in its ready folder, and no transport has ever fetched one. Have the transport run `tallyway fetch`. If the bank refuses a repeated message id, you may set refuses_repeated_files instead, to have later files put in its outbox.");
+          " has files in its ready folder, and no transport has ever fetched one. Have the transport run `tallyway fetch --send`. If the bank refuses a repeated message id, you may set refuses_repeated_files instead, to have later files put in its outbox.");
     }
     if (!share.plainOutbox() && !Folders.names(share.resolve(Share.OUTBOX), "*.xml").isEmpty()) {
       return Optional.of(

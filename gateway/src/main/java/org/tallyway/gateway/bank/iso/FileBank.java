@@ -143,9 +143,9 @@ public final class FileBank implements Bank {
         done);
   }
 
-  /** Takes the transport's word that it has a file, and says whether that is recorded. Likewise. */
-  public void confirmFetched(String messageId, Consumer<Boolean> done) {
-    offLoop(_ -> exchange.confirmFetched(messageId), false, done);
+  /** Takes the transport's word that it has a file. Likewise. */
+  public void confirmFetched(String messageId, Upload upload, Consumer<Fetched.Confirmed> done) {
+    offLoop(_ -> exchange.confirmFetched(messageId, upload), Fetched.Confirmed.NOT_RECORDED, done);
   }
 
   /** Gives the references in a released file, or none if they are not known. Likewise. */

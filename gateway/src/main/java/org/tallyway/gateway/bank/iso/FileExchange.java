@@ -54,6 +54,7 @@ public final class FileExchange {
   private final OutboxCheck outboxCheck;
   private final Withdrawals withdrawals;
   private final Fetching fetching;
+  private final Uploads uploads;
   private final OutcomeCheck outcomeCheck;
   private final Disputes disputes;
   private final LateExecutions lateExecutions;
@@ -71,6 +72,7 @@ public final class FileExchange {
   private volatile List<String> notes = List.of();
   private volatile List<Path> stuckFiles = List.of();
   private volatile Optional<String> transportConcern = Optional.empty();
+  private volatile Optional<String> uploadConcern = Optional.empty();
   private volatile String setup = "";
   private volatile boolean agreed;
   private volatile boolean awaitsFunds;
@@ -113,6 +115,7 @@ public final class FileExchange {
     outbox = new Outbox(share, records, register);
     withdrawals = new Withdrawals(share, records, register, stuck);
     fetching = new Fetching(share, records, register, stuck, withdrawals);
+    uploads = new Uploads(share, inbox);
     outboxCheck = new OutboxCheck(outbox, inbox, stuck);
     gathering =
         new Gathering(
@@ -187,6 +190,7 @@ public final class FileExchange {
                     "%s has files that no gateway will send, first %s. The gateways' logs say what to do."
                         .formatted(bank, first)));
     transportConcern.ifPresent(what -> concerns.add(bank + what));
+    uploadConcern.ifPresent(what -> concerns.add(bank + what));
     concerns.addAll(inbox.concerns(bank));
     return concerns;
   }
@@ -265,14 +269,21 @@ public final class FileExchange {
     }
   }
 
-  /** Says whether the transport's word that it has this file is recorded. */
-  boolean confirmFetched(String messageId) {
+  /** Takes the transport's word that it has a file. */
+  Fetched.Confirmed confirmFetched(String messageId, Upload upload) {
     try {
-      return isUsable() && fetching.confirm(messageId);
-    } catch (IOException failure) {
+      if (isUsable() && fetching.hasHandedOver(messageId)) {
+        // The note comes first, so that no crash leaves a file that nothing accounts for.
+        uploads.note(messageId, upload);
+        fetching.confirm(messageId);
+        return inbox.hasReportOn(messageId)
+            ? Fetched.Confirmed.REPORTED
+            : Fetched.Confirmed.RECORDED;
+      }
+    } catch (IOException | UncheckedIOException failure) {
       warnOf(failure);
-      return false;
     }
+    return Fetched.Confirmed.NOT_RECORDED;
   }
 
   List<String> referencesIn(String messageId) {
@@ -295,6 +306,7 @@ public final class FileExchange {
         awaitsFunds = shortages.areNoted();
         stuckFiles = withdrawals.sift(stuck.review());
         transportConcern = fetching.concern();
+        uploadConcern = uploads.concern();
         forgotten.expire();
       }
     } catch (IOException | UncheckedIOException failure) {

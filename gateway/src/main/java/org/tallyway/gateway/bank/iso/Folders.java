@@ -19,18 +19,23 @@ import java.util.Optional;
 final class Folders {
   private Folders() {}
 
-  /** The names in a folder that fit a glob, in order. */
+  /** The names in a folder that fit a glob, in order. Only for names that gateways have given. */
   static List<String> names(Path folder, String glob) throws IOException {
-    var names = new ArrayList<String>();
+    return files(folder, glob).stream().map(file -> String.valueOf(file.getFileName())).toList();
+  }
+
+  /** The same as paths, which unlike text keep a name's bytes that are not UTF-8. */
+  static List<Path> files(Path folder, String glob) throws IOException {
+    var found = new ArrayList<Path>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, glob)) {
-      files.forEach(file -> names.add(String.valueOf(file.getFileName())));
+      files.forEach(found::add);
     } catch (NoSuchFileException neverUsed) {
       return List.of();
     } catch (DirectoryIteratorException failure) {
       throw new IOException(failure);
     }
-    names.sort(null);
-    return names;
+    found.sort(null);
+    return found;
   }
 
   /** False only if it is certainly not there. */

@@ -95,8 +95,8 @@ final class Inbox {
     var left = new HashSet<Version>();
     var failed = new HashSet<String>();
     int read = 0;
-    for (String name : Folders.names(directory, "[!.]*")) {
-      Path file = directory.resolve(name);
+    for (Path file : Folders.files(directory, "[!.]*")) {
+      String name = String.valueOf(file.getFileName());
       try {
         var found = Files.readAttributes(file, BasicFileAttributes.class);
         var version = new Version(file, found.size(), found.lastModifiedTime());
@@ -113,7 +113,8 @@ final class Inbox {
           read++;
         }
       } catch (NoSuchFileException takenByAnother) {
-        // It is in its folder now.
+        // It is in its folder now, unless the next collection lists it again.
+        failed.add(name);
       } catch (IOException failure) {
         warnings.accept(file + " cannot be taken in for now (" + failure + ").");
         failed.add(name);
@@ -157,6 +158,11 @@ final class Inbox {
               + " has found payees whose names do not match their accounts. It may pay them all the same, or wait for your approval. Check the transfers in its mismatched folder, and then delete those notes.");
     }
     return concerns;
+  }
+
+  boolean hasReportOn(String messageId) throws IOException {
+    return records.knows(messageId)
+        && !Folders.names(records.folderOf(messageId), REPORT + "*").isEmpty();
   }
 
   FileReports reportsOn(String messageId) throws IOException {

@@ -103,7 +103,8 @@ final class BankSite {
     var texts = new ArrayList<String>();
     while (gateway.fetch(() -> true) instanceof Fetched.File(String messageId, String xml)) {
       texts.add(xml);
-      assertThat(gateway.confirmFetched(messageId)).isTrue();
+      assertThat(gateway.confirmFetched(messageId, Upload.DONE))
+          .isNotEqualTo(Fetched.Confirmed.NOT_RECORDED);
     }
     return texts;
   }

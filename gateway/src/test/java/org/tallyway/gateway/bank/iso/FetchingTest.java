@@ -10,6 +10,7 @@ import static org.tallyway.gateway.bank.iso.BankSite.rule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -53,6 +54,53 @@ class FetchingTest {
     assertThat(gateway.concerns("east")).isEmpty();
     site.report(gateway, file, "ACSC");
     assertThat(ask(gateway, 1, 2)).containsOnly(BankAnswer.EXECUTED);
+  }
+
+  @Test
+  void aFailedUploadIsNamedByEveryGatewayUntilTheBankReportsOnItsFile() {
+    site.handOver(gateway, 1);
+    var file = (Fetched.File) gateway.fetch(() -> true);
+    assertThat(gateway.confirmFetched(file.messageId(), Upload.FAILED))
+        .isEqualTo(Fetched.Confirmed.RECORDED);
+    FileExchange other = site.gateway(0);
+    site.roundAfter(1, other);
+    assertThat(other.concerns("east")).singleElement().asString().contains(file.messageId());
+    assertThat(fetchThrough(other)).isEmpty();
+
+    site.report(other, file.xml(), "ACTC");
+
+    assertThat(other.concerns("east")).isEmpty();
+    assertThat(gateway.confirmFetched(file.messageId(), Upload.FAILED))
+        .isEqualTo(Fetched.Confirmed.REPORTED);
+  }
+
+  @Test
+  void anUploadThatNeverEndsIsNamedAfterTenMinutes() throws IOException {
+    site.handOver(gateway, 1);
+    String messageId = ((Fetched.File) gateway.fetch(() -> true)).messageId();
+    var _ = gateway.confirmFetched(messageId, Upload.BEGUN);
+    Files.setLastModifiedTime(site.list("maybe-sent").getFirst(), FileTime.from(site.now));
+
+    site.roundAfter(599, gateway);
+    assertThat(gateway.concerns("east")).isEmpty();
+    site.roundAfter(2, gateway);
+    assertThat(gateway.concerns("east")).singleElement().asString().contains(messageId);
+    var _ = gateway.confirmFetched(messageId, Upload.DONE);
+    site.roundAfter(1, gateway);
+    assertThat(gateway.concerns("east")).isEmpty();
+  }
+
+  @Test
+  void aReportIsReadWhateverBytesItsNameHas() throws Exception {
+    site.handOver(gateway, 1);
+    site.deliver(".report", Iso20022.report(fetchThrough(gateway).getFirst(), "ACSC"));
+    // Java can make no name that is not in the locale's encoding.
+    String latin1 = "mv .report \"$(printf 'R\\374ckmeldung.xml')\"";
+    var shell = new ProcessBuilder("sh", "-c", latin1);
+    assertThat(shell.directory(site.directory.resolve("inbox").toFile()).start().waitFor())
+        .isZero();
+
+    assertThat(ask(gateway, 1)).containsOnly(BankAnswer.EXECUTED);
   }
 
   @Test
@@ -369,7 +417,7 @@ class FetchingTest {
     site.handOver(gateway, 1);
     String waiting = Files.readString(site.list("ready").getFirst());
     assertThat(List.of(Iso20022.texts(waiting, "MsgId").getFirst(), "../inbox", ""))
-        .noneMatch(gateway::confirmFetched);
+        .allMatch(id -> gateway.confirmFetched(id, Upload.DONE) == Fetched.Confirmed.NOT_RECORDED);
   }
 
   @ParameterizedTest

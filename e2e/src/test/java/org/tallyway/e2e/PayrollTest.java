@@ -30,7 +30,7 @@ import org.tallyway.testkit.Iso20022;
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
 class PayrollTest {
-  private static final List<String> FILE_BANKS = List.of("bank-6", "bank-7", "bank-8", "bank-9");
+  private static final List<String> FILE_BANKS = List.of("bank-2", "bank-7", "bank-8", "bank-9");
 
   private static final List<String> FETCHED = new ArrayList<>();
 
@@ -74,7 +74,7 @@ class PayrollTest {
             "sepa_characters",
             "true",
             "refuses_repeated_files",
-            String.valueOf(!List.of("bank-6", "bank-7").contains(bank)),
+            String.valueOf(!List.of("bank-2", "bank-7").contains(bank)),
             "sepa",
             String.valueOf(bank.equals("bank-9"))));
   }
@@ -301,9 +301,9 @@ class PayrollTest {
 
   @Test
   void theManualsTransportSendsEachFileOnceThoughItsUploadFailsAfterDelivery() throws Exception {
-    var transport = new ManualsTransport(cluster, "bank-6");
+    var transport = new ManualsTransport(cluster, "bank-2");
     String heading = "id,worker,kind,amount,currency,bank,account\n";
-    save("first.csv", heading + "upload-1,w-1,pay,1,EUR,bank-6,0011\n");
+    save("first.csv", heading + "upload-1,w-1,pay,1,EUR,bank-2,0011\n");
     cluster.run("payout", "first.csv", "--timeout", "1");
     Web.until("a file is ready", transport::hasFileReady);
 
@@ -315,14 +315,14 @@ class PayrollTest {
     String messageId = Iso20022.texts(first, "MsgId").getFirst();
     Web.until("status names the file", () -> prints(messageId, "status"));
 
-    save("second.csv", heading + "upload-2,w-2,pay,2,EUR,bank-6,0022\n");
+    save("second.csv", heading + "upload-2,w-2,pay,2,EUR,bank-2,0022\n");
     cluster.run("payout", "second.csv", "--timeout", "1");
     Web.until("a later file is ready", transport::hasFileReady);
     assertThat(transport.run(0)).as("the leftover is still there").isEqualTo(3);
     assertThat(transport.delivered()).hasSize(2).doesNotHaveDuplicates();
 
     for (String file : transport.delivered()) {
-      save("bank-6/inbox/" + file.hashCode(), Iso20022.report(file, "ACSC"));
+      save("bank-2/inbox/" + file.hashCode(), Iso20022.report(file, "ACSC"));
     }
     Web.until("the report ends the doubt", () -> !prints(messageId, "status"));
     assertThat(transport.run(0)).isZero();

@@ -5,6 +5,7 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.protocol.decision.PaymentReport;
@@ -26,8 +27,15 @@ import org.tallyway.runtime.json.JsonValue;
  * @param bank the bank that says so, whose word counts only for what went to it; or empty for a
  *     person's word
  * @param unlessUndone whether it is to be ignored if a return of that payment was ever undone
+ * @param listing present if a gateway has it from the bank's list of returns
  */
-public record Return(SlotId slot, Extent extent, String bankCode, String bank, boolean unlessUndone)
+public record Return(
+    SlotId slot,
+    Extent extent,
+    String bankCode,
+    String bank,
+    boolean unlessUndone,
+    Optional<Listing> listing)
     implements Wire {
   public static final Extent WHOLE = new Whole();
   public static final Extent UNDO = new Undo();
@@ -71,6 +79,31 @@ public record Return(SlotId slot, Extent extent, String bankCode, String bank, b
     }
   }
 
+  /**
+   * What tells an item of a bank's list from a repeat of an earlier one, beside its amount and
+   * code.
+   *
+   * @param id the bank's own for this return, or empty
+   * @param foundAtStart whether it was in the list when the gateway started, and so may be of any
+   *     age
+   */
+  public record Listing(String id, boolean foundAtStart) implements Wire {
+    public Listing {
+      require(
+          id.getBytes(UTF_8).length <= Part.MAX_ID_BYTES,
+          "a return's id is over " + Part.MAX_ID_BYTES + " bytes");
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.text(id).bool(foundAtStart);
+    }
+
+    static Listing decode(Decoder in) {
+      return new Listing(in.text(Part.MAX_ID_BYTES), in.bool());
+    }
+  }
+
   /** Who saw a part come back. The order is part of the stored format. */
   public enum Source {
     /** The bank told a gateway. */
@@ -85,7 +118,9 @@ public record Return(SlotId slot, Extent extent, String bankCode, String bank, b
     WHOLE,
     PART,
     /** Stands before one of the others. */
-    UNLESS_UNDONE
+    UNLESS_UNDONE,
+    /** Stands first, with a {@link Listing}. */
+    LISTED
   }
 
   private static final String RETURNED = "returned";
@@ -94,6 +129,10 @@ public record Return(SlotId slot, Extent extent, String bankCode, String bank, b
 
   public Return {
     bankCode = Grounds.codeOf(bankCode);
+  }
+
+  public Return(SlotId slot, Extent extent, String bankCode, String bank, boolean unlessUndone) {
+    this(slot, extent, bankCode, bank, unlessUndone, Optional.empty());
   }
 
   public Return(SlotId slot, Extent extent, String bankCode, String bank) {
@@ -118,6 +157,7 @@ public record Return(SlotId slot, Extent extent, String bankCode, String bank, b
   @Override
   public void encode(Encoder out) {
     out.put(slot);
+    listing.ifPresent(its -> out.choice(Tag.LISTED).put(its));
     if (unlessUndone) {
       out.choice(Tag.UNLESS_UNDONE);
     }
@@ -132,17 +172,23 @@ public record Return(SlotId slot, Extent extent, String bankCode, String bank, b
   static Return decode(Decoder in) {
     SlotId slot = SlotId.decode(in);
     Tag first = in.choice(Tag.values());
+    Optional<Listing> listing = Optional.empty();
+    if (first == Tag.LISTED) {
+      listing = Optional.of(Listing.decode(in));
+      first = in.choice(Tag.values());
+    }
     return new Return(
         slot,
         switch (first == Tag.UNLESS_UNDONE ? in.choice(Tag.values()) : first) {
-          case UNLESS_UNDONE -> throw new InvalidException("a return has no extent");
+          case UNLESS_UNDONE, LISTED -> throw new InvalidException("a return has no extent");
           case UNDO -> UNDO;
           case WHOLE -> WHOLE;
           case PART -> Part.decode(in);
         },
         in.text(PaymentReport.MAX_CODE_BYTES),
         in.text(Genesis.MAX_NAME_BYTES),
-        first == Tag.UNLESS_UNDONE);
+        first == Tag.UNLESS_UNDONE,
+        listing);
   }
 
   /** The body of {@code POST /v1/returns/LANE/SLOT}. */

@@ -7,8 +7,12 @@ import static org.tallyway.protocol.decision.PaymentOutcome.PAID;
 import static org.tallyway.protocol.decision.PaymentOutcome.REJECTED;
 import static org.tallyway.protocol.decision.PaymentOutcome.RETURNED;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -361,6 +365,99 @@ class ReturnsTest {
     record(new Return(SLOT, false));
 
     assertThat(changes(0)).map(Change::after).containsExactly(PaymentReport.of(PAID));
+  }
+
+  /** Each word is an amount, or 0 for all, then a code and an id, where "-" is none. */
+  @ParameterizedTest
+  @CsvSource({
+    "0 MS03 -, 0 AC04 -, true",
+    "0 MS03 -, 500 - -, true",
+    "900 - -, 500 - -, true",
+    "0 AC04 r1, 0 AC04 r2, true",
+    "0 - r1, 0 - r2, true",
+    "0 AC04 -, 0 ac04 -, false",
+    "0 AC04 -, 0 - -, false",
+    "0 - -, 0 AC04 -, false",
+    "0 AC04 -, 0 AC04 r1, false",
+    "0 MS03 r1, 0 AC04 r1, false"
+  })
+  void aBanksNewReturnCountsAfterAnUndo(String first, String second, boolean counts) {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    record(listed(first, false));
+    record(new Return(SLOT, false));
+    reopen();
+    assertThat(record(listed(first, true))).isEqualTo(PaymentReport.of(PAID));
+
+    assertThat(record(listed(second, true)).equals(PaymentReport.of(PAID))).isNotEqualTo(counts);
+
+    record(new Return(SLOT, false));
+    reopen();
+    assertThat(List.of(record(listed(first, false)), record(listed(second, false))))
+        .containsOnly(PaymentReport.of(PAID));
+  }
+
+  @Test
+  void noRepeatOfAListOverrulesAnUndoInAnyOrder() {
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new Random(seed);
+      files = new MemoryKeyValue();
+      machine = open();
+      end(SLOT, Settlement.Ending.EXECUTED);
+      List<String> list = new ArrayList<>();
+      for (int item = 0; item < 6; item++) {
+        list.add(
+            String.join(
+                " ",
+                List.of("0", "300", "500").get(random.nextInt(3)),
+                List.of("-", "AC04", "MS03").get(random.nextInt(3)),
+                List.of("-", "r1", "r2").get(random.nextInt(3))));
+        Return word = listed(list.getLast(), random.nextBoolean());
+        assertThat(LedgerWire.RETURN.decode(LedgerWire.RETURN.encode(word))).isEqualTo(word);
+        record(word);
+        record(new Return(SLOT, false));
+        reopen();
+        Collections.shuffle(list, random);
+        assertThat(list.stream().map(each -> record(listed(each, false))))
+            .as("seed %s: %s", seed, list)
+            .containsOnly(PaymentReport.of(PAID));
+      }
+    }
+  }
+
+  @Test
+  void anEarlierReleasesUndoCoversWhatGatewaysFindAsTheyStart() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    var unlisted = new Return(SLOT, Return.WHOLE, "AC04", "bank-0");
+    record(new Return(SLOT, Return.WHOLE, "MS03", "bank-0"));
+    record(new Return(SLOT, false));
+    assertThat(record(unlisted)).as("it replays as it did").isEqualTo(PaymentReport.of(PAID));
+
+    assertThat(Stream.of("0 MS03 -", "0 AC04 -", "500 - -").map(its -> record(listed(its, true))))
+        .containsOnly(PaymentReport.of(PAID));
+    assertThat(record(listed("0 AC04 -", false))).isEqualTo(PaymentReport.of(PAID));
+    assertThat(record(listed("0 AC01 -", false)).outcome()).isEqualTo(RETURNED);
+  }
+
+  @Test
+  void anUndoCoversAReturnThatOnlyALookUpHadFound() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    record(listed("500 - -", false));
+    record(new Return(SLOT, Return.WHOLE, "", "bank-0"));
+    record(new Return(SLOT, false));
+
+    assertThat(record(listed("0 AC04 -", false))).isEqualTo(PaymentReport.of(PAID));
+  }
+
+  private static Return listed(String word, boolean foundAtStart) {
+    String[] said = word.replace("-", "").split(" ", -1);
+    long minor = Long.parseLong(said[0]);
+    return new Return(
+        SLOT,
+        minor == 0 ? Return.WHOLE : new Return.Part(BANK, "total", minor, AMOUNT),
+        said[1],
+        "bank-0",
+        false,
+        Optional.of(new Return.Listing(said[2], foundAtStart)));
   }
 
   @Test

@@ -26,17 +26,18 @@ public interface BankNews {
   void returned(String reference, Return.Extent extent, String code, Runnable heard);
 
   /**
-   * An item of a bank's list of returns that is no plain whole return.
+   * An item of a bank's list of returns.
    *
    * @param reference empty if it gives none
-   * @param earlier how many such items the list has of that payment before it, since two may be
-   *     alike
+   * @param earlier how many parts and unclear items the list has of that payment before it, since
+   *     two may be alike
    */
   record Item(String reference, int earlier) {}
 
-  /** As {@link #returned}, for a part in a bank's list. */
-  default void listedPart(Item item, Return.Part part, String code, Runnable heard) {
-    returned(item.reference(), part, code, heard);
+  /** As {@link #returned}, for an item of a bank's list. Only that can overrule an undo. */
+  default void listed(
+      Item item, Return.Extent extent, String code, Return.Listing listing, Runnable heard) {
+    returned(item.reference(), extent, code, heard);
   }
 
   /**

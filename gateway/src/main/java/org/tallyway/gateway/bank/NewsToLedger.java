@@ -2,6 +2,7 @@ package org.tallyway.gateway.bank;
 
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.LedgerApi;
@@ -30,10 +31,21 @@ public record NewsToLedger(
 
   @Override
   public void returned(String reference, Return.Extent extent, String code, Runnable heard) {
+    tell(reference, slot -> new Return(slot, extent, code, bank), heard);
+  }
+
+  @Override
+  public void listed(
+      Item item, Return.Extent extent, String code, Return.Listing listing, Runnable heard) {
+    tell(
+        item.reference(),
+        slot -> new Return(slot, extent, code, bank, false, Optional.of(listing)),
+        heard);
+  }
+
+  private void tell(String reference, Function<SlotId, Return> word, Runnable heard) {
     slotOf(reference)
-        .ifPresentOrElse(
-            slot -> loop.dispatch(() -> record(new Return(slot, extent, code, bank), heard)),
-            heard);
+        .ifPresentOrElse(slot -> loop.dispatch(() -> record(word.apply(slot), heard)), heard);
   }
 
   @Override

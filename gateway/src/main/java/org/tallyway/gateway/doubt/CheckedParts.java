@@ -86,20 +86,29 @@ public final class CheckedParts implements BankNews {
 
   @Override
   public void returned(String reference, Return.Extent extent, String code, Runnable heard) {
-    if (extent instanceof Return.Part part) {
-      listedPart(new Item(reference, 0), part, code, heard);
-    } else if (!isPutAsideAsKey(new Item(reference, 0), Long.MAX_VALUE, heard)) {
-      ledger.returned(reference, extent, code, heard);
-    }
+    Runnable tell = () -> ledger.returned(reference, extent, code, heard);
+    passOn(new Item(reference, 0), extent, tell, heard);
   }
 
   @Override
-  public void listedPart(Item item, Return.Part part, String code, Runnable heard) {
+  public void listed(
+      Item item, Return.Extent extent, String code, Return.Listing listing, Runnable heard) {
+    passOn(item, extent, () -> ledger.listed(item, extent, code, listing, heard), heard);
+  }
+
+  private void passOn(Item item, Return.Extent extent, Runnable tell, Runnable heard) {
+    if (extent instanceof Return.Part part) {
+      checkPart(item, part, tell, heard);
+    } else if (!isPutAsideAsKey(item, Long.MAX_VALUE, heard)) {
+      tell.run();
+    }
+  }
+
+  private void checkPart(Item item, Return.Part part, Runnable tell, Runnable heard) {
     if (isPutAsideAsKey(item, part.minor(), heard)) {
       return;
     }
     Optional<SlotId> slot = ledger.slotOf(item.reference());
-    Runnable tell = () -> ledger.returned(item.reference(), part, code, heard);
     if (slot.isPresent()) {
       check
           .thenComposeAsync(amounts -> amounts.of(slot.get(), part.paidMinor()), ledger.loop())

@@ -45,6 +45,7 @@ import org.tallyway.testkit.SimulatedHttp;
 
 /** Recording that a part of a payment of 100 came back. */
 class PartsTest {
+  private static final Return.Listing LISTING = new Return.Listing("", false);
   private static final List<String> LOG = List.of("log-0", "log-1");
 
   private final PaymentSide side = new PaymentSide(1);
@@ -163,8 +164,12 @@ class PartsTest {
     assertThat(report(part(slot, 50, 100)).returnedMinor()).isEqualTo(50);
     CheckedParts news = news();
     for (int earlier = 0; earlier < 2; earlier++) {
-      news.listedPart(
-          item(earlier), new Return.Part(Return.Source.BANK, "total", 50, 50), "", () -> {});
+      news.listed(
+          item(earlier),
+          new Return.Part(Return.Source.BANK, "total", 50, 50),
+          "",
+          LISTING,
+          () -> {});
       side.runFor(Duration.ofSeconds(2));
       assertThat(news.concerns()).hasSize(earlier);
     }
@@ -178,10 +183,11 @@ class PartsTest {
     CheckedParts news = news();
     long[] totals = {30, 50, 60};
     for (int earlier = 0; earlier < totals.length; earlier++) {
-      news.listedPart(
+      news.listed(
           item(earlier),
           new Return.Part(Return.Source.BANK, "total", totals[earlier], 99),
           "",
+          LISTING,
           () -> {});
       side.runFor(Duration.ofSeconds(2));
       assertThat(news.concerns()).hasSize(totals[earlier] > 50 ? 1 : 0);
@@ -236,7 +242,8 @@ class PartsTest {
     CheckedParts news = news();
     news.unclearReturn(item(0), Long.MAX_VALUE, "It is odd.", () -> {});
     side.runFor(Duration.ofSeconds(2));
-    news.listedPart(item(1), new Return.Part(Return.Source.BANK, "total", 5, 100), "", () -> {});
+    news.listed(
+        item(1), new Return.Part(Return.Source.BANK, "total", 5, 100), "", LISTING, () -> {});
     side.runFor(Duration.ofSeconds(2));
     news.unclearReturn(item(0), Long.MAX_VALUE, "It is odd.", () -> {});
     side.runFor(Duration.ofSeconds(2));
@@ -270,8 +277,12 @@ class PartsTest {
           switch (kind) {
             case "whole" -> news.returned(listed.reference(), hear);
             case "part" ->
-                news.listedPart(
-                    listed, new Return.Part(Return.Source.BANK, "total", 5, 100), "", hear);
+                news.listed(
+                    listed,
+                    new Return.Part(Return.Source.BANK, "total", 5, 100),
+                    "",
+                    LISTING,
+                    hear);
             default -> news.unclearReturn(listed, 5, "It is odd.", hear);
           }
           side.runFor(Duration.ofSeconds(2));

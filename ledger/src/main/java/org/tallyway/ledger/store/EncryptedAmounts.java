@@ -17,7 +17,13 @@ import org.tallyway.runtime.store.KeyValue;
  */
 public record EncryptedAmounts(KeyValue files, RecordCipher cipher) implements KeyValue {
   private static final List<Keys> KINDS =
-      List.of(Keys.RETURNS, Keys.RETURN_CHANGE, Keys.FACTS, Keys.OPEN_FACTS, Keys.ACTS);
+      List.of(
+          Keys.RETURNS,
+          Keys.LISTED_WORDS,
+          Keys.RETURN_CHANGE,
+          Keys.FACTS,
+          Keys.OPEN_FACTS,
+          Keys.ACTS);
 
   /** In place of the version with which every unencrypted record begins. */
   private static final int ENCRYPTED = 'E';

@@ -65,6 +65,8 @@ enum Keys {
   ROSTER('w'),
   /** What came back of a run's executed payments. */
   RETURNS('s'),
+  /** A slot's {@link ListedWords}. */
+  LISTED_WORDS('S'),
   /** The generation in which a slot's return was last recorded, if that is not the first. */
   RETURN_GENERATION('v'),
   /** A change to a lane's returns, under its number. */

@@ -34,10 +34,20 @@ record MoneyBack(boolean whole, List<Return.Part> parts, String bankCode, Told t
   static final MoneyBack NONE = new MoneyBack(false, List.of(), "", Told.NOTHING);
   static final MoneyBack ALL = new MoneyBack(true, List.of(), "", Told.NOTHING);
 
-  /** The first code stands until more money comes back, so that two tellers do not take turns. */
   MoneyBack after(Return word) {
+    return after(word, false);
+  }
+
+  /**
+   * The first code stands until more money comes back, so that two tellers do not take turns.
+   *
+   * @param isNew whether a bank's word is known to be no repeat, even if it says no more than
+   *     before
+   */
+  MoneyBack after(Return word, boolean isNew) {
     Told heard = word.bank().isEmpty() ? told : told.after(word.extent());
-    if (!word.bank().isEmpty() && heard.equals(told) && !(word.extent() instanceof Return.Undo)) {
+    boolean mayRepeat = !isNew && !word.bank().isEmpty() && heard.equals(told);
+    if (mayRepeat && !(word.extent() instanceof Return.Undo)) {
       return this;
     }
     MoneyBack next =

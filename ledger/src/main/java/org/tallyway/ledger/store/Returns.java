@@ -53,6 +53,7 @@ public final class Returns {
   private final Map<Run, Map<Integer, MoneyBack>> unwritten = new TreeMap<>();
   private final Map<Integer, List<Change>> unwrittenChanges = new TreeMap<>();
   private final Map<SlotId, Long> unwrittenGenerations = new TreeMap<>();
+  private final Map<SlotId, ListedWords> unwrittenWords = new TreeMap<>();
   private long lastNumber;
 
   /** The returns in doubt in {@link #doubtsGeneration}, so that counting them reads no disk. */
@@ -95,7 +96,7 @@ public final class Returns {
     }
     Map<Integer, MoneyBack> run = in(slot.run());
     MoneyBack before = run.getOrDefault(slot.offset(), MoneyBack.NONE);
-    MoneyBack after = before.after(word);
+    MoneyBack after = before.after(word, hearAsNew(word, before));
     if (!after.equals(before)) {
       run.compute(slot.offset(), (_, _) -> after.equals(MoneyBack.NONE) ? null : after);
       unwritten.put(slot.run(), run);
@@ -114,6 +115,39 @@ public final class Returns {
     } else {
       doubts.remove(slot);
     }
+  }
+
+  /** Keeps a word from a bank's list, and says whether that list had not said it before. */
+  private boolean hearAsNew(Return word, MoneyBack before) {
+    SlotId slot = word.slot();
+    if (word.extent() instanceof Return.Undo) {
+      listedOf(slot).ifPresent(words -> keep(slot, words.undone()));
+      return false;
+    }
+    if (word.listing().isEmpty()) {
+      if (!word.bank().isEmpty()) {
+        // A look-up can find a return before the list shows it.
+        listedOf(slot).ifPresent(words -> keep(slot, words.with(word, "")));
+      }
+      return false;
+    }
+    ListedWords heard = listedOf(slot).orElseGet(() -> ListedWords.from(before.told()));
+    keep(slot, heard.with(word, word.listing().get().id()));
+    return heard.isNew(word, word.listing().get());
+  }
+
+  private void keep(SlotId slot, ListedWords words) {
+    if (!listedOf(slot).equals(Optional.of(words))) {
+      unwrittenWords.put(slot, words);
+    }
+  }
+
+  private Optional<ListedWords> listedOf(SlotId slot) {
+    return Optional.ofNullable(unwrittenWords.get(slot))
+        .or(
+            () ->
+                Optional.ofNullable(store.get(Keys.LISTED_WORDS.of(slot.lane(), slot.slot())))
+                    .map(stored -> Decoder.parse(stored, ListedWords::decode)));
   }
 
   /** A person's undo leaves nothing but its place in the list of changes. */
@@ -329,6 +363,10 @@ public final class Returns {
                 Keys.RETURN_GENERATION.of(slot.lane(), slot.slot()),
                 new Encoder().u8(Wire.VERSION).number(generation).toArray()));
     unwrittenGenerations.clear();
+    unwrittenWords.forEach(
+        (slot, words) ->
+            batch.put(Keys.LISTED_WORDS.of(slot.lane(), slot.slot()), words.toBytes()));
+    unwrittenWords.clear();
     if (!unwrittenChanges.isEmpty()) {
       batch.put(
           Keys.LAST_RETURN_CHANGE.first(),

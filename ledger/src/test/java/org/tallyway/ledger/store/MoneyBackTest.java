@@ -1,7 +1,6 @@
 package org.tallyway.ledger.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.tallyway.ledgerapi.Return;
@@ -23,20 +22,5 @@ class MoneyBackTest {
     assertThat(MoneyBack.NONE.after(undo).after(whole)).as("in the other order").isEqualTo(undone);
     assertThat(undone.after(new Return(SLOT, true)).report().outcome())
         .isEqualTo(PaymentOutcome.RETURNED);
-  }
-
-  /** Expected to fail: the ledger cannot tell a bank's new word from a gateway's repeat. */
-  @Test
-  void aBanksNewReturnCountsAfterAnUndo() {
-    PaymentOutcome outcome =
-        MoneyBack.NONE
-            .after(new Return(SLOT, Return.WHOLE, "MS03", "east"))
-            .after(new Return(SLOT, false))
-            .after(new Return(SLOT, Return.WHOLE, "AC04", "east"))
-            .report()
-            .outcome();
-
-    assertThatThrownBy(() -> assertThat(outcome).isEqualTo(PaymentOutcome.RETURNED))
-        .isInstanceOf(AssertionError.class);
   }
 }

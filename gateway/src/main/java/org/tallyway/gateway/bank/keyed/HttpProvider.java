@@ -6,7 +6,6 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,11 +13,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.HttpBank;
 import org.tallyway.gateway.bank.RequestPacer;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
@@ -37,6 +38,7 @@ public final class HttpProvider implements Provider {
   private static final Set<String> FIELDS_OF_WHOLE_RETURN =
       Set.of("status", "reference", "attempt", "code", "detail");
 
+  private static final String RETURN_ID = "return_id";
   private static final Word EXECUTED = new Word.Executed();
 
   private final HttpClient http;
@@ -108,21 +110,22 @@ public final class HttpProvider implements Provider {
     call(get(query), () -> true, page -> returnsIn(page, cursor), done, failed);
   }
 
-  /** A page without {@code next} is the last, and is asked for again by its own {@code cursor}. */
+  /**
+   * A page whose {@code next} is absent or empty is the last, and is asked for again by its own
+   * {@code cursor}. Some servers write an empty list as null.
+   */
   public static Returns returnsIn(JsonValue page, String cursor) {
-    List<JsonValue> items = new ArrayList<>();
-    if (page.has("references") || !page.has("returns")) {
-      items.addAll(page.get("references").list());
+    List<String> lists = Stream.of("references", "returns").filter(page.names()::contains).toList();
+    if (lists.isEmpty()) {
+      throw new JsonException("'returns' is missing.");
     }
-    if (page.has("returns")) {
-      items.addAll(page.get("returns").list());
-    }
-    String next = page.has("next") ? page.text("next") : cursor;
+    List<JsonValue> items =
+        lists.stream().filter(page::has).flatMap(name -> page.get(name).list().stream()).toList();
+    String next = page.has("next") && !page.text("next").isEmpty() ? page.text("next") : cursor;
     var read =
         new Returns(
             new ArrayList<>(),
             new ArrayList<>(),
-            new HashMap<>(),
             new ArrayList<>(),
             next,
             !items.isEmpty() && !next.equals(cursor));
@@ -141,12 +144,18 @@ public final class HttpProvider implements Provider {
 
   private static void addReturn(JsonValue item, Returns read) {
     if (!item.isObject()) {
-      read.references().add(item.text());
+      read.wholes().add(new Whole(item.text(), "", ""));
       return;
     }
     String reference = item.text("reference");
+    String code = HttpBank.textOrEmpty(item, "code");
+    String id = item.has(RETURN_ID) ? item.text(RETURN_ID) : "";
+    if (id.getBytes(UTF_8).length > Return.Part.MAX_ID_BYTES) {
+      throw new JsonException("'return_id' is over " + Return.Part.MAX_ID_BYTES + " bytes.");
+    }
     if (item.has("returned_minor") || item.has("paid_minor")) {
-      var part = new Part(reference, item.number("returned_minor"), item.number("paid_minor"));
+      var part =
+          new Part(reference, item.number("returned_minor"), item.number("paid_minor"), code, id);
       if (part.minor() < 1
           || part.minor() > part.paidMinor()
           || part.paidMinor() > Decoder.MAX_NUMBER) {
@@ -155,10 +164,9 @@ public final class HttpProvider implements Provider {
       read.parts().add(part);
     } else {
       // A misspelt amount must not pass for a whole return, which invites a second payment.
-      item.only(Set.of("reference", "code"));
-      read.references().add(reference);
+      item.only(Set.of("reference", "code", RETURN_ID));
+      read.wholes().add(new Whole(reference, code, id));
     }
-    read.codes().put(reference, HttpBank.textOrEmpty(item, "code"));
   }
 
   private static long returnedMinorIn(JsonValue item) {

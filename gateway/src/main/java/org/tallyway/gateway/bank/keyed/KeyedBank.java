@@ -407,7 +407,7 @@ public final class KeyedBank implements Bank, Resends {
       case Word.Rejected _, Word.Refused _, Word.NoFunds _, Word.Locked _ -> {}
       case Word.KeptFailure _ ->
           troubles.note("repeats its failure over " + reference, loop.nanoTime());
-      case Word.Returned _ -> returns.tellOfReturn(reference, "");
+      case Word.Returned _ -> returns.tellOfReturn(reference);
       case Word.Denied denied -> troubles.note(denied.why(), loop.nanoTime());
       case Word.Unrecognised(String why) -> {
         if (!reference.equals(NOBODYS.reference())) {

@@ -32,18 +32,32 @@ public interface Provider {
   /**
    * Payments that came back.
    *
-   * @param references of those that came back whole
-   * @param codes the provider's reason for each reference that has one
    * @param next the cursor to go on from
    * @param more whether to go on at once
    */
   record Returns(
-      List<String> references,
-      List<Part> parts,
-      Map<String, String> codes,
-      List<Unclear> unclear,
-      String next,
-      boolean more) {
+      List<Whole> wholes, List<Part> parts, List<Unclear> unclear, String next, boolean more) {
+    /**
+     * @param references of those that came back whole
+     * @param codes the provider's reason for each reference that has one
+     */
+    public Returns(
+        List<String> references,
+        List<Part> parts,
+        Map<String, String> codes,
+        List<Unclear> unclear,
+        String next,
+        boolean more) {
+      this(
+          references.stream().map(its -> new Whole(its, codes.getOrDefault(its, ""), "")).toList(),
+          parts.stream()
+              .map(its -> its.coded(codes.getOrDefault(its.reference(), its.code())))
+              .toList(),
+          unclear,
+          next,
+          more);
+    }
+
     public Returns(
         List<String> references,
         List<Part> parts,
@@ -60,14 +74,35 @@ public interface Provider {
     public Returns(List<String> references, String next, boolean more) {
       this(references, List.of(), next, more);
     }
+
+    /** Of those that came back whole. */
+    public List<String> references() {
+      return wholes.stream().map(Whole::reference).toList();
+    }
   }
 
   /**
-   * A payment of which only some came back.
+   * A payment that came back whole.
+   *
+   * @param code the provider's reason, or empty
+   * @param id tells this return from an earlier one of the payment, or is empty
+   */
+  record Whole(String reference, String code, String id) {}
+
+  /**
+   * A payment of which only some came back. The code and id are as for a {@link Whole}.
    *
    * @param minor all that had come back by then. The largest such sum counts, in any order.
    */
-  record Part(String reference, long minor, long paidMinor) {}
+  record Part(String reference, long minor, long paidMinor, String code, String id) {
+    public Part(String reference, long minor, long paidMinor) {
+      this(reference, minor, paidMinor, "", "");
+    }
+
+    Part coded(String given) {
+      return new Part(reference, minor, paidMinor, given, id);
+    }
+  }
 
   /**
    * An item of the list that cannot be read, and is left to a person.
@@ -120,6 +155,11 @@ public interface Provider {
 
   /** Lists returns from a cursor, which is empty at first. It calls one of the two. */
   void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed);
+
+  /** Whether one cursor gives one page, so that to meet it again in a pass is to go in a circle. */
+  default boolean cursorsNamePages() {
+    return true;
+  }
 
   /** For how long {@link #returns} lists one, if not for ever. */
   default Optional<Duration> returnsListedFor() {

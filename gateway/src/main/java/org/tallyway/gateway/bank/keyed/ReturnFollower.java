@@ -51,6 +51,7 @@ final class ReturnFollower {
 
     long recordedUntil;
     boolean readsAll;
+    boolean hasEndedAPass;
 
     Reading(String rail) {
       this.rail = rail;
@@ -84,26 +85,37 @@ final class ReturnFollower {
           }
           recordProgress(reading);
           standing.untoldReturns.forEach(this::tellOfReturn);
-          List.copyOf(standing.untoldParts.values()).forEach(Runnable::run);
+          List.copyOf(standing.untoldItems.values()).forEach(Runnable::run);
           List.copyOf(standing.unclearReturns.values()).forEach(Runnable::run);
         });
     loop.execute(() -> beginPass(""));
   }
 
   /** Any of the process's adapters may call. */
-  void tellOfReturn(String reference, String code) {
-    standing.untoldReturns.put(reference, code);
-    standing.news.returned(
-        reference, Return.WHOLE, code, () -> standing.untoldReturns.remove(reference));
+  void tellOfReturn(String reference) {
+    standing.untoldReturns.add(reference);
+    standing.news.returned(reference, () -> standing.untoldReturns.remove(reference));
   }
 
-  private void tellOfPart(BankNews.Item item, Provider.Part part, String code) {
-    var key = Map.entry(item, part);
+  private void tellOfWhole(Provider.Whole whole) {
+    var item = new BankNews.Item(whole.reference(), 0);
+    tellOfItem(Map.entry(item, whole), Return.WHOLE, whole.code(), whole.id());
+  }
+
+  private void tellOfPart(BankNews.Item item, Provider.Part part) {
     var total = new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor());
+    tellOfItem(Map.entry(item, part), total, part.code(), part.id());
+  }
+
+  /** An item that is still untold stays as old as it was when it was first found. */
+  private void tellOfItem(
+      Map.Entry<BankNews.Item, Record> key, Return.Extent extent, String code, String id) {
+    var listing = new Return.Listing(id, !reading.hasEndedAPass || reading.readsAll);
     Runnable tell =
-        () -> standing.news.listedPart(item, total, code, () -> standing.untoldParts.remove(key));
-    standing.untoldParts.put(key, tell);
-    tell.run();
+        () ->
+            standing.news.listed(
+                key.getKey(), extent, code, listing, () -> standing.untoldItems.remove(key));
+    standing.untoldItems.computeIfAbsent(key, _ -> tell).run();
   }
 
   private void tellOfUnclear(BankNews.Item item, Provider.Unclear odd) {
@@ -116,12 +128,17 @@ final class ReturnFollower {
     tell.run();
   }
 
-  /** What a person must see to, to follow the bank's name in a sentence. Any thread may ask. */
+  /** What a person must see to, in a sentence that names the bank. Any thread may ask. */
   static Optional<String> concernOf(Standing standing) {
-    return standing.failedLists.get() < FAILURES_FOR_CONCERN
-        ? Optional.empty()
-        : Optional.of(
-            "gives no list of returns that can be read, so payments that came back still read as paid. Ask the bank to mend it.");
+    if (standing.failedLists.get() >= FAILURES_FOR_CONCERN) {
+      return Optional.of(
+          standing.name
+              + " gives no list of returns that can be read, so payments that came back still read as paid. Ask the bank to mend it.");
+    }
+    return Optional.of(
+            standing.name
+                + " gives a list of returns whose pages go round in a circle, so payments that came back may still read as paid. Ask the bank to mend its cursors.")
+        .filter(_ -> standing.circles.get() >= FAILURES_FOR_CONCERN);
   }
 
   private void beginPass(String cursor) {
@@ -137,13 +154,13 @@ final class ReturnFollower {
       if (passBegan.isEmpty() || cursor.isEmpty()) {
         passBegan = standing.boardUtcMillis.get();
       }
-      list(cursor);
+      list(cursor, new PagesRead());
     } else {
       loop.schedule(betweenLists(), () -> beginPass(cursor));
     }
   }
 
-  private void list(String cursor) {
+  private void list(String cursor, PagesRead read) {
     Consumer<Provider.Returns> next =
         page -> {
           standing.refusals.noteRight(RIGHT, false);
@@ -156,13 +173,18 @@ final class ReturnFollower {
           if (!page.next().equals(cursor)) {
             itemsPassed.putAll(items);
           }
-          if (page.more()) {
-            list(page.next());
+          if (!page.more()) {
+            standing.circles.set(0);
+            reading.listedUntil = passBegan;
+            closeGap(reading);
+            passBegan = OptionalLong.empty();
+          } else if (!provider.cursorsNamePages() || read.leadsOn(cursor, page)) {
+            list(page.next(), read);
             return;
+          } else {
+            standing.circles.incrementAndGet();
           }
-          reading.listedUntil = passBegan;
-          closeGap(reading);
-          passBegan = OptionalLong.empty();
+          reading.hasEndedAPass = true;
           loop.schedule(betweenLists(), () -> beginPass(page.next()));
         };
     requests.make(
@@ -190,11 +212,8 @@ final class ReturnFollower {
           return new BankNews.Item(reference, earlier);
         };
     page.unclear().forEach(each -> tellOfUnclear(next.apply(each.reference()), each));
-    page.references().forEach(each -> tellOfReturn(each, page.codes().getOrDefault(each, "")));
-    for (Provider.Part part : page.parts()) {
-      tellOfPart(
-          next.apply(part.reference()), part, page.codes().getOrDefault(part.reference(), ""));
-    }
+    page.wholes().forEach(this::tellOfWhole);
+    page.parts().forEach(part -> tellOfPart(next.apply(part.reference()), part));
     return items;
   }
 
@@ -273,7 +292,7 @@ final class ReturnFollower {
     long until = of.foundUntil.orElse(of.recordedUntil);
     if (Math.abs(until - of.recordedUntil) >= BETWEEN_RECORDS.toMillis()
         && standing.untoldReturns.isEmpty()
-        && standing.untoldParts.isEmpty()) {
+        && standing.untoldItems.isEmpty()) {
       standing.news.returnsRead(of.rail, until, _ -> loop.dispatch(() -> of.recordedUntil = until));
     }
   }

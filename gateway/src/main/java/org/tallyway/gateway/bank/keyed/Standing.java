@@ -5,7 +5,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
@@ -39,11 +40,13 @@ public final class Standing {
   /** When the provider last gave a list of returns. */
   volatile OptionalLong listedAt = OptionalLong.empty();
 
-  /** The returns that the ledger has yet to record, each with its code. */
-  final Map<String, String> untoldReturns = new ConcurrentSkipListMap<>();
+  /** The references whose returns a look-up has found, and the ledger has yet to record. */
+  final Set<String> untoldReturns = new ConcurrentSkipListSet<>();
 
-  /** The same for parts, and for items that are left to a person, each with what tells of it. */
-  final Map<Map.Entry<BankNews.Item, Provider.Part>, Runnable> untoldParts =
+  /**
+   * The same for the list's items, and those that are left to a person, with what tells of each.
+   */
+  final Map<Map.Entry<BankNews.Item, Record>, Runnable> untoldItems =
       Collections.synchronizedMap(new LinkedHashMap<>());
 
   final Map<Map.Entry<BankNews.Item, Provider.Unclear>, Runnable> unclearReturns =
@@ -51,6 +54,9 @@ public final class Standing {
 
   /** How many lists of returns in a row have failed. */
   final AtomicInteger failedLists = new AtomicInteger();
+
+  /** How many passes over that list in a row have gone round in a circle. */
+  final AtomicInteger circles = new AtomicInteger();
 
   final ReadLimits reads;
   final Semaphore lookUpsAtOnce;

@@ -257,6 +257,12 @@ public final class StripeProvider implements Provider {
         word -> done.accept(ofQuestion(word)));
   }
 
+  /** A page of events takes several calls, each with the same cursor. */
+  @Override
+  public boolean cursorsNamePages() {
+    return false;
+  }
+
   @Override
   public void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
     list(stripe -> recent.recent(stripe, cursor), done, failed);

@@ -1710,7 +1710,7 @@ components:
     index: {type: http, scheme: bearer, description: "The operator's keys/index.token."}
     gateway: {type: http, scheme: bearer, description: "The payment side's keys/gateway.token."}
     fetch: {type: http, scheme: bearer, description: "The payment side's keys/fetch.token, for a file bank's transport."}
-    admin: {type: http, scheme: bearer, description: keys/admin.token of the party that runs the node.}
+    admin: {type: http, scheme: bearer, description: "keys/admin.token of the party that runs the node, or keys/admin-ROLE.token from a pack of its role."}
     sandbox: {type: http, scheme: bearer, description: keys/sandbox.token.}
   responses:
     Problem:

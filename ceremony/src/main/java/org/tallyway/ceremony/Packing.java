@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.tallyway.runtime.config.AdminTokens;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.NodeConfig;
@@ -39,6 +40,7 @@ public final class Packing {
             to.root().resolve(from.relativize(file)), PrivateFiles.readSecret(file, "Restore it."));
       }
     }
+    AdminTokens.of(node.files(), node.role()).write(AdminTokens.file(to, node.role()));
     PrivateFiles.publish(to.trust(), JsonFiles.text(node.trust()));
     // The node's own data directory may be on a disk that only its machine has.
     String usual = PartyDirectory.usualDataDir(node.name());
@@ -65,7 +67,7 @@ public final class Packing {
 
   private static List<Path> needs(NodeConfig node) {
     PartyDirectory files = node.files();
-    List<Path> needs = new ArrayList<>(List.of(files.node(node.name()), files.token(Token.ADMIN)));
+    List<Path> needs = new ArrayList<>(List.of(files.node(node.name())));
     switch (node.role()) {
       case BOARD -> {}
       case LEDGER, WATCH -> needs.add(files.accountKey());

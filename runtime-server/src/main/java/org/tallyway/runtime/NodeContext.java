@@ -11,11 +11,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.config.AdminTokens;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.KeyFiles;
@@ -101,6 +104,9 @@ public final class NodeContext implements AutoCloseable {
     listing = follow(config.files().trust(), () -> viewOf(readTrust()));
     reportConcerns(
         () -> files.stream().flatMap(file -> file.problem().stream()).distinct().toList());
+    Supplier<Optional<String>> sharedToken =
+        follow(config.files().token(Token.ADMIN), () -> AdminTokens.concern(config));
+    reportConcerns(() -> sharedToken.get().stream().toList());
     ProcessMetrics.addTo(metrics);
     freeDisk = new FreeDisk(config.dataDir());
     metrics.gauge("tallyway_disk_free_bytes", "Room left for the data.", freeDisk::bytes);
@@ -310,10 +316,10 @@ public final class NodeContext implements AutoCloseable {
 
                   case GATEWAY -> acceptingOnceKnown(Token.GATEWAY);
                   case INDEX -> acceptingOnceKnown(Token.INDEX);
-                  case FETCH -> acceptingOnceKnown(Token.FETCH).or(accepting(Token.ADMIN));
-                  case ADMIN -> accepting(Token.ADMIN);
+                  case FETCH -> acceptingOnceKnown(Token.FETCH).or(acceptingAdmin());
+                  case ADMIN -> acceptingAdmin();
                   case SANDBOX -> accepting(Token.SANDBOX);
-                  default -> accepting(token);
+                  default -> token == Token.ADMIN ? acceptingAdmin() : accepting(token);
                 },
             new Passes(config.name(), this::trust, newWorker("passes"))::recognise);
     if (Boolean.TRUE.equals(config.settings().behindProxy())) {
@@ -377,6 +383,11 @@ public final class NodeContext implements AutoCloseable {
     return leave.getAsBoolean();
   }
 
+  /** Has {@link #close} run this, before it closes what was handed out earlier. */
+  public void onClose(Runnable closer) {
+    closers.push(closer);
+  }
+
   @Override
   public void close() {
     for (Runnable closer = closers.poll(); closer != null; closer = closers.poll()) {
@@ -388,6 +399,16 @@ public final class NodeContext implements AutoCloseable {
   private Predicate<String> accepting(Token token) {
     Supplier<Tokens> tokens = follow(config.files().token(token), () -> config.tokens(token));
     return presented -> tokens.get().accepts(presented);
+  }
+
+  /** A new pack may bring the role's own file to a node that runs on its party's. */
+  private Predicate<String> acceptingAdmin() {
+    Role role = config.role();
+    var tokens = new AtomicReference<Tokens>();
+    Supplier<Tokens> read = () -> tokens.updateAndGet(_ -> AdminTokens.of(config.files(), role));
+    var _ = follow(config.files().token(Token.ADMIN), read);
+    var _ = follow(AdminTokens.file(config.files(), role), read);
+    return presented -> AdminTokens.accept(Objects.requireNonNull(tokens.get()), role, presented);
   }
 
   private Predicate<String> acceptingOnceKnown(Token token) {

@@ -2,17 +2,23 @@ package org.tallyway.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.ceremony.Packing;
+import org.tallyway.runtime.config.AdminTokens;
 import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Party;
+import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
@@ -24,6 +30,7 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.SameRelease;
+import org.tallyway.runtime.store.FileTrees;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeContextTest {
@@ -51,6 +58,76 @@ class NodeContextTest {
       String own = node.config().tokens(Token.LOG).newest();
       assertThat(get(client, node, "/secret", own).status()).isEqualTo(401);
     }
+  }
+
+  @Test
+  void aWatchsPackOpensNoOtherRoleAndItsPartysTokenOpensBoth(@TempDir Path directory)
+      throws Exception {
+    try (var deployment = new TestDeployment(directory.resolve("all"))) {
+      NodeConfig party = deployment.config("gateway-0");
+      String ofParty = party.tokens(Token.ADMIN).newest();
+      String ofWatch = AdminTokens.of(party.files(), Role.WATCH).newest();
+      var pack = new PartyDirectory(directory.resolve("pack"));
+      Packing.pack(party, pack, data -> data.resolve("marker"));
+      String ofGateway = AdminTokens.of(pack, Role.GATEWAY).newest();
+      for (Path file : FileTrees.walk(pack.root())) {
+        assertThat(Files.isDirectory(file) ? "" : Files.readString(file))
+            .doesNotContain(ofParty, ofWatch);
+      }
+
+      try (var node = new NodeContext(NodeConfig.load(pack, "gateway-0"))) {
+        HttpClient client = servingRepairs(node);
+        assertThat(Stream.of(ofParty, ofGateway, ofWatch, ""))
+            .map(token -> get(client, node, "/repair", token).status())
+            .containsExactly(200, 200, 401, 401);
+        assertThat(health(client, node)).doesNotContain("admin.token");
+      }
+    }
+  }
+
+  @Test
+  void anOlderPackIsNamedUntilItsPartysTokenIsGoneAndFollowsANewPack(@TempDir Path directory)
+      throws Exception {
+    try (var deployment = new TestDeployment(directory.resolve("all"))) {
+      NodeConfig party = deployment.config("gateway-0");
+      var pack = new PartyDirectory(directory.resolve("pack"));
+      Packing.pack(party, pack, data -> data.resolve("marker"));
+      Files.delete(AdminTokens.file(pack, Role.GATEWAY));
+      Tokens old = party.tokens(Token.ADMIN);
+      old.write(pack.token(Token.ADMIN));
+
+      try (var node = new NodeContext(NodeConfig.load(pack, "gateway-0"))) {
+        HttpClient client = servingRepairs(node);
+        assertThat(get(client, node, "/repair", old.newest()).status()).isEqualTo(200);
+        assertThat(health(client, node)).contains("rotate token admin");
+
+        String fresh = Tokens.generate();
+        Tokens.of(fresh).write(party.files().token(Token.ADMIN));
+        Packing.pack(party, pack, data -> data.resolve("marker"));
+        while (get(client, node, "/repair", fresh).status() != 200) {
+          Thread.sleep(20);
+        }
+        assertThat(get(client, node, "/repair", old.newest()).status()).isEqualTo(401);
+        Files.delete(pack.token(Token.ADMIN));
+        while (health(client, node).contains("admin.token")) {
+          Thread.sleep(20);
+        }
+      }
+    }
+  }
+
+  private static HttpClient servingRepairs(NodeContext node) {
+    node.serveHttp(
+        Token.GATEWAY,
+        () -> new Health(true, false),
+        routes ->
+            routes.get(
+                "/repair", Routes.Access.ADMIN, call -> call.respond(Response.json(_ -> {}))));
+    return node.httpClient(node.loop());
+  }
+
+  private static String health(HttpClient client, NodeContext node) {
+    return new String(get(client, node, "/health", "").body(), StandardCharsets.UTF_8);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.tallyway.cli.deploy;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -50,10 +51,11 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
 
   /**
    * What a node deletes as it starts, or soon after, and a note that may name objects which the
-   * copy lacks.
+   * copy lacks. And the lock, which reading its file would give up.
    */
   private static final Set<String> SCRATCH =
       Set.of(
+          LOCK,
           BackupSnapshot.REQUESTS,
           "transfer",
           "practice",
@@ -72,13 +74,16 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
       files = copyRunning(config, running.get(), to);
     } else {
       try (var _ = NodeLock.acquire(config.files(), config.name())) {
-        requireUnused(config.dataDir());
-        files = copyStopped(config, to);
-        requireUnused(config.dataDir());
+        try (var _ = keepUnused(config.dataDir())) {
+          files = copyStopped(config, to);
+        }
+        // A node that made the lock's file meanwhile was not kept out.
+        keepUnused(config.dataDir()).close();
       }
     }
     BackupObjects.requireAll(config, to.resolve(DATA));
-    syncDirectories(to);
+    syncDirectories(to.resolve(DATA));
+    DiskAppendFile.syncDirectory(to);
     var backup = new Backup(JsonFiles.VERSION, config.trust().fingerprint(), config.name(), files);
     PrivateFiles.write(to.resolve(LIST), JsonFiles.text(backup));
     return backup;
@@ -136,21 +141,23 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
   }
 
   /**
-   * A replica that was started from another copy of its settings has its {@link NodeLock} there.
+   * Keeps every node out of the directory until the result is closed. One that was started from
+   * another copy of its settings has its {@link NodeLock} there.
    */
-  private static void requireUnused(Path dataDir) throws IOException {
+  private static Closeable keepUnused(Path dataDir) throws IOException {
     Path lock = dataDir.resolve(LOCK);
     if (!Files.exists(lock)) {
-      return;
+      return () -> {};
     }
-    try (FileChannel file = FileChannel.open(lock)) {
-      if (file.tryLock(0, Long.MAX_VALUE, true) == null) {
-        throw new Failure(
-            Exit.USAGE,
-            dataDir + " is in use by a node that was not started from this directory",
-            "Give the --dir and TALLYWAY_STATE_DIR that the node runs with.");
-      }
+    FileChannel file = FileChannel.open(lock);
+    if (file.tryLock(0, Long.MAX_VALUE, true) == null) {
+      file.close();
+      throw new Failure(
+          Exit.USAGE,
+          dataDir + " is in use by a node that was not started from this directory",
+          "Give the --dir and TALLYWAY_STATE_DIR that the node runs with.");
     }
+    return file;
   }
 
   private static Map<String, Long> copyStopped(NodeConfig config, Path to) throws IOException {
@@ -255,7 +262,7 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
   private static void requireEmpty(Path directory, String fix) throws IOException {
     PrivateFiles.createDirectory(directory);
     try (Stream<Path> entries = Files.list(directory)) {
-      if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {
+      if (entries.anyMatch(entry -> !DataFiles.isForeign(entry))) {
         throw new Failure(Exit.USAGE, directory + " is not empty", fix);
       }
     }

@@ -35,6 +35,11 @@ final class DataFiles extends SimpleFileVisitor<Path> {
     return files.names.stream().sorted().toList();
   }
 
+  /** Whether it belongs to the file system, at the root of a volume, and not to a node. */
+  static boolean isForeign(Path path) {
+    return path.endsWith("lost+found");
+  }
+
   @Override
   public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
       throws IOException {
@@ -42,7 +47,7 @@ final class DataFiles extends SimpleFileVisitor<Path> {
       throw new Failure(
           Exit.USAGE, backup + " is inside the node's data", "Give a directory on another disk.");
     }
-    return skipped.contains(nameOf(directory))
+    return skipped.contains(nameOf(directory)) || isForeign(directory)
         ? FileVisitResult.SKIP_SUBTREE
         : FileVisitResult.CONTINUE;
   }
@@ -64,7 +69,7 @@ final class DataFiles extends SimpleFileVisitor<Path> {
 
   @Override
   public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
-    if (failure instanceof NoSuchFileException && !file.equals(root)) {
+    if (isForeign(file) || (failure instanceof NoSuchFileException && !file.equals(root))) {
       return FileVisitResult.CONTINUE;
     }
     throw failure;

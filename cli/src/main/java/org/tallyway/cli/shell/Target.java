@@ -19,6 +19,7 @@ import org.tallyway.client.board.wire.BoardTransport;
 import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.AdminTokens;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.KeyFiles;
 import org.tallyway.runtime.config.KnownBank;
@@ -149,9 +150,14 @@ public final class Target extends Directory {
             .anyMatch(party -> Files.exists(party.settings(node.name())));
   }
 
-  /** The token with which a node's own party commands it. */
+  /** The token with which a node's own party commands it, and which opens no other role. */
   public String adminToken(Node node) {
-    return token(party(party -> party.settings(node.name())), Token.ADMIN);
+    PartyDirectory own = party(party -> party.settings(node.name()));
+    boolean held =
+        Files.exists(AdminTokens.file(own, node.role())) || Files.exists(own.token(Token.ADMIN));
+    return tokenFile == null && held
+        ? AdminTokens.of(own, node.role()).newest()
+        : token(own, Token.ADMIN);
   }
 
   private String token(PartyDirectory party, Token token) {

@@ -14,7 +14,7 @@ public enum Token {
   INDEX,
   /** Fetching a file bank's files from the gateways, and nothing else. */
   FETCH,
-  /** Repairs and other commands that a party gives to its own nodes. */
+  /** Repairs and other commands that a party gives to its own nodes: see {@link AdminTokens}. */
   ADMIN;
 
   public String label() {

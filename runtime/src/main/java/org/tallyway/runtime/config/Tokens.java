@@ -3,12 +3,15 @@ package org.tallyway.runtime.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
  * The bearer tokens in one file, one a line, newest first. All are accepted, so that callers can
@@ -62,6 +65,23 @@ public final class Tokens {
   /** These tokens, after a new one. */
   public Tokens withFresh() {
     return new Tokens(Stream.concat(Stream.of(generate()), tokens.stream()).toList());
+  }
+
+  /** For each of these, one that is of use only for a purpose, and does not give it away. */
+  Tokens derivedFor(String purpose) {
+    return new Tokens(tokens.stream().map(token -> derive(token, purpose)).toList());
+  }
+
+  private static String derive(String token, String purpose) {
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(token.getBytes(UTF_8), mac.getAlgorithm()));
+      return Base64.getUrlEncoder()
+          .withoutPadding()
+          .encodeToString(mac.doFinal(("tallyway token for " + purpose).getBytes(UTF_8)));
+    } catch (GeneralSecurityException impossible) {
+      throw new IllegalStateException(impossible);
+    }
   }
 
   public void write(Path file) {

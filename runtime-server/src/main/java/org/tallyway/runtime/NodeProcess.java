@@ -28,6 +28,7 @@ public final class NodeProcess {
     watchForSnapshots();
     HeapBacking.fillIfAsked();
     try (var _ = NodeLock.acquire(config.files(), config.name())) {
+      UpgradeGate.pass(config);
       var context = new NodeContext(config);
       var node = new CompletableFuture<RunningNode>();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopWithLeave(context, node), "stop"));

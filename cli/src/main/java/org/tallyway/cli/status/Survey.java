@@ -16,6 +16,7 @@ import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.Vouch;
+import org.tallyway.runtime.UpgradeGate;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
@@ -160,6 +161,7 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
         && node.role().isUpgradedTogether()
         && all.stream()
             .filter(other -> other.node().role().isUpgradedTogether())
+            .filter(other -> !UpgradeGate.holds(other.health()))
             .anyMatch(other -> other.peerVersion() > report.peerVersion())) {
       concerns.add(
           "This node runs an older release than others. "

@@ -50,6 +50,7 @@ public final class RouteTable implements Routes {
   private final Map<String, Route> fixedGets = new HashMap<>();
   private final Map<String, Route> fixedWrites = new HashMap<>();
   private Function<String, Optional<Caller>> namedCallers = _ -> Optional.empty();
+  private Problem unrouted = Problem.notFound("This node serves nothing at that path.");
 
   public RouteTable(Function<Access, Predicate<String>> tokens) {
     this.tokens = tokens;
@@ -58,6 +59,11 @@ public final class RouteTable implements Routes {
   @Override
   public void recognise(Function<String, Optional<Caller>> named) {
     namedCallers = named;
+  }
+
+  @Override
+  public void unavailable(String why) {
+    unrouted = Problem.unavailable(why);
   }
 
   /** Who calls a route that takes a token, by the request's header. Throws the 401 or 403. */
@@ -118,7 +124,7 @@ public final class RouteTable implements Routes {
       }
     }
     throw atPath == null
-        ? Problem.notFound("This node serves nothing at that path.")
+        ? unrouted
         : new Problem(405, "wrong_method", "Use " + atPath.method() + ".");
   }
 

@@ -70,6 +70,11 @@ public interface Routes {
     throw new UnsupportedOperationException("only the server's own routes take this");
   }
 
+  /** Answers 503 in place of 404, for a node that does not serve its role's routes yet. */
+  default void unavailable(String why) {
+    throw new UnsupportedOperationException("only the server's own routes take this");
+  }
+
   /** Serves HEAD too. */
   default void get(String path, Access access, Consumer<Exchange> handler) {
     add("GET", path, access, handler);

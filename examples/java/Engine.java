@@ -30,6 +30,7 @@ public final class Engine {
               payout.id() + " needs a person: " + logged.remarks().reason().orElseThrow());
         }
         // Any other pending payout needs no further call: the log finishes it.
+        // An engine that follows the feed stores this only if logged.isNewerThan(its last event).
         String status = logged.isExecuted() ? "executed" : logged.isReturned() ? "returned" : "pending";
         System.out.println(payout.id() + " slot " + logged.issued().slot() + " " + status);
       }

@@ -25,6 +25,14 @@ class AnswersTest(unittest.TestCase):
 
         self.assertEqual(lines, ["py-wk01-1 slot 1 returned", "py-wk01-2 slot 2 executed"])
 
+    def test_an_answer_replaces_only_an_older_event(self) -> None:
+        outcomes = engine.Outcomes()
+        outcomes.store_event({"id": "a", "outcome": "returned", "outcome_at_ms": 5})
+
+        for at_ms, kept in ((0, "returned"), (5, "returned"), (6, "paid")):
+            outcomes.store_answer({"id": "a", "outcome": "paid", "outcome_at_ms": at_ms})
+            self.assertEqual(outcomes.by_id, {"a": kept})
+
     def test_a_refusal_ends_the_run(self) -> None:
         with self.assertRaisesRegex(SystemExit, "py-wk01-2 is refused or unanswered: no such bank"):
             printed({"status": "pending", "slot": 1}, {"status": "refused", "detail": "no such bank"})

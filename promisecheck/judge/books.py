@@ -76,7 +76,7 @@ class Books:
             key, is_new = (row["bank"], row["currency"], row["kind"]), row["row"] == "decision"
             rest[*key, "paid"] += row["paid_change_minor"]
             rest[*key, "returned"] += row["returned_change_minor"]
-            rest[*key, "decided"] += row["amount_minor"] * is_new
+            rest[*key, "decided"] += row.get("amount_minor", 0)
             rest[*key, "decisions"] += is_new
         for total in read.got["totals"]:
             key = (total["bank"], total["currency"], total["kind"])

@@ -14,14 +14,15 @@ import org.tallyway.csv.SpreadsheetText;
 final class CsvRows {
   private static final String LINE_END = "\r\n";
 
-  static final String HEADER =
-      SpreadsheetText.BYTE_ORDER_MARK
-          + ExportColumn.ALL.stream().map(ExportColumn::name).collect(Collectors.joining(","));
-
   private CsvRows() {}
 
+  static String header(List<ExportColumn> columns) {
+    return SpreadsheetText.BYTE_ORDER_MARK
+        + columns.stream().map(ExportColumn::name).collect(Collectors.joining(","));
+  }
+
   static RowWriter open(OutputStream out) throws IOException {
-    out.write((HEADER + LINE_END).getBytes(UTF_8));
+    out.write((header(ExportColumn.ALL) + LINE_END).getBytes(UTF_8));
     return RowWriter.ofLines(out, CsvRows::lines);
   }
 

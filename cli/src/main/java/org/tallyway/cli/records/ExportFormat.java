@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,6 +27,9 @@ enum ExportFormat {
   /** More than a row takes, even with every character escaped. */
   private static final int LONGEST_LINE_BYTES = 16 << 10;
 
+  private static final List<List<ExportColumn>> LAYOUTS =
+      List.of(ExportColumn.ALL, ExportColumn.FIRST);
+
   /** A mistyped name must not cost anyone a payroll file. */
   boolean mayReplace(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
@@ -33,9 +37,10 @@ enum ExportFormat {
     }
     return Files.size(file) == 0
         || switch (this) {
-          case CSV -> firstLine(file).equals(CsvRows.HEADER);
+          case CSV -> LAYOUTS.stream().map(CsvRows::header).anyMatch(firstLine(file)::equals);
           case JSONL -> isRow(firstLine(file));
-          case PARQUET -> ParquetRows.hasItsSchema(file);
+          case PARQUET ->
+              LAYOUTS.stream().anyMatch(columns -> ParquetRows.hasSchema(file, columns));
         };
   }
 
@@ -45,7 +50,7 @@ enum ExportFormat {
     }
   }
 
-  /** A row leaves out its empty columns, but never its first or its last ones. */
+  /** A row leaves out its empty columns, but never these. */
   private static boolean isRow(String line) {
     try {
       JsonValue row =

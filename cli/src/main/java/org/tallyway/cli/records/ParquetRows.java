@@ -86,12 +86,12 @@ final class ParquetRows implements RowWriter {
     file.end(Map.of());
   }
 
-  static boolean hasItsSchema(Path file) {
+  static boolean hasSchema(Path file, List<ExportColumn> columns) {
     try {
       return ParquetReader.readMetadata(file.toFile())
           .getFileMetaData()
           .getSchema()
-          .equals(schemaOf(ExportColumn.ALL));
+          .equals(schemaOf(columns));
     } catch (IOException | RuntimeException unreadable) {
       // The library throws a bare RuntimeException for a file of another kind.
       return false;

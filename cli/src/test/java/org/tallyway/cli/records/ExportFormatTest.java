@@ -23,6 +23,8 @@ import org.tallyway.client.records.LoggedDecision;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
 
 class ExportFormatTest {
   @Test
@@ -43,6 +45,34 @@ class ExportFormatTest {
 
     assertThat(out.toString(UTF_8))
         .contains(",\"'=A1&\"\"x\"\",\n2\",", ",\"'007\",", ",\"'dec-17\",");
+  }
+
+  @Test
+  void theAmountsOfAPayoutsRowsAddUpToItsAmount() throws IOException {
+    ExportRow logged = row("a");
+    var change =
+        new ExportRow(0, "TW", logged.logged(), true, logged.after(), DatedOutcome.loggedAt(2));
+    var out = new ByteArrayOutputStream();
+    ExportFormat.JSONL.open(out).write(List.of(logged, change, change));
+
+    List<JsonValue> rows =
+        out.toString(UTF_8).lines().map(line -> Json.parse(line.getBytes(UTF_8))).toList();
+    assertThat(rows)
+        .filteredOn(row -> row.has("amount_minor"))
+        .singleElement()
+        .matches(row -> row.number("amount_minor") == 1);
+    assertThat(rows.subList(1, 3)).allMatch(row -> row.number("change_of_minor") == 1);
+  }
+
+  @Test
+  void anExportOfTheReleaseBeforeIsReplaced(@TempDir Path folder) throws IOException {
+    var out = new ByteArrayOutputStream();
+    ExportFormat.CSV.open(out).finish();
+    String older = out.toString(UTF_8).replace(",slot,change_of_minor", ",slot");
+
+    assertThat(older).endsWith(",lane,slot\r\n");
+    assertThat(ExportFormat.CSV.mayReplace(Files.writeString(folder.resolve("old"), older)))
+        .isTrue();
   }
 
   @ParameterizedTest

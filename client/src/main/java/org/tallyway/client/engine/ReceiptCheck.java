@@ -47,7 +47,7 @@ public final class ReceiptCheck {
   public void check(Decision sent, PayoutResult.Logged logged) {
     DecisionResult.Issued issued = logged.issued();
     if ((sent.follows() || !logged.outcome().hasReachedBank())
-        && !logged.isExecuted()
+        && !logged.outcome().isCarriedOut()
         && logged.equals(logged.withoutPrivatePart())) {
       checkPlace(sent, issued, Receipt.publicPartOf(issued.receipt()));
     } else {

@@ -14,7 +14,7 @@ import org.tallyway.runtime.json.JsonValue;
  * @param caller the name of the token that logged it, or empty text if that was not recorded
  * @param batch empty text if it is in none
  * @param loggedAtMs UTC, or 0 if unknown. For an earlier release's, when its window was sealed.
- * @param outcomeAtMs when the log recorded its present outcome and remarks, or 0 if unknown
+ * @param outcomeAtMs the date of its last event, or when it was logged, or 0 if unknown
  */
 public record Particulars(
     Optional<Decision> decision, String caller, String batch, long loggedAtMs, long outcomeAtMs) {

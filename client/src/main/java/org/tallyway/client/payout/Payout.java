@@ -166,7 +166,9 @@ public record Payout(
         reference,
         outcome,
         remarks,
-        refusal);
+        refusal,
+        particulars.outcomeAtMs(),
+        false);
   }
 
   @Override

@@ -14,6 +14,9 @@ import org.tallyway.runtime.json.JsonValue;
 
 /** The JSON form of a {@link PayoutResult}. */
 public final class PayoutJson {
+  private static final String RECORDED = "recorded";
+  private static final String OUTCOME_AT_MS = "outcome_at_ms";
+
   private PayoutJson() {}
 
   public static void write(JsonGenerator out, PayoutResult result) throws IOException {
@@ -25,18 +28,7 @@ public final class PayoutJson {
   /** For an engine that declines its receipts. */
   public static void writeWithoutReceipt(JsonGenerator out, PayoutResult result)
       throws IOException {
-    write(
-        out,
-        result
-                instanceof
-                PayoutResult.Logged(var it, var reference, var outcome, var remarks, var refusal)
-            ? new PayoutResult.Logged(
-                new DecisionResult.Issued(it.id(), it.lane(), it.slot(), it.window(), ""),
-                reference,
-                outcome,
-                remarks,
-                refusal)
-            : result);
+    write(out, result instanceof PayoutResult.Logged logged ? logged.withReceipt("") : result);
   }
 
   /** Adds the result's fields to an object that the caller has opened. */
@@ -50,10 +42,13 @@ public final class PayoutJson {
         } else if (logged.isReturned()) {
           out.writeStringField("status", "returned");
           out.writeBooleanField("spendable", false);
+        } else if (logged.uncollected()) {
+          out.writeStringField("status", RECORDED);
         } else {
           out.writeStringField("status", logged.isExecuted() ? "executed" : "pending");
         }
         out.writeStringField("outcome", logged.outcome().code());
+        out.writeNumberField(OUTCOME_AT_MS, logged.outcomeAtMs());
         writeRemarks(out, logged);
         out.writeStringField("reference", logged.reference());
         DecisionResultJson.writeReceipt(out, logged.issued());
@@ -85,6 +80,8 @@ public final class PayoutJson {
         Remarks.read(json),
         json.text("status").equals(Results.REFUSED)
             ? Optional.of((PaymentResult.Refused) PaymentJson.read(json))
-            : Optional.empty());
+            : Optional.empty(),
+        json.has(OUTCOME_AT_MS) ? json.number(OUTCOME_AT_MS) : 0,
+        json.text("status").equals(RECORDED));
   }
 }

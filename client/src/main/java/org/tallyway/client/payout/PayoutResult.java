@@ -17,17 +17,40 @@ public sealed interface PayoutResult {
    * @param reference what the bank prints on its statement
    * @param outcome so far
    * @param refusal a gateway's, if it gave one. Pay anew only if that is not spendable.
+   * @param outcomeAtMs the date of an event of the feed that it reflects, or 0. The feed may be
+   *     ahead of it: see {@link #isNewerThan}.
+   * @param uncollected whether it is a claw-back that was only recorded, so that the worker still
+   *     has the money
    */
   record Logged(
       DecisionResult.Issued issued,
       String reference,
       PaymentOutcome outcome,
       Remarks remarks,
-      Optional<PaymentResult.Refused> refusal)
+      Optional<PaymentResult.Refused> refusal,
+      long outcomeAtMs,
+      boolean uncollected)
       implements PayoutResult {
-    /** Whether the bank accepted it and it has not come back, or it was recorded. */
+    public Logged(
+        DecisionResult.Issued issued,
+        String reference,
+        PaymentOutcome outcome,
+        Remarks remarks,
+        Optional<PaymentResult.Refused> refusal) {
+      this(issued, reference, outcome, remarks, refusal, 0, false);
+    }
+
+    /**
+     * Whether an engine may store this in place of the last event that it has of the same payout.
+     * An event always replaces a result.
+     */
+    public boolean isNewerThan(PayoutEvent event) {
+      return outcomeAtMs > event.particulars().outcomeAtMs();
+    }
+
+    /** Whether the bank accepted it and it has not come back, or it is a hold that was recorded. */
     public boolean isExecuted() {
-      return outcome.isCarriedOut();
+      return outcome.isCarriedOut() && !uncollected;
     }
 
     /** Whether the bank accepted it, and the whole of it came back. */
@@ -35,9 +58,9 @@ public sealed interface PayoutResult {
       return outcome == PaymentOutcome.RETURNED;
     }
 
-    /** Whether it is not executed, returned or refused yet. */
+    /** Whether it is not executed, recorded, returned or refused yet. */
     public boolean isPending() {
-      return !isExecuted() && !isReturned() && refusal.isEmpty();
+      return !outcome.isCarriedOut() && !isReturned() && refusal.isEmpty();
     }
 
     /** Whether it waits for a person, which its remarks give the reason for. */
@@ -47,20 +70,31 @@ public sealed interface PayoutResult {
 
     /** The same, with a receipt that no gateway would pay. */
     public Logged withoutPrivatePart() {
-      String publicPart = Receipt.withoutPrivatePart(issued.receipt());
+      return withReceipt(Receipt.withoutPrivatePart(issued.receipt()));
+    }
+
+    Logged withReceipt(String receipt) {
       return new Logged(
           new DecisionResult.Issued(
-              issued.id(), issued.lane(), issued.slot(), issued.window(), publicPart),
+              issued.id(), issued.lane(), issued.slot(), issued.window(), receipt),
           reference,
           outcome,
           remarks,
-          refusal);
+          refusal,
+          outcomeAtMs,
+          uncollected);
+    }
+
+    /** The same, for a decision that is known to be a claw-back. */
+    public Logged ofClawBack() {
+      boolean recorded = outcome == PaymentOutcome.RECORDED;
+      return new Logged(issued, reference, outcome, remarks, refusal, outcomeAtMs, recorded);
     }
 
     /** The same payout, with later news. */
     public Logged with(
         PaymentOutcome later, Remarks laterRemarks, Optional<PaymentResult.Refused> refused) {
-      return new Logged(issued, reference, later, laterRemarks, refused);
+      return new Logged(issued, reference, later, laterRemarks, refused, outcomeAtMs, false);
     }
   }
 }

@@ -26,7 +26,11 @@ public record ExportColumn(String name, Type type, Function<ExportRow, @Nullable
           text("id", row -> row.decision().id()),
           text("worker", row -> row.decision().worker()),
           text("kind", row -> row.decision().kind().code()),
-          number("amount_minor", row -> row.decision().amountMinor()),
+          // Once for each decision, so that the column's sum is what was decided.
+          new ExportColumn(
+              "amount_minor",
+              Type.NUMBER,
+              row -> row.isChange() ? null : row.decision().amountMinor()),
           text("currency", row -> row.decision().currency()),
           text("bank", row -> row.decision().bank()),
           text("account", row -> row.decision().account()),
@@ -45,7 +49,14 @@ public record ExportColumn(String name, Type type, Function<ExportRow, @Nullable
           number("logged_at_ms", row -> row.logged().loggedAtMs()),
           number("outcome_at_ms", row -> row.after().atMs()),
           number("lane", row -> (long) row.lane()),
-          number("slot", row -> row.logged().slot()));
+          number("slot", row -> row.logged().slot()),
+          new ExportColumn(
+              "change_of_minor",
+              Type.NUMBER,
+              row -> row.isChange() ? row.decision().amountMinor() : null));
+
+  /** Those of an export of release 0.4.0. */
+  public static final List<ExportColumn> FIRST = ALL.subList(0, 25);
 
   private static ExportColumn text(String name, Function<ExportRow, @Nullable Object> value) {
     return new ExportColumn(name, Type.TEXT, value);

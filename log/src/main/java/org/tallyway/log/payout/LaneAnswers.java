@@ -86,6 +86,10 @@ final class LaneAnswers {
     Stored(String id, long slot, String receipt, Optional<Tracked> tracked) {
       this(id, slot, receipt, tracked, Particulars.NONE);
     }
+
+    Stored dated(ResultDates dates) {
+      return new Stored(id, slot, receipt, tracked, dates.of(slot));
+    }
   }
 
   /** What the book has of some slots, their last events, and which had {@link FirstReceipts}. */
@@ -197,15 +201,22 @@ final class LaneAnswers {
                   consult(
                       request,
                       book ->
-                          new Booked<>(
-                              book.get(slots), book, method.equals(LOOK_UP) ? slots : List.of()),
-                      (store, booked) -> {
+                          Map.entry(
+                              new Booked<>(
+                                  book.get(slots),
+                                  book,
+                                  method.equals(LOOK_UP) ? slots : List.of()),
+                              method.equals(FIND_REPEATS) || method.equals(FIND_SOON)
+                                  ? ResultDates.read(book, slots)
+                                  : ResultDates.NONE),
+                      (store, read) -> {
+                        var booked = read.getKey();
                         List<Stored> stored =
                             found(store, ids, places, booked.entries().iterator());
                         return new Found(
                             method.equals(LOOK_UP)
                                 ? withParticulars(store, stored, booked)
-                                : stored,
+                                : stored.stream().map(each -> each.dated(read.getValue())).toList(),
                             givenUp(store, stored));
                       },
                       found ->
@@ -535,7 +546,7 @@ final class LaneAnswers {
         unsent.flatMap(reconciler::delayOf));
   }
 
-  /** An outcome that the ledger has and the book has yet to record is dated now. */
+  /** Never later than its last event, or an engine could take it for newer than the next. */
   private Particulars dated(Stored stored, PaymentReport report) {
     Particulars had = stored.particulars();
     long atMs = had.outcomeAtMs();
@@ -543,8 +554,6 @@ final class LaneAnswers {
       return had;
     } else if (report.outcome() == PaymentOutcome.UNKNOWN) {
       atMs = 0;
-    } else if (!stored.tracked().get().report().equals(report)) {
-      atMs = Math.max(Math.max(atMs, had.loggedAtMs()), world.rules().clock().reachedMillis());
     } else if (atMs == 0 && report.outcome() == PaymentOutcome.NOT_SENT) {
       atMs = had.loggedAtMs();
     }

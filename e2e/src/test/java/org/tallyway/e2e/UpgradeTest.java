@@ -21,7 +21,7 @@ import org.tallyway.sandbox.cluster.Throwaway;
 /** Follows docs/operating/install.md from each earlier release, while an engine keeps paying. */
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
-@InParts(5)
+@InParts(6)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class UpgradeTest {
   private static final List<String> PAID = Payroll.ids("paid", 20);
@@ -36,6 +36,48 @@ class UpgradeTest {
   void remove() {
     old.close();
     cluster.close();
+  }
+
+  @Test
+  void from040AfterTwoReplicasHaveStartedOnThisReleaseTooEarly() throws Exception {
+    var load = foundUnderLoad(OldRelease.V0_4_0);
+    try (load) {
+      old.run("limits", "--per-payout", "EUR=5000", "--per-bank-hour", "EUR=100000000").expect(0);
+      oneAtATime(cluster.nodes(Role.BOARD).subList(0, 4), load);
+      startEarlyAndGoBack(List.of(cluster.node("log-0-2"), cluster.node("ledger-0-2")));
+      restartInAPause(List.of());
+      load.awaitProgress();
+      adjustAndCancel("beside-old");
+      assertThat(cluster.run("limits", "--per-bank-hour", "EUR=200000000").expect(0).out())
+          .contains("5000.00 EUR for a payout, 200000000.00 EUR");
+      oneAtATime(cluster.nodes(Role.BOARD).subList(4, 7), load);
+      oneAtATime(cluster.nodes(Role.WATCH), load);
+    }
+    assertWhole(load);
+  }
+
+  private void startEarlyAndGoBack(List<LocalNode> replicas) throws Exception {
+    for (LocalNode node : replicas) {
+      cluster.stop(node);
+      node.start();
+    }
+    for (LocalNode node : replicas) {
+      Web.until(
+          node.node().name() + " waits for its group",
+          () -> Web.get(node.node().url(), "/health", "").body().contains("leaves it alone"));
+    }
+    assertThat(cluster.run("status").out())
+        .contains("restart this node on the older release")
+        .doesNotContain("This node runs an older release");
+    for (LocalNode node : replicas) {
+      cluster.stop(node);
+      var _ = old.start(List.of("node", node.node().name()));
+    }
+    for (LocalNode node : replicas) {
+      Web.until(
+          node.node().name() + " serves on the older release",
+          () -> Web.get(node.node().url(), "/health", "").status() == 200);
+    }
   }
 
   @Test

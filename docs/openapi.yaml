@@ -1847,6 +1847,7 @@ components:
     WaitReason:
       description: Why a payout needs a person.
       enum: [too_old, awaiting_ref, refused, invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, in_doubt, long_at_bank, ref_returned, over_ref, paid_and_replaced, return_disputed, over_limit, unknown]
+    PayoutEntryLost: {const: true, description: "Present with the reason `unknown` if the cause is an entry that was written off. Resuming the payout then passes over the log's own check."}
     PayoutBankCode: {type: string, description: "The bank's own code for a rejection or a return."}
     PayoutReturnedMinor: {type: integer, minimum: 1, description: "The part that came back, while the outcome stays `paid`."}
     PayoutResult:
@@ -1867,6 +1868,7 @@ components:
         needs_person: {type: boolean}
         spendable: {type: boolean, description: "Issue a payment anew only when this is false."}
         reason: {type: string, description: "One of a decision's reasons, or of a gateway's refusals, or why it needs a person."}
+        entry_lost: {$ref: "#/components/schemas/PayoutEntryLost"}
         bank_code: {$ref: "#/components/schemas/PayoutBankCode"}
         returned_minor: {$ref: "#/components/schemas/PayoutReturnedMinor"}
         detail: {type: string}
@@ -1893,6 +1895,7 @@ components:
         delayed_by: {enum: [bank_frozen, bank_down], description: "Present while it is unsent and its bank can be given nothing."}
         needs_person: {type: boolean}
         reason: {$ref: "#/components/schemas/WaitReason"}
+        entry_lost: {$ref: "#/components/schemas/PayoutEntryLost"}
         bank_code: {$ref: "#/components/schemas/PayoutBankCode"}
         returned_minor: {$ref: "#/components/schemas/PayoutReturnedMinor"}
     PayoutEvent:
@@ -1906,6 +1909,7 @@ components:
         outcome_at_ms: {type: [integer, "null"]}
         needs_person: {type: boolean}
         reason: {$ref: "#/components/schemas/WaitReason"}
+        entry_lost: {$ref: "#/components/schemas/PayoutEntryLost"}
         bank_code: {$ref: "#/components/schemas/PayoutBankCode"}
         returned_minor: {$ref: "#/components/schemas/PayoutReturnedMinor"}
         lane: {$ref: "#/components/schemas/Count"}

@@ -480,7 +480,7 @@ public final class Archive implements AutoCloseable {
   }
 
   /** See {@link CutChains#entry}. */
-  Optional<Entry> entryBehindLoss(Hash tag, long ordinal) {
+  public Optional<Entry> entryBehindLoss(Hash tag, long ordinal) {
     return cutChains.flatMap(chains -> chains.entry(tag, ordinal));
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -13,6 +12,7 @@ import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.book.StoredReservations;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ref.Link;
+import org.tallyway.log.ref.RefCipher;
 import org.tallyway.log.ref.ReservationOrder;
 import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.log.state.Command;
@@ -100,21 +100,20 @@ class LargeCommandsTest {
         IntStream.range(1, ReservationOrder.MAX_RESERVATIONS)
             .mapToObj(i -> new ReservedPart("%0128d".formatted(i), 1))
             .toList();
-    var order =
-        new ReservationOrder(
-            slot,
-            Link.REF,
-            hold.body().key(),
-            0,
-            Optional.empty(),
-            List.of(),
-            List.of(),
-            List.of());
+    // As release 0.4.0 stored them.
+    Bytes content =
+        new RefCipher(hold.body().key())
+            .encrypt(
+                out ->
+                    out.list(parts, (to, part) -> to.text(part.id()).number(part.minor()).number(0))
+                        .bool(true));
     rig.node(0)
         .group
         .append(
             new Command.Reserve(
-                    List.of(new StoredReservations(order.key(), 1, order.encrypt(parts))))
+                    List.of(
+                        new StoredReservations(
+                            StoredReservations.keyOf(slot, Link.REF.ordinal()), 1, content)))
                 .toBytes());
   }
 

@@ -1,11 +1,11 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.log.RefRig.decision;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tallyway.log.book.PayoutRules;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 
@@ -22,7 +22,7 @@ class LostRelativeTest {
 
     log.giveBack("wage");
 
-    assertThat(log.listed()).containsExactly("back ref_returned");
+    assertThat(log.listed()).containsExactly(" entry_lost", "back ref_returned");
   }
 
   @Test
@@ -63,36 +63,55 @@ class LostRelativeTest {
     assertThat(log.listed()).containsExactly("back ref_returned");
   }
 
-  /** Expected to fail: what names a payment is stored under the key of its entry. */
   @Test
   void theClawBackOfALostPaymentIsListedOnceThatComesBack() {
     payAndLoseTheFirst(WAGE, BACK);
 
     log.giveBack("wage");
 
-    List<String> listed = log.listed();
-    assertThatThrownBy(() -> assertThat(listed).contains("back ref_returned"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(log.listed()).containsExactly(" entry_lost", "back ref_returned");
+    log.resume("wage", "back");
+    assertThat(log.listed()).isEmpty();
+    assertThat(log.outcome("wage")).isEqualTo("returned");
   }
 
-  /** Expected to fail: the lost entry may be an older release's taker, which reserved nothing. */
   @Test
-  void anOlderReleasesHoldIsReleasedThoughAnUnrelatedEntryOfItsAccountIsLost() {
+  void aClawBackThatStillFitsInALostPaymentIsListedOnlyOnceItDoesNot() {
+    payAndLoseTheFirst(WAGE, BACK);
+
+    log.giveBack("wage", 70);
+    assertThat(log.listed()).containsExactly(" entry_lost");
+    log.resume("wage");
+    assertThat(log.listed()).isEmpty();
+
+    log.giveBack("wage", 71);
+    assertThat(log.listed()).containsExactly(" entry_lost", "back ref_returned");
+  }
+
+  @Test
+  void aLostClawBackIsListedOnceItsPaymentComesBack() {
+    payAndLoseTheFirst(BACK, WAGE);
+
+    log.giveBack("wage");
+
+    assertThat(log.listed()).containsExactly(" entry_lost");
+    assertThat(log.engine().lookUp("back").needsPerson()).isTrue();
+    log.resume("back");
+    log.rig.replaceLeader(0);
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void anOlderReleasesHoldIsReleasedOnAPersonsWordThoughAnEntryOfItsAccountIsLost() {
     Decision hold = decision("hold", Kind.HOLD, 60, null);
     List.of(WAGE, hold).forEach(new Caller(log.rig)::issueUnreserved);
     pay(WAGE, hold, Rig.decision("new", 2, 100));
     loseTheFirst("wage");
 
-    log.pay("freed", Kind.RELEASE, 60, "hold");
-    log.rig.run(15);
-
-    String outcome = log.outcome("freed");
-    assertThatThrownBy(() -> assertThat(outcome).isEqualTo("paid"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("not_sent");
+    assertIsPaidOnlyOnceResumed(decision("freed", Kind.RELEASE, 60, "hold"));
+    assertThat(log.pay("more", Kind.RELEASE, 1, "hold")).isEqualTo("over_ref");
   }
 
-  /** Expected to fail: what was released of a hold is stored under the key of its entry. */
   @Test
   void whatWasReleasedOfALostHoldCanBeHeldAgain() {
     payAndLoseTheFirst(
@@ -100,11 +119,48 @@ class LostRelativeTest {
         WAGE,
         decision("freed", Kind.RELEASE, 100, "lost"));
 
-    String outcome = log.pay("again", Kind.HOLD, 60, "wage");
+    assertThat(log.pay("again", Kind.HOLD, 60, "wage")).isEqualTo("paid");
+  }
 
-    assertThatThrownBy(() -> assertThat(outcome).isEqualTo("paid"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("over_ref");
+  @Test
+  void soCanWhatAPersonLetsBeReleasedAfterTheLoss() {
+    payAndLoseTheFirst(decision("lost", Kind.HOLD, 100, "wage"), WAGE);
+
+    assertIsPaidOnlyOnceResumed(decision("freed", Kind.RELEASE, 60, "lost"));
+
+    assertThat(log.pay("large", Kind.HOLD, 61, "wage")).isEqualTo("over_ref");
+    assertThat(log.pay("again", Kind.HOLD, 60, "wage")).isEqualTo("paid");
+  }
+
+  @Test
+  void aHoldThatFitsOnlyIfALostEntryWasAReleaseGoesToAPerson() {
+    payAndLoseTheFirst(
+        decision("lost", Kind.RELEASE, 100, "hold"),
+        decision("hold", Kind.HOLD, 100, "wage"),
+        WAGE);
+
+    assertIsPaidOnlyOnceResumed(decision("again", Kind.HOLD, 60, "wage"));
+  }
+
+  @Test
+  void aClawBackOfALostPaymentThatCameBackIsRefused() {
+    payAndLoseTheFirst(WAGE);
+    log.giveBack("wage");
+    log.rig.run(3);
+
+    assertThat(log.pay(BACK)).isEqualTo("invalid");
+  }
+
+  private void assertIsPaidOnlyOnceResumed(Decision decision) {
+    assertThat(log.pay(decision)).isEqualTo("not_sent");
+    log.rig.run(2.0 * PayoutRules.USUAL_FIRST_TRY.toSeconds());
+    assertThat(log.listed()).containsExactly(decision.id() + " entry_lost");
+    assertThat(log.executed).doesNotContain(decision.id());
+
+    log.resume(decision.id());
+    log.rig.run(5);
+
+    assertThat(log.outcome(decision.id())).isEqualTo("paid");
   }
 
   private void payAndLoseTheFirst(Decision... rows) {

@@ -62,7 +62,7 @@ public final class PayoutJson {
       out.writeBooleanField("needs_person", true);
       // A refusal has written the same reason.
       if (logged.refusal().isEmpty()) {
-        out.writeStringField("reason", Codes.of(logged.remarks().reason().orElseThrow()));
+        logged.remarks().reason().orElseThrow().writeFields(out);
       }
     }
     logged.remarks().writeBankFields(out);

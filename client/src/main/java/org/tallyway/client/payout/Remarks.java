@@ -7,7 +7,6 @@ import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.JsonValue;
 
 /**
@@ -56,7 +55,7 @@ public record Remarks(Optional<WaitReason> reason, String bankCode, long returne
   static Remarks read(JsonValue json) {
     return new Remarks(
         json.has("needs_person") && json.bool("needs_person")
-            ? Optional.of(Codes.read(json, "reason", REASONS))
+            ? Optional.of(WaitReason.read(json))
             : Optional.empty(),
         json.has("bank_code") ? json.text("bank_code") : "",
         json.has("returned_minor") ? json.number("returned_minor") : 0);
@@ -65,7 +64,7 @@ public record Remarks(Optional<WaitReason> reason, String bankCode, long returne
   void writeFields(JsonGenerator out) throws IOException {
     out.writeBooleanField("needs_person", reason.isPresent());
     if (reason.isPresent()) {
-      out.writeStringField("reason", Codes.of(reason.get()));
+      reason.get().writeFields(out);
     }
     writeBankFields(out);
   }

@@ -1,7 +1,11 @@
 package org.tallyway.client.payout;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.JsonValue;
 
 /** Why a payout waits for a person. The order is part of the log's stored formats. */
 public enum WaitReason {
@@ -31,7 +35,12 @@ public enum WaitReason {
   /** A payout was executed after it had been replaced. Its successor is listed too. */
   PAID_AND_REPLACED,
   /** It is over a limit, and was never cleared. */
-  OVER_LIMIT;
+  OVER_LIMIT,
+  /**
+   * The log cannot judge or send it, since its entry or another that it needs was written off. The
+   * API gives it as {@code unknown} with {@code entry_lost}, since a client may refuse a new code.
+   */
+  ENTRY_LOST;
 
   /** For a refusal that leaves the receipt spendable. */
   public static WaitReason of(PaymentResult.Refusal refusal) {
@@ -43,6 +52,24 @@ public enum WaitReason {
       case WRONG_BANK -> WRONG_BANK;
       default -> REFUSED;
     };
+  }
+
+  /** As the API and the exports name it. */
+  public String code() {
+    return Codes.of(this == ENTRY_LOST ? UNKNOWN : this);
+  }
+
+  static WaitReason read(JsonValue json) {
+    return json.has("entry_lost") && json.bool("entry_lost")
+        ? ENTRY_LOST
+        : Codes.read(json, "reason", values());
+  }
+
+  void writeFields(JsonGenerator out) throws IOException {
+    out.writeStringField("reason", code());
+    if (this == ENTRY_LOST) {
+      out.writeBooleanField("entry_lost", true);
+    }
   }
 
   /** The outcome that the log had heard of when it gave this reason. */
@@ -70,6 +97,8 @@ public enum WaitReason {
       case OVER_REF, PAID_AND_REPLACED ->
           "a check of how it and the decisions linked to it stand now, since it was once paid or taken twice over: then resume it";
       case RETURN_DISPUTED -> "the bank's word on whether it came back";
+      case ENTRY_LOST ->
+          "a check against the engine's records, since an entry that the log needs for it is lost: then resume it, which passes over the log's own check, or cancel it";
       case OVER_LIMIT -> "an approver's word that it is meant: resume it, or cancel it";
     };
   }

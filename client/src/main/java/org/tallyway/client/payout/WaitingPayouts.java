@@ -63,8 +63,11 @@ public record WaitingPayouts(List<Line> lines) {
     return new WaitingPayouts(lines);
   }
 
+  /** Resuming one beside a lost entry passes over a check, so that takes its id. */
   private static boolean takes(WaitReason reason, boolean overLimit) {
-    return reason.isResumable() && (reason == WaitReason.OVER_LIMIT) == overLimit;
+    return reason.isResumable()
+        && reason != WaitReason.ENTRY_LOST
+        && (reason == WaitReason.OVER_LIMIT) == overLimit;
   }
 
   private static Line lineOf(Payout payout, Decision decision) {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.runtime.json.Codes;
+import org.tallyway.client.payout.WaitReason;
 
 /**
  * One column of an export, in every format.
@@ -38,7 +38,9 @@ public record ExportColumn(String name, Type type, Function<ExportRow, @Nullable
           number("paid_change_minor", ExportRow::paidChangeMinor),
           number("returned_change_minor", ExportRow::returnedChangeMinor),
           text("bank_code", row -> unlessEmpty(row.after().remarks().bankCode())),
-          text("needs_person", row -> row.after().remarks().reason().map(Codes::of).orElse(null)),
+          text(
+              "needs_person",
+              row -> row.after().remarks().reason().map(WaitReason::code).orElse(null)),
           text("reference", ExportRow::reference),
           text("payee_name", row -> row.decision().payeeName()),
           text("reason", row -> row.decision().reason()),

@@ -240,7 +240,7 @@ public final class Book {
     if (isNew(index)) {
       for (Listing listing : listings) {
         Change seen = listing.seen();
-        if (seen.outcome().isCarriedOut() && stands(seen)) {
+        if (listing.fitsOutcome() && stands(seen)) {
           // A listing for another amount is a new one, which an earlier resumption must not end.
           boolean owesOtherwise =
               listing.reason().isPresent()

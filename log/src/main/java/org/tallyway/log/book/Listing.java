@@ -22,6 +22,10 @@ public record Listing(Change seen, Optional<WaitReason> reason, Grounds grounds)
    * @param settled what it was listed for when a person last resumed it
    */
   public record Grounds(Bytes listed, Bytes settled) implements Wire {
+    /** Those of a decision whose entry is lost. */
+    public static final Grounds NONE =
+        new Grounds(Bytes.wrap(new byte[0]), Bytes.wrap(new byte[0]));
+
     static Grounds decode(Decoder in) {
       return new Grounds(in.bytes(in.remaining()), in.bytes(in.remaining()));
     }
@@ -30,6 +34,13 @@ public record Listing(Change seen, Optional<WaitReason> reason, Grounds grounds)
     public void encode(Encoder out) {
       out.bytes(listed).bytes(settled);
     }
+  }
+
+  /** A lost decision is also listed once all of it has come back. */
+  public boolean fitsOutcome() {
+    return seen.outcome().isCarriedOut()
+        || (seen.outcome() == PaymentOutcome.RETURNED
+            && reason.equals(Optional.of(WaitReason.ENTRY_LOST)));
   }
 
   public static Listing decode(Decoder in) {

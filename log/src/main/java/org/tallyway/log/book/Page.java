@@ -246,7 +246,10 @@ final class Page implements Wire {
         return finish(new Change(note.slot(), PaymentOutcome.PAID, remarks(at).with(listing)));
       }
       // Of a disputed return, the person agrees with the ledger that it is paid.
-      PaymentOutcome agreed = outcome(at).isCarriedOut() ? outcome(at) : PaymentOutcome.PAID;
+      boolean stays =
+          outcome(at).isCarriedOut()
+              || remarks(at).reason().equals(Optional.of(WaitReason.ENTRY_LOST));
+      PaymentOutcome agreed = stays ? outcome(at) : PaymentOutcome.PAID;
       return note.next() == Note.Next.RESUME && isOpen(at)
           ? finish(new Change(note.slot(), agreed, remarks(at).with(Optional.empty())))
           : Optional.empty();

@@ -80,6 +80,8 @@ final class Attention {
                   + resuming(group.bank());
           case OVER_LIMIT ->
               "cancel any that is wrong, and run `tallyway payout --resume FILE` for the others";
+          case ENTRY_LOST ->
+              "check each against the engine's records, and cancel it or run `tallyway payout --resume FILE`";
           case TOO_OLD -> "cancel any that was paid another way, and " + resuming(group.bank());
           default -> "and cancel them, or mend the cause and " + resuming(group.bank());
         };

@@ -2,21 +2,23 @@ package org.tallyway.log.payout;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.book.OlderSlots;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.ref.Chain;
 import org.tallyway.log.ref.Link;
+import org.tallyway.log.ref.Reservations;
 import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Operator;
@@ -42,6 +44,16 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
   private static final int ENTRIES_IN_PAGE = 64;
   private static final String FOUND = "found";
   private static final String MORE = "more";
+  private static final String ANY_LOST = "any_lost";
+
+  /** Old decisions that have a {@code ref}, and whether a lost entry may be another. */
+  private record Found(List<Decision> followers, boolean anyLost) {
+    Found and(Found more) {
+      return new Found(
+          Stream.concat(followers.stream(), more.followers.stream()).toList(),
+          anyLost || more.anyLost);
+    }
+  }
 
   private record Search(Decision named, long fromOrdinal) implements Wire {
     static Search decode(Decoder in) {
@@ -55,10 +67,13 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
   }
 
   /** Call it after some lane's answer, which tells this node of every lane that has taken ids. */
-  CompletableFuture<List<ReservedPart>> of(Decision named) {
+  CompletableFuture<Reservations> of(Decision named) {
     return Questions.all(
             IntStream.range(0, working.count()).mapToObj(lane -> inLane(lane, named, 1)).toList())
-        .thenApply(lanes -> partsOf(named, lanes.stream().flatMap(List::stream).toList()));
+        .thenApply(lanes -> lanes.stream().reduce(Found::and).orElseThrow())
+        .thenApply(
+            all ->
+                new Reservations(partsOf(named, all.followers()), Optional.empty(), all.anyLost()));
   }
 
   private static List<ReservedPart> partsOf(Decision named, List<Decision> followers) {
@@ -71,22 +86,21 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
         .toList();
   }
 
-  /** The account's old decisions that have a {@code ref}. */
-  private CompletableFuture<List<Decision>> inLane(int lane, Decision named, long fromOrdinal) {
+  private CompletableFuture<Found> inLane(int lane, Decision named, long fromOrdinal) {
     return questions
         .ask(lane, SEARCH, new Search(named, fromOrdinal))
         .thenCompose(
             page -> {
-              List<Decision> found =
+              List<Decision> followers =
                   Decoder.parse(
                       page.bytes(FOUND),
                       in ->
                           in.list(
                               ENTRIES_IN_PAGE,
                               from -> Decision.parse(from.bytes(from.remaining()).array())));
+              var found = new Found(followers, page.bool(ANY_LOST));
               return page.bool(MORE)
-                  ? inLane(lane, named, fromOrdinal + ENTRIES_IN_PAGE)
-                      .thenApply(rest -> Stream.concat(found.stream(), rest.stream()).toList())
+                  ? inLane(lane, named, fromOrdinal + ENTRIES_IN_PAGE).thenApply(found::and)
                   : completedFuture(found);
             });
   }
@@ -130,16 +144,22 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
     if (Windows.firstSlot(archive.sealedWindows()) < Math.min(olderBelow, archive.nextSlot())) {
       return Optional.empty();
     }
-    List<Entry> entries =
-        LongStream.range(0, ENTRIES_IN_PAGE)
-            .mapToObj(
-                i ->
-                    archive
-                        .entry(passbook.tag(), search.fromOrdinal() + i)
-                        .filter(entry -> entry.leaf().slot() < olderBelow))
-            .takeWhile(Optional::isPresent)
-            .flatMap(Optional::stream)
-            .toList();
+    List<Entry> entries = new ArrayList<>();
+    int lost = 0;
+    for (int i = 0; i < ENTRIES_IN_PAGE; i++) {
+      long ordinal = search.fromOrdinal() + i;
+      Optional<Optional<Entry>> read =
+          NotFetched.unlessGivenUp(() -> archive.entry(passbook.tag(), ordinal))
+              .or(() -> archive.entryBehindLoss(passbook.tag(), ordinal).map(Optional::of));
+      if (read.isEmpty()) {
+        lost++;
+      } else if (read.get().filter(entry -> entry.leaf().slot() < olderBelow).isPresent()) {
+        entries.add(read.get().orElseThrow());
+      } else {
+        break;
+      }
+    }
+    int passed = entries.size() + lost;
     List<Decision> found =
         entries.stream()
             .flatMap(entry -> entry.open(passbook.bodyKey(entry.body().salt())).stream())
@@ -150,7 +170,8 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
           out.writeBinaryField(
               FOUND,
               ((Wire) to -> to.list(found, (list, each) -> list.bytes(each.toBytes()))).toBytes());
-          out.writeBooleanField(MORE, entries.size() == ENTRIES_IN_PAGE);
+          out.writeBooleanField(MORE, passed == ENTRIES_IN_PAGE);
+          out.writeBooleanField(ANY_LOST, passed > entries.size());
         });
   }
 }

@@ -33,6 +33,11 @@ public record FoundIds(Map<String, Payout> payouts, Set<String> barred, Set<Stri
     return payout.receipt().isEmpty() && !givenUp.contains(payout.id());
   }
 
+  /** Whether the entry of the decision that this id leads to was written off. */
+  boolean isLost(String id) {
+    return payouts.containsKey(id) && givenUp.contains(payouts.get(id).id());
+  }
+
   boolean lacks(String id) {
     return !payouts.containsKey(id) && !barred.contains(id);
   }

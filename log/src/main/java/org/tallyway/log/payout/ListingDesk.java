@@ -174,7 +174,15 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
     List<Judged> judged =
         NotFetched.each(
                 all,
-                each -> receipts.body(each.standing().slot()).map(body -> judgeOne(each, body)))
+                each ->
+                    receipts
+                        .body(each.standing().slot())
+                        .map(body -> judgeOne(each, body))
+                        .or(
+                            () ->
+                                Optional.of(each)
+                                    .filter(_ -> receipts.isGivenUp(each.standing().slot()))
+                                    .map(ListingDesk::judgeLost)))
             .stream()
             .flatMap(Optional::stream)
             .toList();
@@ -193,6 +201,20 @@ record ListingDesk(PayoutWorld world, Notes notes, LaneAnswers answers) {
                 .flatMap(event -> event.change().remarks().reason().stream())
                 .anyMatch(WaitReason.REF_RETURNED::equals);
     return wasRefunded && now.minor() == 0 ? now.beforeUndo() : Excess.NONE;
+  }
+
+  /** Nothing shows that a lost decision is in order again, so only a person ends its listing. */
+  private static Judged judgeLost(Booked booked) {
+    Change standing = booked.standing();
+    Past past = Past.of(0, booked.events());
+    long changedAtMs = Math.max(past.changedAtMs(), booked.finding().changedAtMs());
+    var listing = new Listing(standing, Optional.of(WaitReason.ENTRY_LOST), Listing.Grounds.NONE);
+    boolean isDue =
+        booked.finding().excess().isAny()
+            && listing.fitsOutcome()
+            && standing.remarks().reason().isEmpty()
+            && LostRefs.resumedAtMs(booked.events()).filter(at -> at >= changedAtMs).isEmpty();
+    return new Judged(standing.slot(), past, Optional.of(listing).filter(_ -> isDue));
   }
 
   private static Judged judgeOne(Booked booked, KeyedBody body) {

@@ -12,12 +12,14 @@ import org.tallyway.log.book.Change;
 import org.tallyway.log.book.OlderSlots;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
+import org.tallyway.log.ref.Excess;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.payment.SlotId;
 
 /**
  * Reviews the decisions whose final outcome has changed, and those that name another and have just
@@ -31,11 +33,16 @@ final class OverturnedOutcomes implements Errand {
   /**
    * @param isNamed whether another decision may depend on its outcome
    * @param isOlder whether an older release logged it
+   * @param decision only its outline if it is lost, and empty if there is none
    */
   private record Due(
-      Change standing, boolean isNamed, boolean isOlder, Optional<Decision> decision) {
+      Change standing,
+      boolean isNamed,
+      boolean isOlder,
+      boolean isLost,
+      Optional<Decision> decision) {
     boolean standsAlone() {
-      return !isNamed && decision.filter(own -> !own.follows()).isPresent();
+      return decision.map(own -> !isNamed && !own.follows()).orElse(isLost);
     }
   }
 
@@ -166,6 +173,7 @@ final class OverturnedOutcomes implements Errand {
         new Change(own.slot(), own.outcome(), own.remarks()),
         book.hasReservations(own.slot()) || (cameBack && own.slot() < book.reservingFrom()),
         own.slot() < OlderSlots.end(book),
+        false,
         Optional.empty());
   }
 
@@ -179,12 +187,37 @@ final class OverturnedOutcomes implements Errand {
                     each.standing(),
                     each.isNamed(),
                     each.isOlder(),
+                    receipts.isGivenUp(each.standing().slot()),
                     receipts.body(each.standing().slot()).map(KeyedBody::decrypt))),
         lot.next());
   }
 
   /** Gives those for which nothing is left to do. It never fails. */
   private CompletableFuture<List<Change>> review(List<Due> all) {
+    if (all.stream().noneMatch(Due::isLost)) {
+      return reviewRelatives(all);
+    }
+    return Questions.all(all.stream().map(this::listIfLost).toList())
+        .thenCompose(each -> reviewRelatives(each.stream().flatMap(Optional::stream).toList()));
+  }
+
+  /** The log cannot be sure of all that rests on a lost decision. Empty until that is listed. */
+  private CompletableFuture<Optional<Due>> listIfLost(Due due) {
+    if (!due.isLost()) {
+      return CompletableFuture.completedFuture(Optional.of(due));
+    }
+    long slot = due.standing().slot();
+    var finding = new ListingDesk.Finding(slot, Excess.UNKNOWN, 0);
+    return ListingDesk.tell(questions, lane.number(), List.of(finding))
+        .thenCombine(
+            LostRefs.outlineOf(questions, new SlotId(lane.number(), slot)),
+            (listed, outline) ->
+                Optional.of(new Due(due.standing(), due.isNamed(), due.isOlder(), true, outline))
+                    .filter(_ -> listed))
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  private CompletableFuture<List<Change>> reviewRelatives(List<Due> all) {
     List<String> linked =
         all.stream()
             .filter(each -> !each.standsAlone())

@@ -146,6 +146,7 @@ record RefLookUp(
       Payout named = id == null ? null : found.payouts().get(id);
       boolean wanted =
           verdict instanceof RefVerdict.Go
+              || verdict.equals(RefVerdict.BESIDE_LOSS)
               || (terms.evenIfWaiting()
                   && verdict instanceof RefVerdict.Wait
                   && !verdict.isUndecided());
@@ -163,9 +164,7 @@ record RefLookUp(
               Iterator<RefVerdict> next = results.iterator();
               for (int place : needs.keySet()) {
                 RefVerdict result = next.next();
-                if (!(result instanceof RefVerdict.Go)) {
-                  verdicts.set(place, result);
-                }
+                verdicts.set(place, verdicts.get(place).and(result));
               }
             });
   }
@@ -278,10 +277,10 @@ record RefLookUp(
     RefVerdict asSuccessor =
         predecessors(follower, found.orElse(FoundIds.NONE)).stream()
             .map(id -> RefRule.judgeSuccessor(follower, named.apply(id)))
-            .filter(verdict -> !(verdict instanceof RefVerdict.Go))
-            .findFirst()
-            .orElseGet(RefVerdict.Go::new);
-    if (follower.ref() == null || !(asSuccessor instanceof RefVerdict.Go)) {
+            .reduce(
+                new RefVerdict.Go(),
+                (sofar, next) -> sofar.isUnopposed() ? sofar.and(next) : sofar);
+    if (follower.ref() == null || !asSuccessor.isUnopposed()) {
       return asSuccessor;
     }
     RefVerdict verdict =
@@ -294,11 +293,12 @@ record RefLookUp(
               case Named.Logged source when chain.sourcesOf(follower).contains(id) ->
                   RefRule.against(chain.takenBy(follower, Link.REF, source.decision()), source);
               case Named.Unheard _ -> Reserving.UNHEARD;
+              case Named.Lost _ -> RefVerdict.BESIDE_LOSS;
               default -> verdict;
             };
       }
     }
-    return verdict;
+    return asSuccessor.and(verdict);
   }
 
   private AccountForm formOf(String bank) {
@@ -312,6 +312,9 @@ record RefLookUp(
     Payout payout = found.payouts().get(id);
     if (payout == null) {
       return found.barred().contains(id) ? new Named.Barred() : new Named.Absent();
+    }
+    if (found.isLost(id)) {
+      return new Named.Lost(payout.outcome());
     }
     Optional<Decision> opened = payout.decision();
     if (opened.isPresent() && !payout.hasWholeReceipt() && OutcomeRule.hasEnded(payout.outcome())) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -42,7 +41,8 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
           .thenApply(_ -> due.stream().filter(each -> !follows(each)).toList());
     }
     return refs.judge(followers.stream().map(Sending.Due::decision).toList(), List.of())
-        .thenComposeAsync(verdicts -> actOn(due, verdicts.each().iterator()), world.loop());
+        .thenCompose(verdicts -> lost().withPersonsWords(followers, verdicts))
+        .thenComposeAsync(verdicts -> actOn(due, verdicts.iterator()), world.loop());
   }
 
   private CompletableFuture<List<Sending.Due>> actOn(
@@ -53,7 +53,11 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
     for (Sending.Due each : due) {
       switch (follows(each) ? ofFollowers.next() : new RefVerdict.Go()) {
         case RefVerdict.Go _ -> ready.add(each);
-        case RefVerdict.Wait _ -> {}
+        case RefVerdict.Wait wait -> {
+          if (wait.cause() == RefVerdict.Cause.LOST) {
+            stops.addAll(stopping(each.payout().slot()));
+          }
+        }
         case RefVerdict.Never why when RefRule.isTiedToRef(each.decision()) -> {
           if (!why.equals(RefRule.REPLACES_A_DOUBT)) {
             never.add(each.load(lane.number()));
@@ -70,6 +74,10 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
     }
     // The book has the outcome from the ledger, and what is not cancelled comes round again.
     return courier.noteAndCancel(world.loop(), never).thenApply(_ -> ready);
+  }
+
+  private LostRefs lost() {
+    return new LostRefs(world, lane, refs.questions());
   }
 
   /** What stops a payout, so that it is listed as awaiting its {@code ref}. */
@@ -92,17 +100,18 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
       return CompletableFuture.completedFuture(news);
     }
     return decisionsIn(slots, Decision::follows)
-        .thenCompose(this::thatMayGo)
+        .thenCompose(this::verdictsOf)
         .thenApplyAsync(
-            sound ->
-                news.stream()
-                    .map(
-                        note ->
-                            sound.contains(note.slot())
-                                ? freed(note, young.test(note.slot()))
-                                : note)
-                    .toList(),
+            verdicts -> news.stream().map(note -> reasoned(note, verdicts, young)).toList(),
             world.loop());
+  }
+
+  private static Note reasoned(Note note, Map<Long, RefVerdict> verdicts, LongPredicate young) {
+    RefVerdict verdict = verdicts.get(note.slot());
+    if (RefVerdict.BESIDE_LOSS.equals(verdict)) {
+      return LostRefs.asLost(note);
+    }
+    return verdict != null && isUnopposed(verdict) ? freed(note, young.test(note.slot())) : note;
   }
 
   private CompletableFuture<Map<Long, Decision>> decisionsIn(
@@ -126,15 +135,14 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
     return followers;
   }
 
-  private CompletableFuture<Set<Long>> thatMayGo(Map<Long, Decision> followers) {
+  private CompletableFuture<Map<Long, RefVerdict>> verdictsOf(Map<Long, Decision> followers) {
     return refs.judge(List.copyOf(followers.values()), List.of())
         .thenApply(
             verdicts -> {
               Iterator<RefVerdict> each = verdicts.each().iterator();
 
               return followers.keySet().stream()
-                  .filter(_ -> isUnopposed(each.next()))
-                  .collect(Collectors.toSet());
+                  .collect(Collectors.toMap(slot -> slot, _ -> each.next()));
             });
   }
 

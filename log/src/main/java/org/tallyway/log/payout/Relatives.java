@@ -22,6 +22,7 @@ import org.tallyway.log.ref.Family;
 import org.tallyway.log.ref.Link;
 import org.tallyway.log.ref.Named;
 import org.tallyway.log.ref.Past;
+import org.tallyway.log.ref.Reservations;
 import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -102,20 +103,38 @@ final class Relatives {
     for (Named.Logged member : members) {
       if (member.outcome().isCarriedOut()) {
         Excess excess = family.excessOf(member);
-        if (!excess.isAny() && hasLostRelative(member)) {
-          continue;
-        }
+        boolean mayBeHidden = !excess.isAny() && hasLostRelative(member);
         long changedAtMs =
             Stream.concat(chain.sourcesOf(member.decision()).stream(), excess.paidToo().stream())
                 .map(past)
                 .mapToLong(Past::changedAtMs)
                 .reduce(0, Math::max);
+        if (!mayBeHidden) {
+          byLane
+              .computeIfAbsent(payoutOf(member).lane(), _ -> new ArrayList<>())
+              .add(new ListingDesk.Finding(payoutOf(member).slot(), excess, changedAtMs));
+        }
+      }
+      for (Payout lost : lostTakersOfWhatCameBack(member)) {
+        long changedAtMs = past.apply(member.decision().id()).changedAtMs();
         byLane
-            .computeIfAbsent(payoutOf(member).lane(), _ -> new ArrayList<>())
-            .add(new ListingDesk.Finding(payoutOf(member).slot(), excess, changedAtMs));
+            .computeIfAbsent(lost.lane(), _ -> new ArrayList<>())
+            .add(new ListingDesk.Finding(lost.slot(), Excess.UNKNOWN, changedAtMs));
       }
     }
     return byLane;
+  }
+
+  /** Nothing says what they took, so a person must see whether that still fits. */
+  private List<Payout> lostTakersOfWhatCameBack(Named.Logged source) {
+    if (source.outcome().isCarriedOut() && source.returnedMinor() == 0) {
+      return List.of();
+    }
+    return partsOf(source.decision().id()).stream()
+        .filter(part -> named(part.id()).isEmpty())
+        .flatMap(part -> Stream.ofNullable(payouts.get(part.id())))
+        .filter(taker -> taker.receipt().isEmpty() && taker.outcome().isCarriedOut())
+        .toList();
   }
 
   /** A lost entry may hide an excess, so finding none must then end no listing. */
@@ -149,8 +168,9 @@ final class Relatives {
       for (String id : chain.sourcesOf(taker)) {
         Decision source = named(id).orElseThrow().decision();
         long taken = chain.takenBy(taker, Link.REF, source);
-        if (partsOf(source.id()).stream()
-            .noneMatch(part -> part.id().equals(taker.id()) && part.minor() >= taken)) {
+        if (payoutOf(id).hasWholeReceipt()
+            && partsOf(source.id()).stream()
+                .noneMatch(part -> part.id().equals(taker.id()) && part.minor() >= taken)) {
           needs.add(
               new Reserving.Need(new ReservedPart(taker.id(), taken), Link.REF, payoutOf(id)));
         }
@@ -172,41 +192,60 @@ final class Relatives {
               found.payouts().values().stream()
                   .filter(found::isUnreadForNow)
                   .forEach(each -> unread.add(each.id()));
-              List<Payout> more = keep(new TreeMap<>(found.payouts()));
-              List<String> next = new ArrayList<>();
-              more.forEach(
-                  each -> next.addAll(named(each.id()).orElseThrow().decision().namedIds()));
-              return Reserving.parts(questions, more, Link.REF)
+              List<Payout> more = keep(found);
+              return LostRefs.reservations(questions, more, Link.REF)
                   .thenCombine(
-                      Reserving.parts(questions, more, Link.REPLACES),
+                      LostRefs.reservations(questions, more, Link.REPLACES),
                       (takers, successors) -> {
-                        reserved.putAll(takers);
-                        return Stream.concat(takers.values().stream(), successors.values().stream())
-                            .flatMap(List::stream)
-                            .map(ReservedPart::id);
+                        takers.forEach((id, its) -> reserved.put(id, its.parts()));
+                        more.forEach(each -> open(each, List.of(takers, successors)));
+                        found
+                            .payouts()
+                            .forEach(
+                                (id, its) ->
+                                    named(its.id()).ifPresent(member -> opened.put(id, member)));
+                        Stream<String> above =
+                            more.stream()
+                                .flatMap(each -> named(each.id()).stream())
+                                .flatMap(member -> member.decision().namedIds().stream());
+                        return Stream.concat(
+                            above,
+                            Stream.concat(takers.values().stream(), successors.values().stream())
+                                .flatMap(each -> each.parts().stream())
+                                .map(ReservedPart::id));
                       })
-                  .thenCompose(below -> find(Stream.concat(next.stream(), below)));
+                  .thenCompose(this::find);
             });
   }
 
-  /** Gives those that are new, and that the log can open. */
-  private List<Payout> keep(Map<String, Payout> found) {
+  /** Gives those that are new, and that the log can open or has written off. */
+  private List<Payout> keep(FoundIds found) {
     List<Payout> more = new ArrayList<>();
-    found.forEach(
-        (id, payout) -> {
-          if (payouts.putIfAbsent(payout.id(), payout) == null && payout.hasWholeReceipt()) {
-            more.add(payout);
-            opened.put(
-                payout.id(),
-                new Named.Logged(
-                    payout.decision().orElseThrow(),
-                    payout.outcome(),
-                    payout.remarks().returnedMinor()));
-          }
-          payouts.put(id, payoutOf(payout.id()));
-          named(payout.id()).ifPresent(member -> opened.put(id, member));
-        });
+    new TreeMap<>(found.payouts())
+        .forEach(
+            (id, payout) -> {
+              if (payouts.putIfAbsent(payout.id(), payout) == null
+                  && (payout.hasWholeReceipt() || found.isLost(id))) {
+                more.add(payout);
+              }
+              payouts.put(id, payoutOf(payout.id()));
+            });
     return more;
+  }
+
+  /** A lost decision is known by the outline that its reservations have kept, if they have. */
+  private void open(Payout payout, List<Map<String, Reservations>> kinds) {
+    payout
+        .decision()
+        .or(
+            () ->
+                kinds.stream()
+                    .flatMap(
+                        kind ->
+                            kind.getOrDefault(payout.id(), Reservations.NONE).outline().stream())
+                    .findFirst())
+        .map(its -> new Named.Logged(its, payout.outcome(), payout.remarks().returnedMinor()))
+        .ifPresent(member -> opened.put(payout.id(), member));
   }
 
   private Relatives linked() {

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.book.OlderSlots;
 import org.tallyway.log.book.StoredReservations;
 import org.tallyway.log.lanes.Barring;
@@ -18,8 +19,10 @@ import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.ref.Link;
 import org.tallyway.log.ref.ReservationOrder;
-import org.tallyway.log.ref.ReservedPart;
+import org.tallyway.log.ref.Reservations;
 import org.tallyway.log.state.Command;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Lots;
@@ -45,8 +48,9 @@ final class ReservationDesk {
 
   private record Asked(RpcRequest request, List<ReservationOrder> orders) {}
 
-  /** What the book has, by key. */
-  private record Read(long olderBelow, Map<Long, StoredReservations> stored) {}
+  /** What the book has, by key, and what it is encrypted under, by slot. */
+  private record Read(
+      long olderBelow, Map<Long, StoredReservations> stored, Map<Long, Hash> slotsKeys) {}
 
   private final PayoutWorld world;
   private final Barring barring;
@@ -88,7 +92,11 @@ final class ReservationDesk {
                         .replica()
                         .awaitCurrent()
                         .thenApply(current -> current && barring.keeper().holdsWholeHistory()))
-            .thenCompose(_ -> read(orders.stream().map(ReservationOrder::key).toList()))
+            .thenCompose(
+                _ ->
+                    read(
+                        orders.stream().map(ReservationOrder::key).toList(),
+                        orders.stream().map(ReservationOrder::slot).distinct().toList()))
             .thenCompose(read -> carryOut(orders, read))
             // That goes for a repeat too, since its first answer may not have got this far.
             .thenCompose(
@@ -113,13 +121,14 @@ final class ReservationDesk {
    * Gives the reservations by key. It leaves out those of a decision whose earlier followers are
    * yet to be searched for.
    */
-  private CompletableFuture<Map<Long, List<ReservedPart>>> carryOut(
+  private CompletableFuture<Map<Long, Reservations>> carryOut(
       List<ReservationOrder> orders, Read read) {
-    Map<Long, List<ReservedPart>> after = new HashMap<>();
+    Map<Long, Reservations> after = new HashMap<>();
     Map<Long, StoredReservations> changed = new TreeMap<>();
     for (ReservationOrder order : orders) {
       StoredReservations stored = requireNonNull(read.stored().get(order.key()));
-      ReservationOrder.Kept kept = order.decrypt(stored);
+      Hash slotsKey = requireNonNull(read.slotsKeys().get(order.slot()));
+      Reservations.Stored kept = open(stored, slotsKey, order, read.olderBelow());
       boolean isFirst = !kept.isWhole() && !after.containsKey(order.key());
       if (isFirst
           && order.link() == Link.REF
@@ -127,11 +136,11 @@ final class ReservationDesk {
           && order.earlier().isEmpty()) {
         continue;
       }
-      List<ReservedPart> before = after.computeIfAbsent(order.key(), _ -> kept.parts());
-      List<ReservedPart> now = order.applyTo(before, world.rules().clock().millis());
+      Reservations before = after.computeIfAbsent(order.key(), _ -> kept.reservations());
+      Reservations now = order.applyTo(before, world.rules().clock().millis());
       after.put(order.key(), now);
-      if (!now.equals(before) || (isFirst && order.earlier().isPresent())) {
-        changed.put(order.key(), stored.next(order.encrypt(now)));
+      if (!now.parts().equals(before.parts()) || (isFirst && order.earlier().isPresent())) {
+        changed.put(order.key(), stored.next(now.encrypt(slotsKey)));
       }
     }
     if (changed.isEmpty()) {
@@ -142,7 +151,7 @@ final class ReservationDesk {
             Lots.of(changed.values()).stream()
                 .map(lot -> notes.submit(new Command.Reserve(lot)))
                 .toList())
-        .thenCompose(_ -> read(List.copyOf(changed.keySet())))
+        .thenCompose(_ -> read(List.copyOf(changed.keySet()), List.of()))
         .thenApply(
             written ->
                 Optional.of(after)
@@ -150,7 +159,19 @@ final class ReservationDesk {
                     .orElseThrow(Questions::noLeader));
   }
 
-  private CompletableFuture<Read> read(List<Long> keys) {
+  /** Only its entry names the account in which an older decision's followers could be sought. */
+  private static Reservations.Stored open(
+      StoredReservations stored, Hash slotsKey, ReservationOrder order, long olderBelow) {
+    if (stored.exists()) {
+      return Reservations.decrypt(
+          stored.content(), slotsKey, order.opened().map(ReservationOrder.Opened::bodysKey));
+    }
+    return order.opened().isEmpty() && order.slot() < olderBelow
+        ? new Reservations.Stored(Reservations.UNKNOWN, true)
+        : new Reservations.Stored(Reservations.NONE, false);
+  }
+
+  private CompletableFuture<Read> read(List<Long> keys, List<Long> slots) {
     return barring
         .lane()
         .readBook(
@@ -159,10 +180,22 @@ final class ReservationDesk {
                     OlderSlots.end(book),
                     keys.stream()
                         .distinct()
-                        .collect(Collectors.toMap(key -> key, book::reservations))),
-            (_, read) -> read,
+                        .collect(Collectors.toMap(key -> key, book::reservations)),
+                    Map.of()),
+            (store, read) -> new Read(read.olderBelow(), read.stored(), keysOf(store, slots)),
             world.readers())
-        .thenApply(read -> read.orElseThrow(Questions::noLeader));
+        .thenApply(
+            read ->
+                read.filter(its -> its.slotsKeys().keySet().containsAll(slots))
+                    .orElseThrow(Questions::noLeader));
+  }
+
+  private Map<Long, Hash> keysOf(LaneStore store, List<Long> slots) {
+    var receipts = new StoredReceipts(store, world.operator());
+    return NotFetched.each(slots, slot -> receipts.keyOfSlot(slot).map(key -> Map.entry(slot, key)))
+        .stream()
+        .flatMap(Optional::stream)
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private CompletableFuture<?> onReplica(Supplier<CompletableFuture<Boolean>> condition) {
@@ -175,7 +208,7 @@ final class ReservationDesk {
                     : CompletableFuture.failedFuture(Questions.noLeader()));
   }
 
-  private void reply(Asked asked, Map<Long, List<ReservedPart>> after) {
+  private void reply(Asked asked, Map<Long, Reservations> after) {
     var standing =
         new Standing(
             world.rules().clock().millis(),
@@ -191,7 +224,7 @@ final class ReservationDesk {
    * @param utcMs the lane's calendar time
    * @param each empty for an order that must come again with its {@link ReservationOrder#earlier}
    */
-  record Standing(long utcMs, List<Optional<List<ReservedPart>>> each) implements Wire {
+  record Standing(long utcMs, List<Optional<Reservations>> each) implements Wire {
     private static final String FIELD = "reservations";
 
     static Standing read(JsonValue reply) {
@@ -200,13 +233,12 @@ final class ReservationDesk {
           in ->
               new Standing(
                   in.number(),
-                  in.list(in.remaining(), from -> from.optional(ReservedPart::decodeAll))));
+                  in.list(in.remaining(), from -> from.optional(Reservations::decode))));
     }
 
     @Override
     public void encode(Encoder out) {
-      out.number(utcMs)
-          .list(each, (to, one) -> to.optional(one.<Wire>map(all -> list -> list.list(all))));
+      out.number(utcMs).list(each, (to, one) -> to.optional(one));
     }
   }
 }

@@ -22,10 +22,10 @@ import org.tallyway.log.ref.Link;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.ref.ReservationOrder;
+import org.tallyway.log.ref.Reservations;
 import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.log.ref.Standings;
 import org.tallyway.log.ref.Standings.Progress;
-import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -75,13 +75,14 @@ final class Reserving {
   private static final class Source {
     final Key key;
     final Decision named;
-    final Hash secret;
+    final ReservationOrder.Opened opened;
     final long limit;
     final List<ReservedPart> wanted = new ArrayList<>();
     final List<String> dropped = new ArrayList<>();
     final List<ReservedPart> corrected = new ArrayList<>();
-    Optional<List<ReservedPart>> earlier = Optional.empty();
+    Optional<Reservations> earlier = Optional.empty();
     boolean needsSearch;
+    boolean mayLackParts;
     boolean needsStaleParts;
 
     /** Empty unless the lane answered the last order. */
@@ -96,13 +97,13 @@ final class Reserving {
       Receipt receipt = Receipt.parse(payout.receipt());
       key = Key.of(payout, link);
       named = receipt.open();
-      secret = receipt.body().key();
+      opened = ReservationOrder.Opened.of(receipt.body());
       limit = link.limitOf(named, payout.remarks().returnedMinor());
     }
 
     ReservationOrder order() {
       return new ReservationOrder(
-          key.slot(), key.link(), secret, limit, earlier, dropped, corrected, wanted);
+          key.slot(), key.link(), Optional.of(opened), limit, earlier, dropped, corrected, wanted);
     }
 
     /** Whether it has its part whatever has become of the others. */
@@ -141,6 +142,9 @@ final class Reserving {
   /** Whether rivals that are out of reach count as executed, and so before what is wanted. */
   private boolean rivalsHaveLeft;
 
+  /** Whether some rival takes its part through an entry that was written off. */
+  private boolean chainIsCut;
+
   private Reserving(Questions questions) {
     this.questions = questions;
   }
@@ -166,9 +170,10 @@ final class Reserving {
   }
 
   /**
-   * By their ids, the parts of decisions that the log can open. It fails unless it has them all.
+   * By their ids, the reservations of decisions that the log can open. It fails unless it has them
+   * all.
    */
-  static CompletableFuture<Map<String, List<ReservedPart>>> parts(
+  static CompletableFuture<Map<String, Reservations>> parts(
       Questions questions, List<Payout> named, Link link) {
     var attempt = new Reserving(questions);
     List<Source> all = named.stream().map(each -> new Source(each, link)).toList();
@@ -184,7 +189,11 @@ final class Reserving {
                 .collect(
                     Collectors.toMap(
                         source -> source.named.id(),
-                        source -> source.held.orElseThrow(Questions::noLeader))));
+                        source ->
+                            new Reservations(
+                                source.held.orElseThrow(Questions::noLeader),
+                                Optional.of(source.opened.outline()),
+                                source.mayLackParts))));
   }
 
   /** Gives decisions that were executed their parts, whether or not those fit. */
@@ -201,7 +210,10 @@ final class Reserving {
     Source source = sourceOf(need);
     ReservedPart want = need.part();
     source.wanted.add(want);
-    return () -> verdict(source, want);
+    return () -> {
+      RefVerdict known = verdict(source, want);
+      return known instanceof RefVerdict.Go && source.mayLackParts ? RefVerdict.BESIDE_LOSS : known;
+    };
   }
 
   private Source sourceOf(Need need) {
@@ -234,7 +246,9 @@ final class Reserving {
         .thenAccept(
             standing -> {
               for (int i = 0; i < own.size(); i++) {
-                own.get(i).held = standing.each().get(i);
+                own.get(i).held = standing.each().get(i).map(Reservations::parts);
+                own.get(i).mayLackParts =
+                    standing.each().get(i).filter(Reservations::mayLackParts).isPresent();
                 own.get(i).needsSearch = standing.each().get(i).isEmpty();
                 own.get(i).utcMs = standing.utcMs();
               }
@@ -317,12 +331,12 @@ final class Reserving {
         .thenAccept(
             all -> {
               // One that cannot be read would seem to break a chain. A lost one may only end it.
-              if (all.payouts().values().stream().anyMatch(all::isUnreadForNow)
-                  || logged.stream()
+              chainIsCut =
+                  logged.stream()
                       .map(all.chain()::above)
                       .flatMap(Set::stream)
-                      .flatMap(id -> Stream.ofNullable(all.payouts().get(id)))
-                      .anyMatch(link -> link.receipt().isEmpty())) {
+                      .anyMatch(all::isLost);
+              if (chainIsCut || all.payouts().values().stream().anyMatch(all::isUnreadForNow)) {
                 throw Questions.noLeader();
               }
               chain = all.chain();
@@ -346,7 +360,13 @@ final class Reserving {
     List<Payout> holds =
         asked.stream()
             .filter(source -> source.wanted.stream().anyMatch(ReservedPart::isHold))
-            .flatMap(source -> source.rivals().stream().filter(rival -> isHold(source, rival)))
+            .flatMap(
+                source ->
+                    source.rivals().stream()
+                        .filter(
+                            rival ->
+                                isHold(source, rival)
+                                    || (rival.isHold() && found.isLost(rival.id()))))
             .flatMap(rival -> Stream.ofNullable(found.payouts().get(rival.id())))
             .toList();
     return Releases.of(questions, holds).thenAccept(all -> releases = all).thenApply(_ -> found);
@@ -428,7 +448,7 @@ final class Reserving {
     if (source.covers(want)) {
       return new RefVerdict.Go();
     } else if (source.held.isEmpty() || rivals.isEmpty()) {
-      return UNHEARD;
+      return chainIsCut && source.held.isPresent() ? RefVerdict.BESIDE_LOSS : UNHEARD;
     }
     Map<String, Payout> logged = rivals.get().payouts();
     List<ReservedPart> held = source.held.get();
@@ -485,21 +505,25 @@ final class Reserving {
         parts.add(
             new Standings.Part(place.id(), place.heldMinor(), stands.progress(), stands.doubt()));
       } else if (payout != null
-          && payout.receipt().isEmpty()
-          && place.isHold()
+          && (isHold(source, place) || (payout.receipt().isEmpty() && place.isHold()))
           && !isFreed(source, payout)) {
-        // Its entry is lost, and with it what was released of it.
-        parts.add(
-            new Standings.Part(place.id(), place.heldMinor(), stands.progress(), stands.doubt()));
-      } else if (payout != null && isHold(source, place) && !isFreed(source, payout)) {
-        Releases.Kept kept = releases.keptBy(payout, source::isStale);
+        Decision hold = payout.decision().orElseGet(() -> LostRefs.holdOf(place, source.named));
+        Releases.Kept kept = releases.keptBy(hold, payout, source::isStale);
         long leaving = kept.leavingMinor();
         // A rollback casts doubt even on a hold that was waiting for this one.
         Optional<RefVerdict> doubt =
             isLater && payout.outcome() == PaymentOutcome.IN_DOUBT
                 ? Optional.of(LATER_HOLD_IN_DOUBT)
                 : stands.doubt();
-        parts.add(new Standings.Part(place.id(), kept.minor() - leaving, stands.progress(), doubt));
+        long unsure = kept.unsureMinor();
+        parts.add(
+            new Standings.Part(
+                place.id(), kept.minor() - leaving - unsure, stands.progress(), doubt));
+        if (unsure > 0) {
+          parts.add(
+              new Standings.Part(
+                  place.id(), unsure, stands.progress(), Optional.of(RefVerdict.BESIDE_LOSS)));
+        }
         if (leaving > 0) {
           parts.add(
               new Standings.Part(
@@ -602,7 +626,8 @@ final class Reserving {
         && !part.isHold()
         && !isFreed(source, payout)) {
       // Its part was freed and counts again, and its amount is lost with its entry.
-      return new Standings.Part(id, source.limit, Progress.EXECUTED, Optional.of(UNHEARD));
+      return new Standings.Part(
+          id, source.limit, Progress.EXECUTED, Optional.of(RefVerdict.BESIDE_LOSS));
     }
     return switch (payout.outcome()) {
       case UNKNOWN ->

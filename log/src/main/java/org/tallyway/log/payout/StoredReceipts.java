@@ -11,6 +11,7 @@ import org.tallyway.log.issue.StoredBatches;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
@@ -75,6 +76,15 @@ final class StoredReceipts {
 
   boolean isGivenUp(long slot) {
     return NotFetched.unlessGivenUp(() -> store.body(slot)).isEmpty();
+  }
+
+  /**
+   * A secret that needs no entry. Empty if the book lacks the slot, or this node its bank's key.
+   */
+  Optional<Hash> keyOfSlot(long slot) {
+    return span(slot)
+        .flatMap(span -> operator.bankKey(span.handling(slot).bank()))
+        .map(bank -> bank.ofSlot(slot));
   }
 
   Origin origin(long slot) {

@@ -23,6 +23,9 @@ public record Excess(
     implements Wire {
   public static final Excess NONE = new Excess(0, 0, List.of(), 0, false);
 
+  /** Stands for one that cannot be worked out, since the decision's entry is lost. */
+  public static final Excess UNKNOWN = new Excess(1, 0, List.of(), 0, false);
+
   /**
    * Why a person must see to it.
    *

@@ -17,6 +17,9 @@ public sealed interface Named {
    */
   record Unopened(boolean sameAccount, PaymentOutcome outcome) implements Named {}
 
+  /** Its entry was written off. */
+  record Lost(PaymentOutcome outcome) implements Named {}
+
   /** No decision has the id yet. */
   record Absent() implements Named {}
 

@@ -13,7 +13,7 @@ import org.tallyway.protocol.wire.Wire;
  * Encrypts what a lane stores about one decision's amounts, since its disk shows no id and no
  * amount. The salt follows from the content, so no key is used for two.
  *
- * @param secret the key of the decision's body
+ * @param secret the key of the decision's body, or of its slot
  */
 public record RefCipher(Hash secret) {
   public Bytes encrypt(Wire content) {

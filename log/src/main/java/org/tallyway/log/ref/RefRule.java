@@ -35,6 +35,7 @@ public final class RefRule {
           notReplaceable("an id that is barred and was never logged; leave it out", false);
       case Named.Unopened _ ->
           notReplaceable("a decision of release 0.1.0, which the log cannot open", true);
+      case Named.Lost(PaymentOutcome outcome) -> unlessLost(afterFailure(outcome));
       case Named.Logged(Decision first, PaymentOutcome outcome, _) -> {
         if (first.kind() != successor.kind()
             && !(first.kind().paysWorker() && successor.kind().paysWorker())) {
@@ -47,17 +48,26 @@ public final class RefRule {
           yield new RefVerdict.Never(
               "replaces names a decision that has a ref, and so needs the same ref");
         }
-        yield switch (outcome) {
-          case CANCELLED, REJECTED, RETURNED -> GO;
-          case PAID, RECORDED -> notReplaceable("a payout that was " + outcome.code(), true);
-          case NOT_SENT, AT_BANK, IN_DOUBT -> mayStillBePaid(outcome);
-          case UNKNOWN ->
-              new RefVerdict.Wait(
-                  "No gateway could say what became of the payout that replaces names. See `tallyway status`.",
-                  Cause.UNHEARD);
-        };
+        yield afterFailure(outcome);
       }
     };
+  }
+
+  private static RefVerdict afterFailure(PaymentOutcome outcome) {
+    return switch (outcome) {
+      case CANCELLED, REJECTED, RETURNED -> GO;
+      case PAID, RECORDED -> notReplaceable("a payout that was " + outcome.code(), true);
+      case NOT_SENT, AT_BANK, IN_DOUBT -> mayStillBePaid(outcome);
+      case UNKNOWN ->
+          new RefVerdict.Wait(
+              "No gateway could say what became of the payout that replaces names. See `tallyway status`.",
+              Cause.UNHEARD);
+    };
+  }
+
+  /** The outcome of a lost decision is still known, and nothing else of it. */
+  private static RefVerdict unlessLost(RefVerdict byOutcome) {
+    return byOutcome.equals(GO) ? RefVerdict.BESIDE_LOSS : byOutcome;
   }
 
   private static RefVerdict mayStillBePaid(PaymentOutcome outcome) {
@@ -81,6 +91,8 @@ public final class RefRule {
           new RefVerdict.Wait(
               "The lane of the decision that ref names did not answer.", Cause.UNHEARD);
       case Named.Barred _ -> new RefVerdict.Never("ref names an id that is barred");
+      case Named.Lost(PaymentOutcome outcome) ->
+          tied ? unlessLost(after(outcome)) : RefVerdict.BESIDE_LOSS;
       case Named.Unopened _ when follower.kind() == Kind.RELEASE ->
           new RefVerdict.Never(
               Refusal.INVALID,

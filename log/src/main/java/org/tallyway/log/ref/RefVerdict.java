@@ -18,7 +18,25 @@ public sealed interface RefVerdict {
     /** Its lane or the ledger did not say what became of it. */
     UNHEARD,
     /** What it needs is reserved for an id that may never be logged. */
-    CONTESTED
+    CONTESTED,
+    /** Nothing that the log knows stands in its way, but an entry that was written off may. */
+    LOST
+  }
+
+  /** Only a person can end this wait. */
+  RefVerdict BESIDE_LOSS =
+      new Wait(
+          "The log cannot judge it, since an entry that bears on it is lost. Send it as a payout, which a person can then resume.",
+          Cause.LOST);
+
+  /** Whether nothing that the log knows stands in its way. */
+  default boolean isUnopposed() {
+    return this instanceof Go || equals(BESIDE_LOSS);
+  }
+
+  /** This and a later finding together. A person's word may end a loss's wait, and no other. */
+  default RefVerdict and(RefVerdict later) {
+    return later instanceof Go || (later.equals(BESIDE_LOSS) && !isUnopposed()) ? this : later;
   }
 
   /** Whether asking again may show that it must not go, though nothing else happens meanwhile. */

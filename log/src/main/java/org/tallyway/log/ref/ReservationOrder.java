@@ -1,6 +1,5 @@
 package org.tallyway.log.ref;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,7 +7,7 @@ import java.util.Optional;
 import org.tallyway.log.book.StoredReservations;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -17,7 +16,7 @@ import org.tallyway.protocol.wire.Wire;
  * What one decision's lane is asked to do with its reservations. It is safe to repeat. With no
  * lists it only reads.
  *
- * @param secret the key of the decision's body, under which the lane stores them
+ * @param opened empty if the decision's entry was written off
  * @param earlier what an older release let follow the decision, if that has been searched for
  * @param dropped ids that give up their places
  * @param corrected what these logged ids take as things stand, whether or not it fits
@@ -26,9 +25,9 @@ import org.tallyway.protocol.wire.Wire;
 public record ReservationOrder(
     long slot,
     Link link,
-    Hash secret,
+    Optional<Opened> opened,
     long limit,
-    Optional<List<ReservedPart>> earlier,
+    Optional<Reservations> earlier,
     List<String> dropped,
     List<ReservedPart> corrected,
     List<ReservedPart> wanted)
@@ -36,13 +35,29 @@ public record ReservationOrder(
   /** Of one decision. Each change writes them all again. */
   public static final int MAX_RESERVATIONS = 1000;
 
+  /** What only the decision's entry gives. */
+  public record Opened(Hash bodysKey, Decision outline) implements Wire {
+    public static Opened of(KeyedBody body) {
+      return new Opened(body.key(), Reservations.outlineOf(body.decrypt()));
+    }
+
+    static Opened decode(Decoder in) {
+      return new Opened(Hash.decode(in), Reservations.decodeOutline(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.put(bodysKey).bytes(outline.toBytes());
+    }
+  }
+
   public static ReservationOrder decode(Decoder in) {
     return new ReservationOrder(
         in.number(),
         in.choice(Link.values()),
-        Hash.decode(in),
+        in.optional(Opened::decode),
         in.number(),
-        in.optional(ReservedPart::decodeAll),
+        in.optional(Reservations::decode),
         in.list(in.remaining(), from -> from.text(Decision.MAX_ID_BYTES)),
         ReservedPart.decodeAll(in),
         ReservedPart.decodeAll(in));
@@ -52,9 +67,9 @@ public record ReservationOrder(
   public void encode(Encoder out) {
     out.number(slot)
         .choice(link)
-        .put(secret)
+        .optional(opened)
         .number(limit)
-        .optional(earlier.<Wire>map(all -> to -> to.list(all)))
+        .optional(earlier)
         .list(dropped, Encoder::text)
         .list(corrected)
         .list(wanted);
@@ -65,14 +80,19 @@ public record ReservationOrder(
     return StoredReservations.keyOf(slot, link.ordinal());
   }
 
-  /**
-   * The reservations once this order is carried out. Two decisions may race for one id, so an id
-   * keeps the most that was wanted for it.
-   */
-  public List<ReservedPart> applyTo(List<ReservedPart> before, long utcMs) {
+  /** The reservations once this order is carried out. */
+  public Reservations applyTo(Reservations before, long utcMs) {
+    return new Reservations(
+        applyTo(before.parts(), utcMs),
+        opened.map(Opened::outline).or(before::outline),
+        before.mayLackParts() || earlier.filter(Reservations::mayLackParts).isPresent());
+  }
+
+  /** Two decisions may race for one id, so an id keeps the most that was wanted for it. */
+  private List<ReservedPart> applyTo(List<ReservedPart> before, long utcMs) {
     Map<String, ReservedPart> byId = new LinkedHashMap<>();
     before.forEach(each -> byId.put(each.id(), each));
-    earlier.orElse(List.of()).forEach(each -> byId.putIfAbsent(each.id(), each));
+    earlier.orElse(Reservations.NONE).parts().forEach(each -> byId.putIfAbsent(each.id(), each));
     dropped.forEach(byId::remove);
     for (ReservedPart now : corrected) {
       // One that is paid after it had failed comes after those that took its part.
@@ -98,34 +118,5 @@ public record ReservationOrder(
       }
     }
     return List.copyOf(byId.values());
-  }
-
-  /**
-   * @param isWhole false if release 0.3.0 stored them, which left some followers out
-   */
-  public record Kept(List<ReservedPart> parts, boolean isWhole) {}
-
-  public Bytes encrypt(List<ReservedPart> all) {
-    return new RefCipher(secret)
-        .encrypt(
-            out -> {
-              out.list(all, (to, part) -> part.encodeBare(to)).bool(true);
-              all.forEach(part -> out.number(part.heldMinor()));
-            });
-  }
-
-  public Kept decrypt(StoredReservations stored) {
-    return stored.exists()
-        ? new RefCipher(secret).decrypt(stored.content(), ReservationOrder::decodeKept)
-        : new Kept(List.of(), false);
-  }
-
-  private static Kept decodeKept(Decoder in) {
-    List<ReservedPart> parts = new ArrayList<>(in.list(in.remaining(), ReservedPart::decodeBare));
-    boolean isWhole = in.remaining() > 0 && in.bool();
-    if (in.remaining() > 0) {
-      parts.replaceAll(part -> part.holding(in.number()));
-    }
-    return new Kept(parts, isWhole);
   }
 }

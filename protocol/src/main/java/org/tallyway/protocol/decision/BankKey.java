@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Encoder;
 
 /**
  * The secret that one bank shares with the operator. All its accounts' passbooks come from it.
@@ -29,6 +30,11 @@ public record BankKey(Hash secret, AccountForm accounts) {
         bodyKey.w1() ^ mask.w1(),
         bodyKey.w2() ^ mask.w2(),
         bodyKey.w3() ^ mask.w3());
+  }
+
+  /** The key for what a lane stores about a slot, which must outlive that slot's entry. */
+  public Hash ofSlot(long slot) {
+    return Domain.LOCK.hmac(secret, new Encoder(Long.BYTES).i64(slot).toArray());
   }
 
   @Override

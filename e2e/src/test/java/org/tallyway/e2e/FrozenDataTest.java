@@ -16,6 +16,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.tallyway.cli.shell.Network;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.BoardClient;
 import org.tallyway.e2e.formats.Frozen;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
@@ -56,6 +59,10 @@ class FrozenDataTest {
         cluster.setLimit(log, "payout_max_age_s", Integer.MAX_VALUE);
       }
       cluster.run("up").expect(0);
+      boolean hasStages = Files.exists(cluster.file("staged.results"));
+      if (hasStages) {
+        cluster.run("resume").expect(0);
+      }
 
       for (LocalNode node : cluster.nodes()) {
         Web.metrics(node.node().url())
@@ -79,6 +86,8 @@ class FrozenDataTest {
           .filteredOn(id -> !id.startsWith("out-"))
           .filteredOn(id -> !id.startsWith("early-"))
           .filteredOn(id -> !id.startsWith("guarded-"))
+          .filteredOn(id -> !id.startsWith("staged-"))
+          .filteredOn(id -> !id.startsWith("tail-"))
           .hasSize(FROZEN_PAYMENTS);
       if (Files.exists(cluster.file("earmarked.receipts"))) {
         assertEarmarksSettle(cluster);
@@ -93,6 +102,11 @@ class FrozenDataTest {
         assertRecordsStand(cluster);
         assertRefusalsStand(cluster);
         assertBrakesHoldUntilLifted(cluster);
+      }
+      if (hasStages) {
+        assertRaftTailsAreApplied(cluster);
+        assertEachStageCarriesOn(cluster);
+        assertOpenComplaintIsClosed(cluster);
       }
       assertThat(Payroll.field(cluster.run("pay", "unpaid.receipts").expect(0), "status"))
           .containsOnly("executed");
@@ -165,6 +179,74 @@ class FrozenDataTest {
     assertThat(cluster.paidIds())
         .filteredOn(id -> id.startsWith("out-"))
         .containsExactlyInAnyOrderElementsOf(owed);
+  }
+
+  /** Only the Raft logs of the lane and the shard held these payouts. */
+  private static void assertRaftTailsAreApplied(Cluster cluster) throws Exception {
+    List<JsonValue> tail = results(cluster, "tail.results");
+    for (JsonValue frozen : tail) {
+      awaitOutcome(cluster, frozen.text("id"), "paid");
+      assertThat(payout(cluster, frozen.text("id")).text("receipt"))
+          .isEqualTo(frozen.text("receipt"));
+    }
+    assertThat(cluster.paidIds())
+        .filteredOn(id -> id.startsWith("tail-"))
+        .containsExactlyInAnyOrderElementsOf(tail.stream().map(its -> its.text("id")).toList());
+  }
+
+  private static void assertEachStageCarriesOn(Cluster cluster) throws Exception {
+    for (JsonValue frozen : results(cluster, "staged.results")) {
+      String id = frozen.text("id");
+      awaitOutcome(cluster, id, id.startsWith("staged-bulk") ? "paid" : frozen.text("outcome"));
+      if (frozen.bool("needs_person")) {
+        assertThat(payout(cluster, id).text("reason")).as(id).isEqualTo(frozen.text("reason"));
+      }
+    }
+    // The hold that a release has been waiting for.
+    String early =
+        Files.readAllLines(cluster.file("staged.jsonl")).stream()
+            .filter(line -> line.contains("staged-early-0"))
+            .findFirst()
+            .orElseThrow();
+    Files.writeString(
+        cluster.file("late.jsonl"),
+        early
+            .replace(",\"ref\":\"staged-late-0\"", "")
+            .replace("staged-early-0", "staged-late-0")
+            .replace("release", "hold"));
+    cluster.run("payout", "late.jsonl").expect(0);
+    awaitOutcome(cluster, "staged-early-0", "paid");
+    assertThat(cluster.paidIds()).doesNotHaveDuplicates();
+    assertThat(cluster.run("payout", "--id", "staged-unfetched-0", "--cancel").out())
+        .contains("cancelled");
+  }
+
+  private static void assertOpenComplaintIsClosed(Cluster cluster) throws Exception {
+    try (var network = new Network(cluster::trust)) {
+      BoardApi board = BoardClient.overHttp(cluster.trust(), network.loop(), network.http());
+      Web.until(
+          "the complaint that was open is delivered on unasked",
+          () ->
+              board
+                  .reach(0)
+                  .join()
+                  .filter(reach -> !reach.live().isEmpty() && reach.open().isEmpty())
+                  .isPresent());
+    }
+  }
+
+  private static List<JsonValue> results(Cluster cluster, String file) throws IOException {
+    return Files.readAllLines(cluster.file(file)).stream()
+        .map(line -> Json.parse(line.getBytes(UTF_8)))
+        .toList();
+  }
+
+  private static JsonValue payout(Cluster cluster, String id) {
+    return fromLog(cluster, "/v1/payouts?id=" + id).json();
+  }
+
+  private static void awaitOutcome(Cluster cluster, String id, String outcome) throws Exception {
+    Web.until(id + " reads " + outcome, () -> payout(cluster, id).text("outcome").equals(outcome));
   }
 
   /** Ended batches, the audit feed, packed history and a statement's memory. */

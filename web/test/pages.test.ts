@@ -71,11 +71,16 @@ before(async () => {
     shortReceipts[3],
   ]);
   await cluster.present("cancel", [shortReceipts[2]]);
-  link = await cluster.link(ACCOUNT);
+  link = withoutDigest(await cluster.link(ACCOUNT));
   shortLink = await cluster.link("SHORT");
 });
 
 after(() => cluster.close());
+
+/** Links from before they had a digest of the watches must go on working. */
+function withoutDigest(address: string): string {
+  return address.replace(/\?[^#]*/, "");
+}
 
 async function openComplete(address = link): Promise<Page> {
   const page = await open(address);
@@ -531,14 +536,14 @@ test("users' text stays text in the page and in the CSV", async () => {
 test("a pasted line's own text earns no tick, and its decision is shown beside it", async () => {
   const page = await openComplete();
   const [clawBack, hold, second, first = ""] = await texts(page, "#entries .reference");
-  const absent = first.replace(/-\d+$/, "-99");
+  const absent = first.replace(/\d+$/, (slot) => `${Number(slot) + 1000}`);
   const cases: [string, ...string[]][] = [
     [`ENVIADO A ACME ${first} +125.50 EUR`, TO_COMPARE],
     [`${first.slice(0, 5)}\n${first.slice(5).toLowerCase()} +125,50 €`, TO_COMPARE],
     [first, TO_COMPARE],
     [`${hold} -30.00`, "warn: This should not be on your bank statement"],
     ["TW000000-0-5 125.50", "warn: This reference is from somewhere else"],
-    [`${clawBack} -18.75\n${clawBack} -18.75`, "bad: This reference is there more than once"],
+    [`${clawBack} -18.75\n${clawBack} -18.75`, "warn: This reference is there more than once"],
     [
       `${first} 125.50\n${second} 318.00\n${absent} -40.00\nPLATFORM FEE -9.99`,
       TO_COMPARE,
@@ -589,9 +594,9 @@ test("receipts are checked inside an email, and a demand is followed to its answ
   const page = await openComplete();
   const found = "good: This receipt is in your statement";
   const email = `Hello,\n\n${receipts[1]?.replace(/.{70}/g, "$&\n")}\n\nKind regards\nPayroll`;
-  assert.deepEqual(await check(page, `${receipts[0]} and ${receipts[1]?.slice(0, -9)}`), [
+  assert.deepEqual(await check(page, `${receipts[0]} and ${receipts[1]?.slice(0, 99)}`), [
     found,
-    "bad: This could not be verified",
+    "warn: This receipt could not be read",
   ]);
   assert.deepEqual(await check(page, email), [found]);
   await page.getByRole("button", { name: "Demand proof" }).click();
@@ -907,6 +912,9 @@ test("any watch serves a link whose own watch hangs or is down", async () => {
     "--link",
     "--json",
   );
-  assert.deepEqual(JSON.parse(printed).links, [link, link.replace(own.url, other.url)]);
+  assert.deepEqual(JSON.parse(printed).links.map(withoutDigest), [
+    link,
+    link.replace(own.url, other.url),
+  ]);
   await throughTheOther();
 });

@@ -47,8 +47,16 @@ test("a link is found however it was escaped, wrapped or punctuated", () => {
     `${link.slice(0, 20)}\n> ${link.slice(20, 60)}\u200b${link.slice(60)}`,
     `https://filter.example/?url=${encodeURIComponent(link)}&data=05`,
   ];
-  for (const shape of shapes) assert.deepEqual(readLink(shape), { origin, passbook }, shape);
-  assert.deepEqual(readLink(` ${passbook}\n`), { origin: undefined, passbook });
+  for (const shape of shapes)
+    assert.deepEqual(readLink(shape), { origin, passbook, watches: undefined }, shape);
+  assert.deepEqual(readLink(` ${passbook}\n`), { origin: undefined, passbook, watches: undefined });
+  const watches = "Ab-_".repeat(6).slice(0, 22);
+  for (const shape of ["#", "%23", "", "\n> #"])
+    assert.deepEqual(readLink(`${origin}/?watches=${watches}${shape}${passbook}.`), {
+      origin,
+      passbook,
+      watches,
+    });
 });
 
 test("each receipt is found whole, whatever stands around it or breaks it", () => {
@@ -67,6 +75,36 @@ test("each receipt is found whole, whatever stands around it or breaks it", () =
   for (const shape of shapes)
     assert.deepEqual(findReceipts(receipts.map(shape).join("\n")).receipts, receipts, `${shape}`);
   assert.equal(findReceipts(`before ${receipts[0]} after`).rest, "before \n after");
+});
+
+test("words after a public part's full stop are not its private part", () => {
+  const parts = vectors.receipts.map(({ receipt }) => receipt.slice(0, receipt.lastIndexOf(".")));
+  for (const words of ["\n\nThanks", " Acme payroll ".repeat(20), "", "Acme"])
+    assert.deepEqual(
+      findReceipts(parts.map((part) => `${part}.${words}`).join(" ")).receipts,
+      parts,
+    );
+});
+
+test("a reference that is wrapped around an amount is found, however that is written", () => {
+  const amounts = [
+    "€101.00",
+    "EUR 101.00",
+    "101.00 CR",
+    "101,00+",
+    "101,00-",
+    "5,000円",
+    "¥500",
+    "-£1,101.00",
+    "US$ 101.00",
+    "101,00 EUR H",
+    "1'101.00",
+  ];
+  for (const amount of amounts)
+    for (let at = 1; at < A.length; at++) {
+      const table = `10 Jan ACME ${A.slice(0, at)}  ${amount}\n   ${A.slice(at)}`;
+      assert.deepEqual(slotsIn(table), [5], table);
+    }
 });
 
 test("a reference is found wherever it is cut", () => {
@@ -154,4 +192,13 @@ test("a repeated reference can get no tick on any of its lines", () => {
   const comparable = (text: string) => findLines(text, statement).map((line) => "entry" in line);
   assert.deepEqual(comparable(`${reference} 125.50`), [true]);
   assert.deepEqual(comparable(`${reference} 125.50\n${reference.toLowerCase()} 125.50`), [false]);
+});
+
+test("no cut of a listed reference is red, whatever follows it", () => {
+  const { statement, entry } = paidEntry();
+  const reference = referenceOf(statement.genesis, entry.window.lane, entry.leaf.slot);
+  for (let at = 1; at < reference.length; at++)
+    for (const rest of ["", " 101 dinars\n", " kr. 7 "])
+      for (const line of findLines(reference.slice(0, at) + rest, statement, true))
+        assert.notEqual("fault" in line && line.fault.tone, "bad", line.text);
 });

@@ -88,7 +88,7 @@ export async function paste(page: Page, text: string): Promise<void> {
 
 /** Each result as its tone and its title, once none is awaited. */
 export async function results(page: Page): Promise<string[]> {
-  await page.locator("#checked .wait").first().waitFor({ state: "detached" });
+  await page.locator("#checked .wait, #checked .refreshing").first().waitFor({ state: "detached" });
   return page
     .locator("#checked .card")
     .evaluateAll((cards) =>

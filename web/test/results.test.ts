@@ -10,11 +10,13 @@ import {
   newPage,
   OFFLINE_FILE,
   open,
+  pasteLink,
   results,
   save,
   shows,
   texts,
   unfold,
+  verdictOf,
 } from "./phone.ts";
 
 const LISTED = "This receipt is in your statement";
@@ -57,11 +59,87 @@ test("a receipt loses its tick when its bank line finds that the money came back
 test("the public part of a payout that waits is genuine, whatever follows it", async () => {
   const { page, receipt } = await openWith("WAITING");
   const publicPart = receipt.slice(0, receipt.lastIndexOf("."));
-  for (const text of [publicPart, `Here it is: ${publicPart}\n\nKind regards. Payroll`]) {
+  for (const text of [
+    publicPart,
+    `Here it is: ${publicPart}\n\nKind regards. Payroll`,
+    `Your receipt is ${publicPart}.\n\nThanks`,
+  ]) {
     assert.deepEqual(await check(page, text), [`warn: ${LISTED}`]);
     await shows(page, "#checked", "It has not been sent to the bank");
   }
-  assert.deepEqual(await check(page, publicPart.slice(0, -8)), ["bad: This could not be verified"]);
+  assert.deepEqual(await check(page, publicPart.slice(0, -8)), [
+    "warn: This receipt could not be read",
+  ]);
+});
+
+test("two public parts in one email get a result each", async () => {
+  const receipts = await cluster.decide("TWOPARTS", [{ amount_minor: 100 }, { amount_minor: 200 }]);
+  const page = await open(await cluster.link("TWOPARTS"));
+  await shows(page, "#verdict", COMPLETE);
+  const email = receipts.map(
+    (each) => `Your receipt is ${each.split(".", 2).join(".")}.\n\nThanks`,
+  );
+  assert.deepEqual(await check(page, email.join("\n")), [`warn: ${LISTED}`, `warn: ${LISTED}`]);
+});
+
+test("a genuine bank line is never red, however the bank prints its reference", async () => {
+  const { page } = await openWith("WRAPPED", "pay");
+  const [reference = ""] = await texts(page, "#entries .reference");
+  const wrapped = (amount: string) =>
+    `10 Jan ACME ${reference.slice(0, -4)}  ${amount}\n${reference.slice(-4)}`;
+  const toCompare = "warn: The reference is in your statement. Now compare the amount";
+  const cut = "warn: This reference may be cut short";
+  for (const [text, result] of [
+    ...["€66.00", "EUR 66.00", "66.00 CR", "66,00+", "5,000円"].map((each) => [
+      wrapped(each),
+      toCompare,
+    ]),
+    [wrapped("sixty-six"), cut],
+    [`ACME ${reference.slice(0, -2)} 66,00`, cut],
+    [`EREF+${reference} SVWZ+${reference} 66,00`, toCompare],
+    [`EREF+${reference}\nSVWZ+${reference} 66,00`, toCompare],
+    [
+      `${reference} 66,00\nRETURN ${reference} -66,00`,
+      "warn: This reference is there more than once",
+    ],
+    [`${reference} 66,00 ${reference} 66,00`, "warn: This reference is there more than once"],
+  ])
+    assert.deepEqual(await check(page, text ?? ""), [result], text);
+});
+
+test("a receipt that is newer than the open page is fetched, and another account's says so", async () => {
+  const { page } = await openWith("NEWER");
+  const [own = ""] = await cluster.decide("NEWER", [{ id: "newer-2", amount_minor: 700 }]);
+  const [other = ""] = await cluster.decide("STRANGER", [{ amount_minor: 800 }]);
+  await cluster.present("pay", [own]);
+  assert.deepEqual(await check(page, own), [`good: ${LISTED}`]);
+  assert.deepEqual(await check(page, other), ["warn: This receipt is for another account"]);
+});
+
+test("a saved page believes a watch's list of watches only if the link confirms it", async () => {
+  await cluster.decide("LISTED", [{ amount_minor: 100 }]);
+  const link = await cluster.link("LISTED");
+  type Listed = { role: string; url: string; party: string };
+  const isOther = (node: Listed) => node.role === "watch" && !link.startsWith(node.url);
+  const verdict = async (given: string, forge = (nodes: Listed[]) => nodes) => {
+    const page = await open(OFFLINE_FILE);
+    await page.route("**/trust.json", async (route) => {
+      const response = await route.fetch();
+      const file = await response.json();
+      await route.fulfill({ response, json: { ...file, nodes: forge(file.nodes) } });
+    });
+    await pasteLink(page, given);
+    return verdictOf(page);
+  };
+  assert.match(await verdict(link), new RegExp(COMPLETE));
+  assert.match(await verdict(link, (nodes) => nodes.toReversed()), new RegExp(COMPLETE));
+  const unproven = /on one watch's word/;
+  assert.match(await verdict(link.replace(/\?[^#]*/, "")), unproven);
+  assert.match(await verdict(link, (nodes) => nodes.filter((node) => !isOther(node))), unproven);
+  const moved = (node: Listed) => (isOther(node) ? { ...node, url: new URL(link).origin } : node);
+  assert.match(await verdict(link, (nodes) => nodes.map(moved)), unproven);
+  for (const mangled of [link, link.replace("#", "%23"), link.replace("#", "")])
+    assert.match(await verdictOf(await open(mangled)), new RegExp(COMPLETE));
 });
 
 test("a saved statement that is an hour old says so", async () => {
@@ -120,5 +198,5 @@ test("a demand that reaches no watch says so, and goes on once one answers", asy
 
 test("a damaged link says what to do next", async () => {
   const page = await open((await cluster.link("DAMAGED")).slice(0, -4));
-  assert.match(await page.locator("#verdict .bad").innerText(), /ask your bank/);
+  assert.match(await page.locator("#verdict .warn").innerText(), /ask your bank/);
 });

@@ -2,9 +2,19 @@
 import type { Genesis } from "../verify/board.ts";
 import { findReferences, type Reading } from "./references.ts";
 
+const CURRENCY = String.raw`(?:(?!TW)[A-Z]{3}\b|[A-Z]{0,2}\p{Sc}|[円元원]|zł|Kč|kr\b|Ft\b)`;
+const SIDE = String.raw`(?:[CD]R\b|[CDHS](?=\s)|[+-](?=\s))`;
+const PUNCTUATED = String.raw`\d+(?:[.,:/'’]\d+)+`;
+const SYMBOL = String.raw`[\p{Sc}円元원]`;
+
 /** An amount, date or time. In a table, one can stand between the halves of a wrapped reference. */
-const OTHER_COLUMN =
-  /(?<=\s)(?:\d{4}-\d\d-\d\d|[+-]?\d+(?:[.,:/']\d+)+(?: ?(?:(?!TW)[A-Z]{3}\b|\p{Sc}))?)(?!\d)/gu;
+const OTHER_COLUMN = new RegExp(
+  String.raw`(?<=\s)(?:\d{4}-\d\d-\d\d|[+-]?(?:(?:${CURRENCY} ?[+-]?)?${PUNCTUATED}(?: ?${CURRENCY})?|${SYMBOL}\d+|\d+${SYMBOL})(?: ?${SIDE})?)(?!\d)`,
+  "gu",
+);
+
+/** The label of a SEPA field. A bank prints the reference in several fields of one booking. */
+const SEPA_FIELD = /\b[A-Z]{4}\+/;
 
 /** How much of a row is kept on each side of its reference. */
 const CHARACTERS_AROUND = 100;
@@ -15,6 +25,8 @@ export interface BankLine {
   unknown?: string;
   /** The rows that the reference stands on, for the worker to read. */
   text: string;
+  /** Whether it is in the same booking as the reference before it. */
+  continues: boolean;
 }
 
 /** @param known says whether a reading is in the statement, which settles where a reference ends */
@@ -29,12 +41,21 @@ export function readBankLines(
     .replace(/\p{Cf}|\r/gu, "")
     .replace(/[\p{Pd}\u2212]/gu, "-");
   const bare = text.replace(OTHER_COLUMN, (column) => " ".repeat(column.length));
+  let lastEnd: number | undefined;
   return findReferences(bare, genesis, lanes).map(({ start, ...mention }) => {
     const found = mention.readings.filter(known);
     const readings = found.length > 0 ? found : mention.readings;
     const end = readings[0]?.end ?? start;
     const before = text.slice(Math.max(0, start - CHARACTERS_AROUND), start).split("\n");
     const after = text.slice(end, end + CHARACTERS_AROUND).split("\n");
-    return { ...mention, readings, text: before.at(-1) + text.slice(start, end) + after[0] };
+    const continues = lastEnd !== undefined && staysInBooking(text.slice(lastEnd, start));
+    lastEnd = end;
+    const row = before.at(-1) + text.slice(start, end) + after[0];
+    return { ...mention, readings, text: row, continues };
   });
+}
+
+/** Two bookings have an amount between their references, on whichever side amounts stand. */
+function staysInBooking(between: string): boolean {
+  return !/\d/.test(between) && (!between.includes("\n") || SEPA_FIELD.test(between));
 }

@@ -8,7 +8,7 @@ const PART = String.raw`(?:[\w-]|${BREAK})*`;
 const START = [..."tw1"].join(`${BREAK}*`);
 
 export interface Pasted {
-  /** Each without its breaks. One that was cut short is here too, and will not verify. */
+  /** Each without its breaks. A private part that is cut or altered is left out. A cut public part stays. */
   receipts: string[];
   /** The text around them. */
   rest: string;
@@ -24,7 +24,7 @@ export function findReceipts(text: string): Pasted {
     const publicLetters = publicPart.replace(BREAKS, "");
     const own = publicLetters.slice(0, publicPartLength(publicLetters));
     const letters = own === publicLetters ? after.replace(BREAKS, "") : "";
-    const receipt = ["tw1", own, letters.slice(0, privatePartLength(letters))]
+    const receipt = ["tw1", own, letters.slice(0, privatePartLength(letters, own))]
       .filter(Boolean)
       .join(".");
     pasted.receipts.push(receipt);

@@ -84,9 +84,30 @@ function readPrivatePart(reader: Reader) {
 /** The version, key, salt and the ciphertext's length fit in this many characters. */
 const PRIVATE_HEAD_CHARACTERS = 68;
 
-/** How many characters of `text` are a private part, which states its own length. */
-export function privatePartLength(text: string): number {
-  if (text.length < PRIVATE_HEAD_CHARACTERS) return text.length;
+/**
+ * How many characters of `text` are the private part of `publicText`, or 0. Words after a full stop
+ * look like one, so only the leaf's commitment can tell.
+ */
+export function privatePartLength(text: string, publicText: string): number {
+  try {
+    const { leaf, slot } = parse(fromBase64(publicText, base64urlnopad), readPublicPart);
+    const length = statedLength(text);
+    bodyIn(text.slice(0, length), leafAt(leaf, slot));
+    return length;
+  } catch (error) {
+    if (error instanceof Invalid) return 0;
+    throw error;
+  }
+}
+
+function bodyIn(privateText: string, { commitment }: Leaf) {
+  const secret = parse(fromBase64(privateText, base64urlnopad), readPrivatePart);
+  const body = { ...secret, keyHash: sha256(secret.key) };
+  checkBody(body, commitment);
+  return body;
+}
+
+function statedLength(text: string): number {
   const reader = new Reader(fromBase64(text.slice(0, PRIVATE_HEAD_CHARACTERS), base64urlnopad));
   reader.take(1 + 32 + 16);
   // A ciphertext is under 2^14 bytes. A length that is garbled is found out when the part is read.
@@ -156,8 +177,6 @@ export function checkReceipt(text: string, genesis: Genesis, status?: Status): R
   const [, , privateText, ...more] = text.split(".");
   ensure(privateText && more.length === 0, FORM);
   const { part, leaf } = checkPublicPart(text, genesis, status);
-  const secret = parse(fromBase64(privateText, base64urlnopad), readPrivatePart);
-  const body = { ...secret, keyHash: sha256(secret.key) };
-  checkBody(body, leaf.commitment);
-  return { text, part, leaf, decision: openBody(body, secret.key) };
+  const body = bodyIn(privateText, leaf);
+  return { text, part, leaf, decision: openBody(body, body.key) };
 }

@@ -10,6 +10,9 @@ const VERSION = 1;
 /** Input that is malformed, forged or false. */
 export class Invalid extends Error {}
 
+/** What a person gave could not be read. That shows nothing against anybody. */
+export class Unreadable extends Invalid {}
+
 export function ensure(condition: unknown, otherwise: string): asserts condition {
   if (!condition) throw new Invalid(otherwise);
 }

@@ -84,9 +84,9 @@ const OUTCOME_WORDS: Record<Exclude<Outcome, "paid">, [Tone, string, string]> = 
   at_bank: ["warn", "At the bank", "The bank has not settled it yet."],
   not_sent: ["warn", "Not sent", "It has not been sent to the bank."],
   in_doubt: ["warn", "In doubt", "It was sent, and the bank's answer is not known."],
-  cancelled: ["bad", "Cancelled", "It was not carried out, and never will be."],
-  rejected: ["bad", "Rejected", "The bank refused it."],
-  returned: ["bad", "Returned", "It was carried out, and the money went back."],
+  cancelled: ["warn", "Cancelled", "It was not carried out, and never will be."],
+  rejected: ["warn", "Rejected", "The bank refused it."],
+  returned: ["warn", "Returned", "It was carried out, and the money went back."],
   recorded: ["warn", "Recorded", "It is on record, and no money moved at the bank."],
   unknown: ["wait", "Outcome not known", "The payment side did not say what became of it."],
 };

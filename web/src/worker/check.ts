@@ -14,6 +14,7 @@ import {
   Stray,
 } from "../verify/receipt.ts";
 import { findReceipt, type Statement } from "../verify/statement.ts";
+import { Invalid, same, Unreadable } from "../verify/wire.ts";
 import { button, type Child, card, element, fill } from "../view/dom.ts";
 import { isStale } from "../view/standing.ts";
 import { count, describe, entryWords, when } from "../view/words.ts";
@@ -36,6 +37,8 @@ const MAX_PASTED_CHARACTERS = 200_000;
 export interface Checking {
   genesis: Genesis;
   statement: Statement | undefined;
+  /** Whether the statement was fetched after the text was pasted. */
+  justFetched: boolean;
   /** Fetches an entry's outcome again, and says whether that worked. */
   askAgain(entry: Entry): Promise<boolean>;
   /** The board's status of this moment, if it can be had. */
@@ -62,7 +65,7 @@ export function checkCards(text: string, checking: Checking): HTMLElement[] {
   const { receipts, rest } = findReceipts(text);
   const cards = receipts.map((receipt) => receiptPlace(receipt, checking));
   if (statement) {
-    const lines = findLines(rest, statement);
+    const lines = findLines(rest, statement, checking.justFetched);
     if (lines.some((line) => "fault" in line && line.fault.mayBeNewer)) checking.onNewer();
     cards.push(...lines.map((line) => linePlace(line, checking)));
   } else if (findReferences(rest, genesis).length > 0) {
@@ -182,8 +185,8 @@ function receiptPlace(text: string, checking: Checking): HTMLElement {
   const draw = (status: Status | undefined, isCurrent: boolean) => {
     const isSettled = (part: PublicPart) => isCurrent || showsSealed(status, part);
     try {
-      const check = text.split(".").length === 2 ? checkPublicPart : checkReceipt;
-      const receipt = check(text, checking.genesis, status);
+      const receipt = genuine(text, checking.genesis, status);
+      if (checking.statement && isNewer(receipt, checking.statement)) checking.onNewer();
       if (isSettled(receipt.part)) showReceipt(receipt, checking, place);
       else
         askBoard(
@@ -191,14 +194,49 @@ function receiptPlace(text: string, checking: Checking): HTMLElement {
           "Its signature is true, but its key may have been retired, or its lane may not exist.",
         );
     } catch (error) {
-      if (error instanceof NotSigned && !isSettled(error.part))
+      if (error instanceof NotSigned && !isSettled(error.part)) {
         askBoard("It may be signed with a newer key than this page knows.");
-      else if (error instanceof Stray) showStray(error.receipt, checking, place);
+        checking.onNewer();
+      } else if (error instanceof Stray) showStray(error.receipt, checking, place);
+      else if (error instanceof Unreadable) fill(place, unreadableCard());
+      else if (error instanceof NotSigned) fill(place, notSignedCard());
       else fill(place, failureCard(error));
     }
   };
   draw(checking.statement && latestStatus(checking.statement), false);
   return place;
+}
+
+function genuine(text: string, genesis: Genesis, status?: Status): Receipt | PublicReceipt {
+  let publicReceipt: PublicReceipt;
+  try {
+    publicReceipt = checkPublicPart(text, genesis, status);
+  } catch (error) {
+    const isGarbled = error instanceof Invalid && !(error instanceof NotSigned);
+    throw isGarbled ? new Unreadable(error.message) : error;
+  }
+  return text.split(".").length === 2 ? publicReceipt : checkReceipt(text, genesis, status);
+}
+
+function unreadableCard(): HTMLElement {
+  return card(
+    "warn",
+    "This receipt could not be read",
+    "It is cut short or changed, so nothing was checked. Paste it whole, from tw1 to its last letter.",
+  );
+}
+
+function notSignedCard(): HTMLElement {
+  return card(
+    "warn",
+    "This is not this operator's receipt",
+    "It was changed in copying, or somebody else made it. Do not rely on it. Paste it again from the original.",
+  );
+}
+
+function isNewer(receipt: PublicReceipt, statement: Statement): boolean {
+  const { sealed, expected } = findReceipt(statement, receipt);
+  return same(statement.tag, receipt.leaf.tag) && !sealed && !expected;
 }
 
 const ASKING_THE_BOARD = "So the board must be asked. If this stays, try again later.";
@@ -249,10 +287,17 @@ function showReceipt(
     return;
   }
   if (broken && "decision" in receipt) checking.onBroken(receipt);
+  const isAnothers = statement && !same(statement.tag, receipt.leaf.tag);
+  const [title, ...advice]: [string, ...string[]] = isAnothers
+    ? ["This receipt is for another account", "Open that account's link to see what became of it."]
+    : expected
+      ? ["This receipt is not in your statement"]
+      : ["Signed, but not yet proven", "If it is new, check it again in a minute."];
   const found = finding(
-    expected ? "bad" : "warn",
-    expected ? "This receipt is not in your statement" : "Signed, but not yet proven",
+    broken ? "bad" : "warn",
+    title,
     `The operator signed this: ${what}.`,
+    ...advice,
     "A demand makes the operator prove that it recorded this, or lose its bond.",
   );
   fill(result, findingCard(found, reference));

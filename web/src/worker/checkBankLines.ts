@@ -38,8 +38,11 @@ export function notAskedAgain(decided: string): Finding {
   );
 }
 
-/** One for each reference. */
-export function findLines(pasted: string, statement: Statement): Line[] {
+/**
+ * One for each booking.
+ * @param justFetched whether the statement was fetched after the text was pasted
+ */
+export function findLines(pasted: string, statement: Statement, justFetched = false): Line[] {
   const entries = new Map(
     entriesOf(statement).map((entry) => [`${entry.window.lane}-${entry.leaf.slot}`, entry]),
   );
@@ -49,20 +52,25 @@ export function findLines(pasted: string, statement: Statement): Line[] {
     statement.genesis,
     (at) => !!entryAt(at),
     statement.board.status.lanes.length,
-  );
+  ).filter((line, at, all) => !(line.continues && isSameReference(line, all[at - 1])));
   const byEntry = new Map<Entry, BankLine[]>();
   for (const line of lines)
     for (const entry of line.readings.flatMap((reading) => entryAt(reading) ?? []))
       byEntry.set(entry, [...(byEntry.get(entry) ?? []), line]);
   return lines.flatMap((line): Line | [] => {
     const [entry, ...others] = line.readings.flatMap((reading) => entryAt(reading) ?? []);
-    if (!entry) return { text: line.text, fault: notListed(line, statement) };
+    if (!entry) return { text: line.text, fault: notListed(line, statement, justFetched) };
     if (others.length > 0) return { text: line.text, fault: ambiguous(entry, statement) };
     const alike = byEntry.get(entry) ?? [];
     if (alike.length === 1) return { text: line.text, entry };
     if (line !== alike.find(({ readings }) => readings.length === 1)) return [];
     return { text: alike.map(({ text }) => text).join("\n"), fault: repeated(entry) };
   });
+}
+
+function isSameReference({ readings }: BankLine, other: BankLine | undefined): boolean {
+  const named = (each: Reading[] = []) => each.map(({ lane, slot }) => `${lane}-${slot}`).join();
+  return readings.length > 0 && named(readings) === named(other?.readings);
 }
 
 function ambiguous({ window, leaf }: Entry, { genesis }: Statement): Finding {
@@ -75,10 +83,10 @@ function ambiguous({ window, leaf }: Entry, { genesis }: Statement): Finding {
 
 function repeated(entry: Entry): Finding {
   return finding(
-    "bad",
+    "warn",
     "This reference is there more than once",
     decidedIn(entry),
-    "It may be carried out only once. If this is one booking, paste its reference once. If your bank booked it twice, ask it why.",
+    "It may be carried out only once. If this is one booking, or a booking and its return, paste one line. If your bank booked it twice in one direction, ask it why.",
   );
 }
 
@@ -94,7 +102,29 @@ function decisionIn(decision: Decision): string {
   return `The platform decided: ${describe(decision)}, which is money ${way} your account.`;
 }
 
-function notListed({ readings, unknown }: BankLine, statement: Statement): Finding {
+/** Whether a slot from `from` up to `to` is written as `slot` with further digits. */
+function isStartOfOneIn(slot: number, from: number, to: number): boolean {
+  for (let scale = 10; slot > 0 && slot * scale < to; scale *= 10)
+    if ((slot + 1) * scale > from) return from < to;
+  return false;
+}
+
+/** The slots of a lane that may have been paid, and are too new for the statement. */
+function newerSlots(statement: Statement, lane: number, justFetched: boolean): [number, number] {
+  const { utcMs, lanes } = statement.board.status;
+  const secondsOld = justFetched ? 0 : Math.max(1, (Date.now() - utcMs) / 1000);
+  const reserved = (lanes[lane]?.records.size ?? 0) + (lanes[lane]?.open.length ?? 0);
+  return [
+    (historyOf(statement, lane)?.windows ?? 0) * WINDOW_SIZE,
+    (reserved + secondsOld * MOST_WINDOWS_A_SECOND) * WINDOW_SIZE,
+  ];
+}
+
+function notListed(
+  { readings, unknown }: BankLine,
+  statement: Statement,
+  justFetched: boolean,
+): Finding {
   const [shortest] = readings;
   if (!shortest)
     return {
@@ -109,12 +139,25 @@ function notListed({ readings, unknown }: BankLine, statement: Statement): Findi
       ),
     };
   const reference = referenceOf(statement.genesis, shortest.lane, shortest.slot);
-  const windowsAhead = ({ lane, slot }: Reading) =>
-    Math.floor(slot / WINDOW_SIZE) + 1 - (historyOf(statement, lane)?.windows ?? 0);
-  const secondsOld = Math.max(1, (Date.now() - statement.board.status.utcMs) / 1000);
-  const mayBeNewer = (reading: Reading) =>
-    windowsAhead(reading) > 0 &&
-    (reading === shortest || windowsAhead(reading) <= secondsOld * MOST_WINDOWS_A_SECOND);
+  const mayBeNewer = (reading: Reading) => {
+    const { lane, slot } = reading;
+    const [from, to] = newerSlots(statement, lane, justFetched);
+    return (slot >= from && (reading === shortest || slot < to)) || isStartOfOneIn(slot, from, to);
+  };
+  const mayBeCut = ({ lane, slot }: Reading) =>
+    historyOf(statement, lane)?.entries.some(({ leaf }) =>
+      isStartOfOneIn(slot, leaf.slot, leaf.slot + 1),
+    );
+  if (readings.some(mayBeCut))
+    return {
+      ...finding(
+        "warn",
+        "This reference may be cut short",
+        "A longer one in your statement begins like it. Paste the whole reference alone, with no space in it. If your bank shows no more of it, look for the amount in the list.",
+        reference,
+      ),
+      mayBeNewer: readings.some(mayBeNewer),
+    };
   if (readings.some(mayBeNewer) || !verdictOn(statement).whole)
     return {
       ...finding(

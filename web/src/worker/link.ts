@@ -2,6 +2,7 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 
 const PASSBOOK = /twp1\.[\w-]{0,48}/;
+const WATCHES = /watches=([\w-]{22})/;
 const LAST_ORIGIN = /^.*(https?:\/\/[^/?#]+)/i;
 const BREAKS = /[\s\p{Cf}>]/gu;
 /** A mail filter that wraps a link escapes it once more. */
@@ -11,13 +12,19 @@ export interface Link {
   /** The watch that it names, which a bare passbook does not. */
   origin: string | undefined;
   passbook: string | undefined;
+  /** The digest of the watches that the link's maker knew. An older link has none. */
+  watches: string | undefined;
 }
 
 export function readLink(text: string): Link {
   const plain = unescaped(text.replace(BREAKS, "")).replace(BREAKS, "");
   const found = PASSBOOK.exec(plain);
   const address = LAST_ORIGIN.exec(plain.slice(0, found?.index))?.[1];
-  return { origin: address && originOf(address), passbook: found?.[0] };
+  return {
+    origin: address && originOf(address),
+    passbook: found?.[0],
+    watches: WATCHES.exec(plain)?.[1],
+  };
 }
 
 function unescaped(text: string): string {

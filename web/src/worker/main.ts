@@ -5,7 +5,7 @@ import { type Entry, outcomeOf } from "../verify/history.ts";
 import type { PublicReceipt } from "../verify/receipt.ts";
 import { saveStatement } from "../verify/saved.ts";
 import { entriesOf, noteConvictions, verdictOn } from "../verify/statement.ts";
-import { ensure, Invalid } from "../verify/wire.ts";
+import { Invalid, Unreadable } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
 import { button, byId, type Child, card, download, element, fill } from "../view/dom.ts";
 import { entryWords } from "../view/words.ts";
@@ -122,10 +122,10 @@ function loadLink(text: string, mayBeBare = false): Promise<void> {
   linkText = text;
   return load(async (opening) => {
     const link = readLink(text);
-    ensure(
-      link.passbook || mayBeBare,
-      "the link was not copied whole, or is not the one that your bank gave you",
-    );
+    if (!link.passbook && !mayBeBare)
+      throw new Unreadable(
+        "the link was not copied whole, or is not the one that your bank gave you",
+      );
     return openLink(link, opening);
   });
 }
@@ -195,6 +195,8 @@ async function pursue(current: Opened, place: HTMLElement, demand: () => Promise
 function receiptButton(current: Opened, receipt: PublicReceipt, place: HTMLElement): Child {
   const demand = async () => {
     const { part, leaf } = receipt;
+    // A newer statement would be drawn over this demand's progress.
+    byId("checked").querySelector(".refreshing")?.remove();
     const conviction = await demandInclusion(current.watches, part, leaf.tag, place);
     if (conviction && current.statement) noteConvictions(current.statement, [conviction]);
   };
@@ -214,6 +216,7 @@ function checkPasted(current: Opened, mayRefresh = true): void {
   const cards = checkCards(byId<HTMLTextAreaElement>("pasted").value, {
     genesis: current.trust.genesis,
     statement,
+    justFetched: !mayRefresh,
     askAgain: outcomeAsker(current),
     currentStatus: () => (status ??= currentStatus(current)),
     offerDemand: (receipt, place) => receiptButton(current, receipt, place),
@@ -265,7 +268,7 @@ async function currentStatus({ watches }: Opened): Promise<Status | undefined> {
 /** Fetches the statement again behind the one that is shown, and checks what was pasted once more. */
 async function refresh(current: Opened): Promise<void> {
   const wanted = latest.signal;
-  const waiting = element("p", "summary", "Looking for anything newer…");
+  const waiting = element("p", "summary refreshing", "Looking for anything newer…");
   byId("checked").prepend(waiting);
   const fresh = await openLink(readLink(linkText), { wanted, report: () => {} }).catch(
     (error: unknown) => (wanted.aborted ? undefined : noAnswer(error)),

@@ -5,7 +5,8 @@ import { fieldsOf, parseExactly } from "../verify/fields.ts";
 import { openConviction, openStatement } from "../verify/saved.ts";
 import type { Statement } from "../verify/statement.ts";
 import { readTrust, type Trust } from "../verify/trust.ts";
-import { ensure } from "../verify/wire.ts";
+import { digestOfWatches } from "../verify/watchList.ts";
+import { Invalid, Unreadable } from "../verify/wire.ts";
 import { isStale } from "../view/standing.ts";
 import { firstAnswer } from "../watch/asking.ts";
 import { fetchRecord, fetchStatement, type OperatorRecord } from "../watch/fetchStatement.ts";
@@ -18,6 +19,8 @@ export interface Opened {
   trust: Trust;
   /** The watch that gave `trust`, unless the worker chose it as a file. */
   trustFrom: string | undefined;
+  /** Only the watch that gave the list of watches says that it is the true one. */
+  watchesUnproven?: boolean;
   watches: Watches;
   passbook?: Passbook;
   /** Only a statement that was just fetched has one. */
@@ -70,6 +73,14 @@ function withTrust(trust: Trust, trustFrom: string | undefined, { wanted }: Open
   return { trust, trustFrom, watches, openedAtMs: Date.now() };
 }
 
+function readPassbook(text: string, { genesis }: Trust): Passbook {
+  try {
+    return parsePassbook(text, genesis);
+  } catch (error) {
+    throw error instanceof Invalid ? new Unreadable(error.message) : error;
+  }
+}
+
 /** Any watch of the deployment will do. The passbook's check bytes tell which deployment that is. */
 export async function openLink(link: Link, opening: Opening): Promise<Opened> {
   const fromWatch = [...new Set([ownOrigin, link.origin])].flatMap((origin) => origin ?? []);
@@ -78,11 +89,15 @@ export async function openLink(link: Link, opening: Opening): Promise<Opened> {
     ...fromWatch.map((from) => async () => ({ trust: await fetchTrust(from), from })),
     ...[lastGiven ?? []].flat().map((given) => async () => given),
   ];
-  ensure(sources.length > 0, "paste the whole link, or choose trust.json first");
+  if (sources.length === 0)
+    throw new Unreadable("paste the whole link, or choose trust.json first");
   const opened = await firstAnswer(sources, async (source) => {
     const { trust, from } = await source();
     const found = withTrust(trust, from, opening);
-    if (link.passbook) found.passbook = parsePassbook(link.passbook, trust.genesis);
+    // A watch that served the page could as well have changed the page.
+    if (from && from !== ownOrigin)
+      found.watchesUnproven = !trust.file || digestOfWatches(trust.file) !== link.watches;
+    if (link.passbook) found.passbook = readPassbook(link.passbook, trust);
     return found;
   });
   if (opened.trustFrom) lastGiven = { trust: opened.trust, from: opened.trustFrom };
@@ -102,11 +117,11 @@ export async function openFiles(files: File[], opening: Opening): Promise<Opened
     files.map(async (file) => fieldsOf(parseExactly(await file.text()))),
   );
   const [saved, ...more] = contents.filter((content) => !content.genesis);
-  ensure(more.length === 0, "choose one statement at a time");
+  if (more.length > 0) throw new Unreadable("choose one statement at a time");
   const trustFile = contents.find((content) => content.genesis);
   if (trustFile) chosenTrust = readTrust(trustFile);
   const trust = chosenTrust ?? (ownOrigin && (await fetchTrust(ownOrigin)));
-  ensure(trust, "choose trust.json together with the statement");
+  if (!trust) throw new Unreadable("choose trust.json together with the statement");
   const opened = withTrust(trust, chosenTrust ? undefined : ownOrigin, opening);
   if (saved?.offence) opened.conviction = openConviction(saved, trust);
   else if (saved) opened.statement = openStatement(saved, trust);

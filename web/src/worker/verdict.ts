@@ -1,7 +1,7 @@
 // The one verdict at the top of the page. Everything that the page knows goes into it.
 import { type Entry, type Gap, outcomeOf } from "../verify/history.ts";
 import { entriesOf, type Statement, type Verdict, verdictOn } from "../verify/statement.ts";
-import { Invalid } from "../verify/wire.ts";
+import { Invalid, Unreadable } from "../verify/wire.ts";
 import { type Child, card } from "../view/dom.ts";
 import { standingOf } from "../view/standing.ts";
 import { count, describe, outcomeWords, when } from "../view/words.ts";
@@ -58,7 +58,7 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
       action,
     );
   if (!verdict.whole || statement.unlistedSigner)
-    return card("bad", NOT_COMPLETE, ...holes, old && oldText, ...rest);
+    return card("warn", NOT_COMPLETE, ...holes, old && oldText, ...rest);
   if (old && statement.version > 1)
     return card(
       "warn",
@@ -78,6 +78,13 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
     entriesOf(statement).length > 0
       ? `This is every decision sealed about this one account, at this one bank, as of ${asOf}.`
       : `No decision was sealed about this one account, at this one bank, as of ${asOf}.`;
+  if (opened.watchesUnproven)
+    return card(
+      "warn",
+      "Verified, but on one watch's word",
+      "Your link does not confirm that watch's list of the other watches, so it could be hiding a decision. Choose trust.json and open your link again, or ask your bank for a new link.",
+      ...rest,
+    );
   if (!verdict.complete)
     return card(
       "warn",
@@ -187,10 +194,12 @@ export function failureCard(error: unknown): HTMLElement {
       "No watch can be reached",
       `Nothing was checked: ${error.message}. Try again in a moment, or paste your link into another watch's page.`,
     );
+  if (error instanceof Unreadable)
+    return card("warn", "This could not be read", `Nothing was checked: ${error.message}.`);
   if (error instanceof Invalid)
     return card("bad", "This could not be verified", `Do not rely on it: ${error.message}.`);
   return card(
-    "bad",
+    "warn",
     "This could not be read",
     "Nothing was checked. The data is not in the expected form.",
   );

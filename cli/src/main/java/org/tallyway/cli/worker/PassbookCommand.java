@@ -67,9 +67,7 @@ public final class PassbookCommand extends Subcommand {
       report(Map.of("passbook", passbook), passbook);
       return Exit.DONE;
     }
-    // A fragment stays in the browser, so the watch never sees the passbook.
-    List<String> links =
-        Deployment.watches(trust).stream().map(url -> url.resolve("/") + "#" + passbook).toList();
+    List<String> links = WorkerLinks.to(passbook, trust);
     report(
         new TreeMap<>(Map.of("passbook", passbook, "link", links.getFirst(), "links", links)),
         links.getFirst());

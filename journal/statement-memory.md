@@ -41,7 +41,7 @@ A daily run usually exits with 3, since the day's last payments are awaited.
 
 A payment may reach its bank only after the statement of its seal's day was read, as when the bank is down overnight. At first no later run looked for it, and that was taken for a limit. It is not:
 a payment that is neither remembered nor open, though its day was covered, must have come late. So each run also scans the hand-overs of the 14 days before its period. Scanning all of history would make each
-run longer than the last, so a payment that is later still, and that the bank loses, is found only by a run whose period includes its seal. The scan's cost on a large history was not measured. A table that was exported at noon counts as covering that day. A repeat on a day whose statement is never read shows only as a `gap`.
+run longer than the last, so a payment that is later still, and that the bank loses, was at first found only by a run whose period includes its seal. [The ledger's facts](what-a-statement-proves.md) now lead to it. The scan's cost on a large history was not measured. A table that was exported at noon counts as covering that day. A repeat on a day whose statement is never read shows only as a `gap`.
 
 The case `check-provider-exports` reads two exports of one day that each hold half of its payments, and overlooks the other half only as `missing`. They are now `awaited`, so it fails as written.
 Its own payments are read as before, which `ReconciliationTest` covers.

@@ -208,6 +208,9 @@ class PayrollTest {
     String sum = sentFile.contains(references.get(2)) ? "135.49" : "125.50";
     save("sum.csv", "text,amount,currency\nBulk %s,-%s,EUR".formatted(messageId, sum));
     assertThat(cluster.run("reconcile", "--bank", "bank-9", "sum.csv", "--check").expect(3).out())
+        .contains("0 matched", "1 batch", "does not show who was paid");
+    cluster.run("profile", "--bank", "bank-9", "--accept-sums", "true", "--confirm").expect(0);
+    assertThat(cluster.run("reconcile", "--bank", "bank-9", "sum.csv", "--check").expect(3).out())
         .contains("1 matched", "1 whole_file", "1 in_doubt");
     save("bank-9/inbox/late.xml", Iso20022.report(sentFile, "", references.get(0) + " RJCT AC04"));
     Web.until(

@@ -39,6 +39,12 @@ public interface Books {
    */
   String forEachChangeOfReturns(int lane, String after, Consumer<SlotId> visitor);
 
+  /**
+   * Visits the time of the seal for the payments, at any bank, that were executed after a cursor,
+   * and gives the next. The empty cursor is before all.
+   */
+  String forEachExecution(int lane, String after, Consumer<Instant> visitor);
+
   /** The references in a gateway's file to this bank, or none if no gateway lists them. */
   List<String> referencesIn(String file);
 

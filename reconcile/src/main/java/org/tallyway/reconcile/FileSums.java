@@ -20,6 +20,7 @@ import org.tallyway.runtime.text.Money;
 final class FileSums {
   private final Mentions mentions;
   private final Opener opener;
+  private final Profile profile;
   private final StatementMemory memory;
   private final Strays strays;
   private final UnexplainedLines unexplained;
@@ -31,12 +32,14 @@ final class FileSums {
   FileSums(
       Mentions mentions,
       Opener opener,
+      Profile profile,
       StatementMemory memory,
       Strays strays,
       UnexplainedLines unexplained,
       Consumer<Finding> findings) {
     this.mentions = mentions;
     this.opener = opener;
+    this.profile = profile;
     this.memory = memory;
     this.strays = strays;
     this.unexplained = unexplained;
@@ -61,7 +64,9 @@ final class FileSums {
     var taken = new TreeMap<>(transfers);
     taken.keySet().removeIf(this::isRejected);
     BigInteger due = total(taken);
-    if (!taken.isEmpty() && due.bitLength() < Long.SIZE && sum.isFor(due.longValue())) {
+    boolean fits = !taken.isEmpty() && due.bitLength() < Long.SIZE && sum.isFor(due.longValue());
+    // The sum would fit as well if somebody had changed the accounts on the file's way.
+    if (fits && profile.takesSums()) {
       report(
           Finding.Type.WHOLE_FILE, sum, "and is that of its %s transfers".formatted(taken.size()));
       return taken;
@@ -89,8 +94,10 @@ final class FileSums {
           sum,
           transfers.isEmpty()
               ? "with no details"
-              : "but what the bank took from it comes to %s %s"
-                  .formatted(Money.major(due, sum.currency()), sum.currency()));
+              : fits
+                  ? "which is that of its transfers, but does not show who was paid"
+                  : "but what the bank took from it comes to %s %s"
+                      .formatted(Money.major(due, sum.currency()), sum.currency()));
     }
     return detailed;
   }

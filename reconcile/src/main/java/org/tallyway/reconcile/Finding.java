@@ -56,7 +56,7 @@ public record Finding(
     GAP(Severity.UNDECIDED, "Get the statements in between from the bank, and reconcile them."),
     BATCH(
         Severity.UNDECIDED,
-        "Ask the bank for the camt.054 that lists the file's transfers. Reconcile that, and then this again."),
+        "Ask the bank for the camt.054 that lists the file's transfers. Reconcile that, and then this again. If the bank sends none, see --accept-sums in `tallyway profile --help`."),
     POSSIBLE_FEE(
         Severity.UNDECIDED,
         "If the bank charges that much for a transfer, give `tallyway profile` a --max-fee. If not, ask the bank."),

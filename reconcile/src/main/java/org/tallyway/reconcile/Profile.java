@@ -13,6 +13,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.InvalidException;
 
@@ -23,15 +24,19 @@ import org.tallyway.protocol.wire.InvalidException;
  * @param timeZone in which its days begin
  * @param bookingDays how many weekdays after a payment's seal the bank may still book it
  * @param maxFee in major units: the largest debit that passes as the fee for a payment it quotes
+ * @param acceptsSums whether a file's sum passes for its transfers, though it shows no account. An
+ *     older profile does not say.
  */
 public record Profile(
     Charset encoding,
     String timeZone,
     int bookingDays,
     BigDecimal maxFee,
+    @Nullable Boolean acceptsSums,
     List<TableLayout> tables) {
   /** Three weekdays reach from the Thursday before Easter to the Tuesday after it. */
-  public static final Profile USUAL = new Profile(UTF_8, "UTC", 3, BigDecimal.ZERO, List.of());
+  public static final Profile USUAL =
+      new Profile(UTF_8, "UTC", 3, BigDecimal.ZERO, false, List.of());
 
   private static final int MAX_BOOKING_DAYS = 60;
 
@@ -46,6 +51,7 @@ public record Profile(
     } catch (DateTimeException unknown) {
       throw new InvalidException("\"" + timeZone + "\" is no time zone like Europe/Berlin");
     }
+    acceptsSums = Boolean.TRUE.equals(acceptsSums);
     tables = List.copyOf(tables);
   }
 
@@ -53,7 +59,16 @@ public record Profile(
   public Profile with(TableLayout table) {
     Stream<TableLayout> others = tables.stream().filter(its -> !its.isFor(table.header()));
     return new Profile(
-        encoding, timeZone, bookingDays, maxFee, Stream.concat(others, Stream.of(table)).toList());
+        encoding,
+        timeZone,
+        bookingDays,
+        maxFee,
+        acceptsSums,
+        Stream.concat(others, Stream.of(table)).toList());
+  }
+
+  public boolean takesSums() {
+    return Boolean.TRUE.equals(acceptsSums);
   }
 
   ZoneId zone() {

@@ -94,7 +94,7 @@ public final class Reconciliation {
     strays = new Strays(books);
     unexplained = new UnexplainedLines(opener, memory);
     standing = new StandingFindings(genesis, opener, memory, findings);
-    sums = new FileSums(mentions, opener, memory, strays, unexplained, findings);
+    sums = new FileSums(mentions, opener, profile, memory, strays, unexplained, findings);
     charges = new Charges(genesis, opener, profile, strays, unexplained, findings);
     passed = new PassedRows(genesis, opener, this::slotsIn, strays, findings);
   }

@@ -52,6 +52,7 @@ public final class StatementMemory {
   private static final byte PENDING = 'd';
   private static final byte FAILURES = 'e';
   private static final byte CHANGES = 'g';
+  private static final byte EXECUTIONS = 'h';
   private static final int CHANGES_IN_WRITE = 4096;
 
   private final KeyValue store;
@@ -112,12 +113,25 @@ public final class StatementMemory {
 
   /** See {@link Books#forEachChangeOfReturns}. */
   String cursorOf(int lane) {
-    byte[] kept = store.get(key(CURSORS, Integer.toString(lane).getBytes(UTF_8)));
-    return kept == null ? "" : new String(kept, UTF_8);
+    return cursor(CURSORS, lane);
   }
 
   void keepCursor(int lane, String cursor) {
-    put(key(CURSORS, Integer.toString(lane).getBytes(UTF_8)), cursor.getBytes(UTF_8));
+    put(key(CURSORS, lane), cursor.getBytes(UTF_8));
+  }
+
+  /** See {@link Books#forEachExecution}. */
+  String executionsCursorOf(int lane) {
+    return cursor(EXECUTIONS, lane);
+  }
+
+  void keepExecutionsCursor(int lane, String cursor) {
+    put(key(EXECUTIONS, lane), cursor.getBytes(UTF_8));
+  }
+
+  private String cursor(byte kind, int lane) {
+    byte[] kept = store.get(key(kind, lane));
+    return kept == null ? "" : new String(kept, UTF_8);
   }
 
   /** Replaces what {@link #pendingAfter} gives. */
@@ -341,6 +355,10 @@ public final class StatementMemory {
                 booking.currency(),
                 booking.day().map(LocalDate::toString).orElse(""));
     return key(FILES, name.getBytes(UTF_8));
+  }
+
+  private static byte[] key(byte kind, int lane) {
+    return key(kind, Integer.toString(lane).getBytes(UTF_8));
   }
 
   private static byte[] key(byte kind, Statement statement) {

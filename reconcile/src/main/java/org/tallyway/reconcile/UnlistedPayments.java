@@ -5,6 +5,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -20,7 +22,10 @@ import org.tallyway.protocol.payment.SlotId;
  * statements cover the days on which the bank may book it, and is missing from then on.
  */
 final class UnlistedPayments {
-  /** How long after its seal a payment may reach its bank, and be found. Each day costs a scan. */
+  /**
+   * Every run scans these days, since a doubt or a rejection there is worth naming at once. Any
+   * other day is scanned when a payment of it is executed.
+   */
   private static final Duration LOOK_BACK = Duration.ofDays(14);
 
   private final Genesis genesis;
@@ -53,13 +58,57 @@ final class UnlistedPayments {
     boolean looksBack = history.daysBefore().haveBegunBy(history.profile().dayOf(period.from()));
     for (int lane = 0; lane < books.lanes(); lane++) {
       int ofLane = lane;
+      // The cursor is read first, so that the scans see all that it has passed.
+      Set<LocalDate> days = new TreeSet<>();
+      String cursor = findDaysWithNews(lane, days);
+      var scanned = new Period(looksBack ? before.from() : period.from(), period.to());
       if (looksBack) {
-        books.forEachHandOver(
-            lane, before, item -> checkLate(new SlotId(ofLane, item.slot()), item));
+        checkLate(lane, before);
+      }
+      days.forEach(day -> partsOutside(day, scanned).forEach(part -> checkLate(ofLane, part)));
+      if (keepsOpenPayments()) {
+        history.memory().keepExecutionsCursor(lane, cursor);
       }
       books.forEachHandOver(lane, period, item -> check(new SlotId(ofLane, item.slot()), item));
       books.forEachRuling(lane, period, item -> checkRuling(new SlotId(ofLane, item.slot()), item));
     }
+  }
+
+  /** Adds the days that were covered before a payment of theirs was executed. Gives the cursor. */
+  private String findDaysWithNews(int lane, Set<LocalDate> days) {
+    String cursor =
+        books.forEachExecution(
+            lane,
+            history.memory().executionsCursorOf(lane),
+            sealedAt -> days.add(history.profile().dayOf(sealedAt)));
+    days.removeIf(day -> !history.daysBefore().include(day));
+    return cursor;
+  }
+
+  private Stream<Period> partsOutside(LocalDate day, Period scanned) {
+    Instant from = day.atStartOfDay(history.profile().zone()).toInstant();
+    Instant to = day.plusDays(1).atStartOfDay(history.profile().zone()).toInstant();
+    var parts = Stream.<Period>builder();
+    if (from.isBefore(scanned.from())) {
+      parts.add(new Period(from, to.isBefore(scanned.from()) ? to : scanned.from()));
+    }
+    if (to.isAfter(scanned.to())) {
+      parts.add(new Period(from.isAfter(scanned.to()) ? from : scanned.to(), to));
+    }
+    return parts.build();
+  }
+
+  private void checkLate(int lane, Period sealedIn) {
+    books.forEachHandOver(lane, sealedIn, item -> checkLate(new SlotId(lane, item.slot()), item));
+    books.forEachRuling(
+        lane,
+        sealedIn,
+        item -> {
+          var slot = new SlotId(lane, item.slot());
+          if (!item.returned() && cameLate(slot)) {
+            checkRuling(slot, item);
+          }
+        });
   }
 
   private void checkOpen(SlotId slot, Period period) {
@@ -187,12 +236,16 @@ final class UnlistedPayments {
             .max(LocalDate::compareTo)
             .orElseThrow();
     // What is older than the first statement would be awaited for ever.
-    if (days.haveBegunBy(sealed) && days.lastCurrentDay().isPresent() && history.isKept()) {
+    if (days.haveBegunBy(sealed) && keepsOpenPayments()) {
       history.memory().open(slot, since);
     }
     LocalDate last = history.profile().lastBookingDay(since);
     return days.firstLacking(sealed, last)
         .map(day -> "it may be booked until %s, and no statement covers %s".formatted(last, day));
+  }
+
+  private boolean keepsOpenPayments() {
+    return history.days().lastCurrentDay().isPresent() && history.isKept();
   }
 
   private boolean isRemembered(SlotId slot) {

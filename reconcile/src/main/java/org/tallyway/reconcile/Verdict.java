@@ -124,10 +124,7 @@ final class Verdict {
 
   /** A day's entries may stand in any order, and the first debit on a statement not yet read. */
   private boolean mayPrecedeASecondTry(Booking credit) {
-    LocalDate sealed = history.profile().dayOf(sealedAt);
-    return bookings()
-        .filter(its -> !its.cameBack() && !its.isBefore(credit))
-        .anyMatch(debit -> debit.day().filter(sealed::isBefore).isPresent());
+    return bookings().anyMatch(its -> !its.cameBack() && !its.isBefore(credit));
   }
 
   private Stream<Booking> bookings() {

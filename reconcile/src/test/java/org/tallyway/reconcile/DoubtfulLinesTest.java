@@ -80,6 +80,7 @@ class DoubtfulLinesTest extends InShorthand {
           """
           053 unread; debit 2 / 053 day=2; credit 2 reason=AC01; debit 2 | ''
           053 day=0 / 053 unread; debit 2 / 053 day=2; credit 2 reason=AC01; debit 2 | ''
+          054; credit 2 reason=AC01; debit 2 | ''
           053 / 053 day=2; credit 2 reason=AC01; debit 2 | 2 whole
           053 day=2; debit 2 at=09:00; credit 2 reason=AC01 at=15:00 | 2 whole
           """)

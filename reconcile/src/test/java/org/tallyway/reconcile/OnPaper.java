@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +58,7 @@ abstract class OnPaper {
   final Set<Long> ruledExecuted = new HashSet<>();
   private final Set<Long> executedElsewhere = new HashSet<>();
   final Map<Long, Long> cameBack = new TreeMap<>();
+  private final Set<Long> executions = new LinkedHashSet<>();
   final List<Long> changes = new ArrayList<>();
   final Set<Long> holds = new HashSet<>();
   final Map<Long, Instant> seals = new HashMap<>();
@@ -238,6 +240,15 @@ abstract class OnPaper {
     public String forEachChangeOfReturns(int lane, String after, Consumer<SlotId> visitor) {
       changes.stream().skip(after.length()).forEach(slot -> visitor.accept(new SlotId(lane, slot)));
       return "+".repeat(changes.size());
+    }
+
+    @Override
+    public String forEachExecution(int lane, String after, Consumer<Instant> visitor) {
+      ledger.forEach(
+          (slot, fate) -> fate.filter(Fate.EXECUTED::equals).ifPresent(_ -> executions.add(slot)));
+      executions.addAll(ruledExecuted);
+      executions.stream().skip(after.length()).map(this::sealedAt).forEach(visitor);
+      return "+".repeat(executions.size());
     }
 
     @Override

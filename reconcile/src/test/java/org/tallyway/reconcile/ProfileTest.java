@@ -157,7 +157,7 @@ class ProfileTest extends OnPaper {
   @Test
   void aTableIsReadInTheProfilesEncoding() throws IOException {
     execute(1);
-    profile = new Profile(UTF_16, "UTC", 3, BigDecimal.ZERO, List.of());
+    profile = new Profile(UTF_16, "UTC", 3, BigDecimal.ZERO, false, List.of());
     String table = "Text\tWährung\tBetrag\tIBAN\nLöhne " + PREFIX + "1\tEUR\t-1,00\t001";
 
     assertThat(findings(Files.writeString(directory.resolve("wide"), table, UTF_16), profile))
@@ -207,7 +207,7 @@ class ProfileTest extends OnPaper {
     try (var statement = BankStatement.open(save(table), profile, answers)) {
       var _ = statement.read(Set.of(), rows::add);
     }
-    profile = new Profile(UTF_8, "UTC", 3, Proposal.likelyFee(rows), List.of());
+    profile = new Profile(UTF_8, "UTC", 3, Proposal.likelyFee(rows), false, List.of());
     assertThat(csv(table)).containsExactly("fee 2 @20");
     assertThat(csv(table.replace("0.40", "0.41"))).containsExactly("possible_fee 2 @20");
     assertThat(csv(table.replace("0.40,", "0.40,666"))).containsExactly("possible_fee 2 @20");

@@ -76,6 +76,27 @@ class StatementMemoryTest extends OnPaper {
     assertThat(camt(day(5, 96, 96))).containsExactly("missing null @2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"5,false", "5,true", "26,false", "26,true"})
+  void soIsOneThatIsExecutedWeeksLaterOrByARuling(int today, boolean byRuling) throws IOException {
+    execute(1);
+    bookWithin(1);
+    camt(day(1, 100, 99, debit(1)));
+    for (int day = 2; day <= today; day++) {
+      assertThat(camt(day(day, 99, 99))).isEmpty();
+    }
+    if (byRuling) {
+      ruledExecuted.add(2L);
+    } else {
+      execute(2);
+    }
+
+    assertThat(camt("BkToCstmrDbtCdtNtfctn", "Ntfctn", "")).doesNotContain("missing null @2");
+    assertThat(camt(day(today + 1, 99, 99))).containsExactly("awaited null @2");
+    assertThat(camt(day(today + 2, 99, 99))).containsExactly("missing null @2");
+    assertThat(camt(day(today + 3, 99, 99))).containsExactly("missing null @2");
+  }
+
   @Test
   void suchAPaymentsBookingDaysCountFromTheLatestStatement() throws IOException {
     execute(1);
@@ -282,11 +303,31 @@ class StatementMemoryTest extends OnPaper {
   }
 
   @Test
+  void aFilesSumProvesNoAccountUntilItsDetailsAreRead() throws IOException {
+    ledger.put(1L, Optional.empty());
+    execute(2);
+    files.put(FILE, List.of(1L, 2L));
+
+    assertThat(camt(day(1, 9, 6, sumOfFile("3")))).contains("batch 2 null", "awaited null @2");
+    assertThat(matched).isZero();
+    assertThat(unsettled).isEmpty();
+    assertThat(camt(day(2, 6, 6))).contains("batch null null");
+
+    execute(1);
+    String details = entry("3", "BOOK", detail(1, "1") + detail(2, "2"));
+    camt(
+        "BkToCstmrDbtCdtNtfctn",
+        "Ntfctn",
+        on(1, details.replace("<NtryDtls>", "<NtryDtls><Btch><MsgId>" + FILE + "</MsgId></Btch>")));
+    assertThat(camt(day(1, 9, 6, sumOfFile("3")))).isEmpty();
+  }
+
+  @Test
   void aGatewaysOwnFileMatchesItsSumOnceAndLessWhatTheBankRejected() throws IOException {
     execute(1, 2, 3);
     ledger.put(4L, Optional.of(Fate.REJECTED));
     files.put(FILE, List.of(2L, 4L, 1L));
-    bookWithin(0);
+    profile = new Profile(UTF_8, "UTC", 0, BigDecimal.ZERO, true, List.of());
     for (int reading = 0; reading < 2; reading++) {
       assertThat(camt(day(1, 9, 6, sumOfFile("3"))))
           .containsExactly("whole_file 2 null", "missing null @3");
@@ -415,7 +456,7 @@ class StatementMemoryTest extends OnPaper {
   }
 
   private void bookWithin(int days) {
-    profile = new Profile(UTF_8, "UTC", days, BigDecimal.ZERO, List.of());
+    profile = new Profile(UTF_8, "UTC", days, BigDecimal.ZERO, false, List.of());
   }
 
   private static String debit(int slot) {

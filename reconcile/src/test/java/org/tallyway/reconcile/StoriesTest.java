@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -178,6 +179,7 @@ class StoriesTest extends InShorthand {
       throws IOException {
     ledger.put(2L, Optional.empty());
     files.put(FILE, List.of(2L));
+    profile = new Profile(StandardCharsets.UTF_8, "UTC", 3, BigDecimal.ZERO, true, List.of());
     play(story, findings, writes);
   }
 

@@ -15,10 +15,12 @@ import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.Ruling;
+import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
@@ -77,6 +79,16 @@ public final class GatewayQueries {
         "%s?lane=%s&after=%s"
             .formatted(ReturnChanges.PATH, lane, URLEncoder.encode(after, StandardCharsets.UTF_8));
     return ReturnChanges.read(ask(gateway -> Request.get(gateway, path, TIMEOUT)));
+  }
+
+  /** The next facts about a lane's payments. */
+  public FactPage facts(int lane, String after) {
+    String path =
+        "%s?lane=%s&after=%s"
+            .formatted(FactPage.PATH, lane, URLEncoder.encode(after, StandardCharsets.UTF_8));
+    return Decoder.parse(
+        gateways.askForBytes(gateway -> Request.get(gateway, path, TIMEOUT), "No gateway answers."),
+        FactPage::decode);
   }
 
   /** The references of the transfers in one of a bank's files. */

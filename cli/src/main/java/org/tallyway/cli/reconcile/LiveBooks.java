@@ -23,6 +23,7 @@ import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.gateway.ReturnChanges;
+import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Status;
@@ -40,6 +41,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.spend.Fact;
 
 /** The books of a running deployment. Windows are certified by the board, and entries proven. */
 final class LiveBooks implements Books {
@@ -186,6 +188,24 @@ final class LiveBooks implements Books {
       // After a rollback the list is shut until lost returns are recorded, as this run may do.
       return ReturnChanges.START;
     }
+  }
+
+  @Override
+  public String forEachExecution(int lane, String after, Consumer<Instant> visitor) {
+    long sealed = firstStatus().lane(lane).sealedWindows();
+    var page = new FactPage(List.of(), after, true);
+    while (page.more()) {
+      page = gateways.facts(lane, page.next());
+      // A window that is not sealed yet lies in no day that a statement has covered.
+      page.facts().stream()
+          .filter(fact -> fact.kind() != Fact.Kind.CANCELLED && fact.kind() != Fact.Kind.REJECTED)
+          .map(fact -> Windows.windowOf(fact.run().slot(0).slot()))
+          .filter(number -> number < sealed)
+          .distinct()
+          .sorted()
+          .forEach(number -> visitor.accept(sealedAt(window(lane, number).orElseThrow())));
+    }
+    return page.next();
   }
 
   @Override

@@ -120,6 +120,18 @@ public final class ProfileCommand extends Subcommand {
           "The largest fee that the bank books under a payment's reference, such as 0.50.")
   @Nullable BigDecimal maxFee;
 
+  // It gains exit 0 at a bank that books files as sums and sends no camt.054. It is off because a
+  // sum also fits a file whose accounts were changed on its way. Turn it on if something else
+  // proves that the bank got the file unchanged. See journal/what-a-statement-proves.md.
+  @Option(
+      names = "--accept-sums",
+      arity = "1",
+      order = 3,
+      paramLabel = "true|false",
+      description =
+          "Let a file's sum pass for its transfers, though it shows no account. Default: false")
+  @Nullable Boolean acceptsSums;
+
   @Mixin DecimalMarkOption decimalMark;
   @Mixin Target target;
 
@@ -139,12 +151,13 @@ public final class ProfileCommand extends Subcommand {
         }
       }
       shown.add(
-          "Tables are in %s, and days begin in %s. A payment may be booked %s weekdays after its seal, with a fee of up to %s."
+          "Tables are in %s, and days begin in %s. A payment may be booked %s weekdays after its seal, with a fee of up to %s. A file's sum %s for its transfers."
               .formatted(
                   profile.encoding(),
                   profile.timeZone(),
                   profile.bookingDays(),
-                  profile.maxFee().toPlainString()));
+                  profile.maxFee().toPlainString(),
+                  profile.takesSums() ? "passes" : "does not pass"));
       (json ? List.of(StatementFolder.text(profile)) : shown)
           .forEach(line -> out().println(json ? line : Terminal.printable(line)));
       out().flush();
@@ -176,6 +189,7 @@ public final class ProfileCommand extends Subcommand {
         requireNonNullElse(timeZone, before.timeZone()),
         requireNonNullElse(bookingDays, before.bookingDays()),
         requireNonNullElse(maxFee, before.maxFee().signum() > 0 ? before.maxFee() : feeSeen),
+        requireNonNullElse(acceptsSums, before.takesSums()),
         before.tables());
   }
 

@@ -46,12 +46,22 @@ class StatementFolderTest {
             "Europe/Budapest",
             1,
             new BigDecimal("0.50"),
+            true,
             List.of(layout));
     try (var locked = StatementFolder.lock(folder, new PrintWriter(new StringWriter()))) {
       locked.save(profile);
     }
 
     assertThat(StatementFolder.profileIn(folder)).isEqualTo(profile);
+  }
+
+  @Test
+  void aProfileThatDoesNotSayAcceptsNoSums() throws IOException {
+    String older = StatementFolder.text(Profile.USUAL).replaceFirst("\"accepts_sums\"[^,]*,", "");
+    assertThat(older).doesNotContain("sums");
+    Files.writeString(folder.resolve("profile.json"), older);
+
+    assertThat(StatementFolder.profileIn(folder).takesSums()).isFalse();
   }
 
   @ParameterizedTest

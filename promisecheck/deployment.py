@@ -129,6 +129,8 @@ class Deployment(Trust):
             settings = json.loads(path.read_text())
             for bank in (bank for bank in settings["banks"] if bank["name"] in banks):
                 bank["adapter"] = adapter
+                # Only the sandbox's own adapter has it, and a gateway holds back a bank with a stray option.
+                bank["options"].pop("fences", None)
                 bank["options"] |= {name: text.format(gateway=gateway.name) for name, text in options.items()}
             path.write_text(json.dumps(settings))
 

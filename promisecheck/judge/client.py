@@ -224,7 +224,7 @@ class _ClientJudge:
         )
         self._words.finish(self._stories, findings)
         unfenced = facts.trust.unfenced_banks if facts.doubts else []
-        self._payouts.finish(facts.lists, unfenced + banks_overdue(facts.faults))
+        self._payouts.finish(facts.lists, unfenced + banks_overdue(facts.faults), facts.run.keyed_banks)
         left = {
             p["id"] for read in facts.lists if read.got["list"] == NEEDS_PERSON for p in read.got["payouts"]
         }

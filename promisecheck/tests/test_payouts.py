@@ -29,6 +29,8 @@ def broken(
     lists: tuple[str, ...] = (),
     persons_needed: bool = False,
     looked_up: str = "",
+    keyed: bool = False,
+    reason: str = "",
 ) -> set[Promise]:
     """The payout is acknowledged at second 1, and its events are read at second 2."""
     stories, findings, words = {"a": replace(story)}, Findings(), OutcomeWords()
@@ -41,7 +43,9 @@ def broken(
         payouts.on_find(replace(find, sent=[{"id": "a"}]))
     words.finish(stories, findings)
     payouts.finish(
-        [at(9, {"list": name, "payouts": [PLACE]}) for name in lists], [STORY.bank] * persons_needed
+        [at(9, {"list": name, "payouts": [PLACE | {"reason": reason}]}) for name in lists],
+        [STORY.bank] * persons_needed,
+        [STORY.bank] * keyed,
     )
     return set(findings.violations)
 
@@ -53,6 +57,13 @@ class PayoutsTest(unittest.TestCase):
         self.assertEqual(set(), broken(replace(UNPAID, cancel_sent=True), ["cancelled"]))
         self.assertEqual(set(), broken(UNPAID, [], answers={}, lists=("not_sent",)))
         self.assertEqual(set(), broken(UNPAID, [], lists=("needs_person",), persons_needed=True))
+
+    def test_a_bank_with_keys_may_leave_only_a_cancelled_doubt(self) -> None:
+        cancelled, lists = replace(UNPAID, cancel_sent=True), ("needs_person",)
+        self.assertEqual(set(), broken(cancelled, [], lists=lists, keyed=True, reason="in_doubt"))
+        self.assertIn(Promise.PAYOUTS, broken(UNPAID, [], lists=lists, keyed=True, reason="in_doubt"))
+        self.assertIn(Promise.PAYOUTS, broken(cancelled, [], lists=lists, keyed=True, reason="too_old"))
+        self.assertIn(Promise.PAYOUTS, broken(cancelled, [], lists=lists, reason="in_doubt"))
 
     def test_a_payout_that_never_ends_is_caught(self) -> None:
         self.assertEqual({Promise.PAYOUTS}, broken(UNPAID, [], lists=("not_sent",)))

@@ -66,7 +66,7 @@ final class FileSums {
     BigInteger due = total(taken);
     boolean fits = !taken.isEmpty() && due.bitLength() < Long.SIZE && sum.isFor(due.longValue());
     // The sum would fit as well if somebody had changed the accounts on the file's way.
-    if (fits && profile.takesSums()) {
+    if (fits && profile.acceptsSums()) {
       report(
           Finding.Type.WHOLE_FILE, sum, "and is that of its %s transfers".formatted(taken.size()));
       return taken;

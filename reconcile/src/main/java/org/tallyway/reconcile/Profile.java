@@ -13,7 +13,6 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.InvalidException;
 
@@ -24,15 +23,14 @@ import org.tallyway.protocol.wire.InvalidException;
  * @param timeZone in which its days begin
  * @param bookingDays how many weekdays after a payment's seal the bank may still book it
  * @param maxFee in major units: the largest debit that passes as the fee for a payment it quotes
- * @param acceptsSums whether a file's sum passes for its transfers, though it shows no account. An
- *     older profile does not say.
+ * @param acceptsSums whether a file's sum passes for its transfers, though it shows no account.
  */
 public record Profile(
     Charset encoding,
     String timeZone,
     int bookingDays,
     BigDecimal maxFee,
-    @Nullable Boolean acceptsSums,
+    boolean acceptsSums,
     List<TableLayout> tables) {
   /** Three weekdays reach from the Thursday before Easter to the Tuesday after it. */
   public static final Profile USUAL =
@@ -51,7 +49,6 @@ public record Profile(
     } catch (DateTimeException unknown) {
       throw new InvalidException("\"" + timeZone + "\" is no time zone like Europe/Berlin");
     }
-    acceptsSums = Boolean.TRUE.equals(acceptsSums);
     tables = List.copyOf(tables);
   }
 
@@ -65,10 +62,6 @@ public record Profile(
         maxFee,
         acceptsSums,
         Stream.concat(others, Stream.of(table)).toList());
-  }
-
-  public boolean takesSums() {
-    return Boolean.TRUE.equals(acceptsSums);
   }
 
   ZoneId zone() {

@@ -157,7 +157,7 @@ public final class ProfileCommand extends Subcommand {
                   profile.timeZone(),
                   profile.bookingDays(),
                   profile.maxFee().toPlainString(),
-                  profile.takesSums() ? "passes" : "does not pass"));
+                  profile.acceptsSums() ? "passes" : "does not pass"));
       (json ? List.of(StatementFolder.text(profile)) : shown)
           .forEach(line -> out().println(json ? line : Terminal.printable(line)));
       out().flush();
@@ -189,7 +189,7 @@ public final class ProfileCommand extends Subcommand {
         requireNonNullElse(timeZone, before.timeZone()),
         requireNonNullElse(bookingDays, before.bookingDays()),
         requireNonNullElse(maxFee, before.maxFee().signum() > 0 ? before.maxFee() : feeSeen),
-        requireNonNullElse(acceptsSums, before.takesSums()),
+        requireNonNullElse(acceptsSums, before.acceptsSums()),
         before.tables());
   }
 

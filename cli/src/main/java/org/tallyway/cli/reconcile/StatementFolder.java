@@ -8,14 +8,16 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -35,6 +37,8 @@ final class StatementFolder implements AutoCloseable {
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
   private final Path folder;
@@ -79,10 +83,16 @@ final class StatementFolder implements AutoCloseable {
   /** It is replaced whole, so reading it takes no lock. */
   static Profile profileIn(Path folder) throws IOException {
     Path file = folder.resolve(PROFILE);
+    if (!Files.exists(file)) {
+      return Profile.USUAL;
+    }
     try {
-      Profile profile =
-          Files.exists(file) ? JSON.readValue(file.toFile(), Profile.class) : Profile.USUAL;
-      return Optional.ofNullable(profile).orElseThrow(() -> unusable(file, "it is null"));
+      if (!(JSON.readTree(file.toFile()) instanceof ObjectNode saved)) {
+        throw unusable(file, "it is no JSON object");
+      }
+      // Release 0.4.0 had no such setting.
+      var _ = saved.putIfAbsent("accepts_sums", BooleanNode.FALSE);
+      return JSON.treeToValue(saved, Profile.class);
     } catch (JsonProcessingException malformed) {
       throw unusable(file, malformed.getOriginalMessage());
     }

@@ -61,7 +61,7 @@ class StatementFolderTest {
     assertThat(older).doesNotContain("sums");
     Files.writeString(folder.resolve("profile.json"), older);
 
-    assertThat(StatementFolder.profileIn(folder).takesSums()).isFalse();
+    assertThat(StatementFolder.profileIn(folder).acceptsSums()).isFalse();
   }
 
   @ParameterizedTest

@@ -79,7 +79,7 @@ class CallersTest {
   }
 
   @Test
-  void aTablesLookUpNamesBarredIdsAndOnlyAPayerKeepsASpelling() {
+  void aTablesLookUpNamesBarredIdsAndOnlyAPayerAsksForSpellings() {
     String reader = create("reader", "'read'");
     ok(0, "POST", "/v1/cancellations", OPERATOR, "{'ids': ['010042']}");
 

@@ -9,16 +9,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.DecisionResult.Refused;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.Respelt;
+import org.tallyway.client.payout.Spelling;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
@@ -104,6 +109,17 @@ class ColdIdsTest {
     assertThatThrownBy(engine::events).hasCauseInstanceOf(Problem.class);
     assertThat(rig.decide(Rig.decision("new"))).isInstanceOf(Issued.class);
     assertThat(caller.cancel(rig.node(0), "free")).isEqualTo(CatchUpTest.BARRED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DOWN", "SILENT"})
+  void withoutTheStoreOnlyTheRowsThatMayBeRespeltWait(SimulatedStore.Condition condition) {
+    store.set(condition);
+    List<Spelling> rows = Stream.of("OLD", "new").map(Rig::decision).map(Spelling::of).toList();
+
+    assertThat(rig.clock.await(rig.node(1).core.payouts().respeltAmong(rows)))
+        .isEqualTo(new Respelt(Set.of(), Map.of(), Set.of("OLD")));
+    assertThat(caller.cancel(rig.node(0), "OLD")).isInstanceOf(PaymentResult.Retry.class);
   }
 
   @Test

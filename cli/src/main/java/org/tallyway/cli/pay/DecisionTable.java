@@ -105,7 +105,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   private boolean hasFragileIds;
 
   /** The id of one row, as it stands in its cell. */
-  record Id(long line, String text) {}
+  record Id(long line, String text, String worker) {}
 
   DecisionTable(Path file, Optional<DecimalMark> mark) throws IOException {
     this.file = file;
@@ -172,7 +172,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     return Stream.generate(whole::advance)
         .takeWhile(more -> more)
         .filter(_ -> isDecision(whole))
-        .map(_ -> new Id(whole.line(), whole.cell("id").strip()))
+        .map(_ -> new Id(whole.line(), whole.cell("id").strip(), whole.cell("worker").strip()))
         .onClose(
             () -> {
               try {

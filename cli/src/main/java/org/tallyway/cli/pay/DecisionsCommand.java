@@ -46,7 +46,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       names = "--exact-ids",
       order = 1,
       description =
-          "A program wrote this table and no spreadsheet has saved it, so take ids that one would change.")
+          "A program wrote this table and no spreadsheet has saved it, so take ids that one would change. With --cancel: bar an id even if it looks mistyped.")
   boolean exactIds;
 
   @Mixin DecimalMarkOption decimalMark = new DecimalMarkOption();
@@ -174,14 +174,16 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     }
 
     Rows<Decision> withoutResaved(DecisionTable table) throws IOException {
-      var logged = new LoggedIds(ids -> queries().loggedAmong(ids), patience());
+      var logged =
+          new LoggedIds(
+              ids -> queries().loggedAmong(ids), rows -> queries().respeltAmong(rows), patience());
       var ids = new TableIdCheck(table, logged);
       if (exactIds) {
         ids.requireUnrounded();
       } else {
         ids.require();
       }
-      return new ResavedRows(table, logged, rows -> queries().respeltAmong(rows), conflicts);
+      return new ResavedRows(table, logged, conflicts);
     }
 
     /** JSON lines seldom need a look-up, so the connection is made at the first. */

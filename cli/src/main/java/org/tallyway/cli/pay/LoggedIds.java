@@ -11,22 +11,32 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.payout.Respelt;
+import org.tallyway.client.payout.Spelling;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 
 /**
- * Asks the log which ids have slots or are barred. Once it has had no answer in time, it asks no
- * more. Any thread may use it.
+ * Asks the log which ids have slots or are barred, in any spelling. Once it has had no answer in
+ * time, it asks no more. Any thread may use it.
  */
 final class LoggedIds {
   private static final Duration PAUSE = Duration.ofMillis(200);
 
+  /** The log answers for these in time even if it must read their accounts' entries. */
+  private static final int SPELLINGS_AT_ONCE = 250;
+
   private final Function<List<String>, Set<String>> lookUp;
+  private final Function<List<Spelling>, Respelt> spellings;
   private final Duration patience;
   private volatile @Nullable Problem silence;
 
-  /** {@code lookUp} blocks, and throws a {@link Problem} if it gets no answer. */
-  LoggedIds(Function<List<String>, Set<String>> lookUp, Duration patience) {
+  /** Each function blocks, and throws a {@link Problem} if it gets no answer. */
+  LoggedIds(
+      Function<List<String>, Set<String>> lookUp,
+      Function<List<Spelling>, Respelt> spellings,
+      Duration patience) {
+    this.spellings = spellings;
     this.lookUp = lookUp;
     this.patience = patience;
   }
@@ -34,7 +44,7 @@ final class LoggedIds {
   /** It blocks. The answer is whole only while there is no {@link #silence}. */
   Set<String> among(Stream<String> ids) {
     return ids.gather(Gatherers.windowFixed(ListRequest.MAX_ITEMS))
-        .flatMap(some -> ask(() -> lookUp.apply(some)).stream())
+        .flatMap(some -> ask(() -> lookUp.apply(some), Set.<String>of()).stream())
         .collect(Collectors.toSet());
   }
 
@@ -42,8 +52,27 @@ final class LoggedIds {
     return Optional.ofNullable(silence);
   }
 
-  /** Any question that the log answers with ids, on the same terms as {@link #among}. */
-  Set<String> ask(Supplier<Set<String>> question) {
+  /** Those of the rows that it holds in another spelling, on the same terms. */
+  Respelt respeltAmong(List<Spelling> rows) {
+    return Respelt.all(
+        rows.stream()
+            .gather(Gatherers.windowFixed(SPELLINGS_AT_ONCE))
+            .map(this::asFarAsItGets)
+            .toList());
+  }
+
+  /** An object store that is only slow leaves fewer rows unchecked each time. */
+  private Respelt asFarAsItGets(List<Spelling> rows) {
+    Respelt first = ask(() -> spellings.apply(rows), Respelt.NONE);
+    List<Spelling> rest =
+        rows.stream().filter(row -> first.unchecked().contains(row.id())).toList();
+    return rest.isEmpty() || rest.size() == rows.size()
+        ? first
+        : Respelt.all(
+            List.of(new Respelt(first.found(), first.heldAs(), Set.of()), asFarAsItGets(rest)));
+  }
+
+  private <T> T ask(Supplier<T> question, T ifSilent) {
     long deadline = System.nanoTime() + patience.toNanos();
     while (silence == null) {
       try {
@@ -58,6 +87,6 @@ final class LoggedIds {
         }
       }
     }
-    return Set.of();
+    return ifSilent;
   }
 }

@@ -210,7 +210,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
     for (List<ResumeFile.Line> lines : named()) {
       List<String> some = lines.stream().map(ResumeFile.Line::id).toList();
       Iterator<String> ids = some.iterator();
-      for (PaymentResult result : log.cancel(some)) {
+      for (PaymentResult result : log.cancel(some, exactIds)) {
         ResultLine line = CancelCommand.line(++number, ids.next(), result);
         out().println(line.json());
         exit = exit.and(line.ending().exit);

@@ -8,24 +8,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
 
-/**
- * A table's rows, less those that may be in the log under one of their {@link IdTwins} or in a
- * spelling that it has kept, or have a twin in the table.
- */
+/** A table's rows, less those that the log or the table itself has in another spelling. */
 final class ResavedRows implements Rows<Decision> {
   private static final int ROWS_AT_ONCE = 2000;
-
-  /** The log answers for these in time even if their entries are in an object store. */
-  private static final int ACCOUNTS_AT_ONCE = 256;
 
   /** The log is asked about this many pages while the rows of earlier ones are sent. */
   private static final int PAGES_AHEAD = 4;
@@ -33,27 +25,22 @@ final class ResavedRows implements Rows<Decision> {
   /**
    * No rows mark the end.
    *
-   * @param respelt the ids that the log has in another spelling
    * @param own the logged ids among those that have a twin
    */
-  private record Page(
-      List<Row<Decision>> rows, Set<String> twins, Set<String> respelt, Set<String> own) {}
+  private record Page(List<Row<Decision>> rows, Respelt respelt, Set<String> own) {}
 
   private final Queue<CompletableFuture<Page>> ahead = new ArrayDeque<>();
   private CompletableFuture<List<Row<Decision>>> lastRead =
       CompletableFuture.completedFuture(List.of());
   private final DecisionTable table;
   private final LoggedIds log;
-  private final Function<List<Spelling>, Set<String>> respeltAmong;
   private final Conflicts conflicts;
   private final Queue<Row<Decision>> ready = new ArrayDeque<>();
 
-  ResavedRows(
-      DecisionTable table,
-      LoggedIds log,
-      Function<List<Spelling>, Set<String>> respeltAmong,
-      Conflicts conflicts) {
-    this.respeltAmong = respeltAmong;
+  /** A later row with such an id waits too, since the earlier of two must win. */
+  private final IdNumbers unchecked = new IdNumbers();
+
+  ResavedRows(DecisionTable table, LoggedIds log, Conflicts conflicts) {
     this.table = table;
     this.log = log;
     this.conflicts = conflicts;
@@ -98,75 +85,53 @@ final class ResavedRows implements Rows<Decision> {
             .flatMap(
                 row -> row instanceof Row.Send<Decision> send ? Stream.of(send) : Stream.empty())
             .toList();
-    Set<String> twins = log.among(sound.stream().flatMap(row -> IdTwins.of(row.item().id())));
-    Predicate<Row.Send<Decision>> hasTwin =
-        row ->
-            table.twins().refusalOf(row).isPresent()
-                || (!twins.isEmpty() && IdTwins.of(row.item().id()).anyMatch(twins::contains));
-    Set<String> respelt =
-        respelt(sound.stream().filter(hasTwin.negate()).map(Row.Send::item).toList());
-    // An id that has a receipt of its own keeps it.
+    Respelt respelt =
+        log.respeltAmong(sound.stream().map(Row.Send::item).map(Spelling::of).toList());
+    // An id that has a receipt of its own keeps it, even if another run has only just logged it.
     Set<String> own =
         log.among(
             sound.stream()
-                .filter(hasTwin.or(row -> respelt.contains(row.item().id())))
+                .filter(
+                    row ->
+                        respelt.found().contains(row.item().id())
+                            || table.twins().refusalOf(row).isPresent())
                 .map(row -> row.item().id()));
-    return new Page(rows, twins, respelt, own);
-  }
-
-  private Set<String> respelt(List<Decision> rows) {
-    Predicate<String> mayBeRandom =
-        LetterCases.mayHaveBeenRandom(rows.stream().map(Decision::id).toList());
-    List<Spelling> all =
-        rows.stream()
-            .map(
-                its ->
-                    new Spelling(
-                        its.id(),
-                        its.worker(),
-                        !IdTwins.isAlwaysGuessed(its.id()),
-                        Optional.of(new Spelling.Payee(its.bank(), its.account()))
-                            .filter(_ -> mayBeRandom.test(its.id()))))
-            .toList();
-    boolean readsAccounts = all.stream().anyMatch(its -> its.payee().isPresent());
-    return all.stream()
-        .gather(Gatherers.windowFixed(readsAccounts ? ACCOUNTS_AT_ONCE : ROWS_AT_ONCE))
-        .flatMap(some -> log.ask(() -> respeltAmong.apply(some)).stream())
-        .collect(Collectors.toSet());
+    return new Page(rows, respelt, own);
   }
 
   private Row<Decision> sifted(Row.Send<Decision> row, Page page) {
-    // Once a row is held back, so is every later one, which might have the same id.
+    // Once the log is silent, every later row is held back, since it might have the same id.
     Optional<Problem> silence = log.silence();
     if (silence.isPresent()) {
       return new Row.Settled<>(ResultLine.notSent(row, silence.get().detail()));
     }
     String id = row.item().id();
-    if (page.own().contains(id)) {
-      return row;
-    }
-    if (page.respelt().contains(id)) {
+    if (page.respelt().unchecked().contains(id) || unchecked.get(id).isPresent()) {
+      unchecked.putIfAbsent(id, row.line());
       return new Row.Settled<>(
-          conflicts.refusal(
-              row.line(),
-              id,
-              id,
-              "An earlier table or decision had this worker's id with other capitals, dashes, marks or encoding, so it may be paid. Run the file as it first was, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line."));
+          ResultLine.notSent(
+              row,
+              "The log cannot read all that may hold this id in another spelling. See `tallyway status` and `tallyway stores show`, and run the file again."));
+    } else if (page.own().contains(id)) {
+      return row;
+    } else if (page.respelt().found().contains(id)) {
+      return new Row.Settled<>(conflict(row.line(), id, page.respelt().heldAs().get(id)));
     }
-    Set<String> twins = page.twins();
-    return (twins.isEmpty() ? Stream.<String>empty() : IdTwins.of(id))
-        .filter(twins::contains)
-        .findFirst()
-        .<Row<Decision>>map(
-            twin ->
-                new Row.Settled<>(
-                    conflicts.refusal(
-                        row.line(),
-                        id,
-                        twin,
-                        "An earlier decision or cancellation has the id %s, which may be this one before the file was saved or edited. Any outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one. If this is another payment, send the row as a JSON line."
-                            .formatted(twin))))
-        .or(() -> table.twins().refusalOf(row))
-        .orElse(row);
+    return table.twins().refusalOf(row).orElse(row);
+  }
+
+  private ResultLine conflict(long line, String id, @Nullable String twin) {
+    return twin == null
+        ? conflicts.refusal(
+            line,
+            id,
+            id,
+            "An earlier decision for this worker, or a cancellation, had this id with other capitals, accents, dashes, marks or encoding, so it may be paid. Run the file as it first was, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line.")
+        : conflicts.refusal(
+            line,
+            id,
+            twin,
+            "An earlier decision or cancellation has the id %s, which may be this one before the file was saved or edited. Any outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one. If this is another payment, send the row as a JSON line."
+                .formatted(twin));
   }
 }

@@ -3,14 +3,18 @@ package org.tallyway.cli.pay;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.Respelt;
+import org.tallyway.client.payout.Spelling;
 import org.tallyway.csv.UnusableFileException;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.text.Terminal;
 
 /** Refuses a whole table that would bring one of the {@link FragileIds} into the log. */
@@ -145,13 +149,23 @@ final class TableIdCheck {
     return ids.gather(Gatherers.windowFixed(ROWS_AT_ONCE))
         .flatMap(
             some -> {
-              Set<String> found = log.among(some.stream().flatMap(TableIdCheck::spellings));
-              return some.stream().filter(id -> spellings(id).anyMatch(found::contains));
+              Set<String> found = log.among(some.stream().map(DecisionTable.Id::text));
+              Respelt respelt =
+                  log.respeltAmong(some.stream().flatMap(TableIdCheck::spelling).toList());
+              return some.stream()
+                  .filter(id -> found.contains(id.text()) || !respelt.clears(id.text()));
             });
   }
 
-  private static Stream<String> spellings(DecisionTable.Id id) {
-    return Stream.concat(Stream.of(id.text()), IdTwins.of(id.text()));
+  /** Empty if no decision could have the id or the worker. */
+  private static Stream<Spelling> spelling(DecisionTable.Id id) {
+    try {
+      return Stream.of(
+          new Spelling(
+              Decision.checkId(id.text()), Decision.checkId(id.worker()), Optional.empty()));
+    } catch (InvalidException malformed) {
+      return Stream.empty();
+    }
   }
 
   private Stream<DecisionTable.Id> notLogged(Stream<DecisionTable.Id> ids) {

@@ -2,9 +2,10 @@ package org.tallyway.cli.pay;
 
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.BareIds;
+import org.tallyway.client.payout.IdMarks;
+import org.tallyway.client.payout.IdTwins;
 import org.tallyway.protocol.decision.Decision;
 
 /**
@@ -22,16 +23,13 @@ final class TwinLines {
     if (firstLines.putIfAbsent(id, line).isPresent()) {
       return;
     }
-    Stream.concat(Stream.of(id), IdTwins.of(id))
-        .forEach(
-            form -> {
-              pair(line, firstLines.get(form));
-              pair(line, plainerForms.get(form));
-            });
-    IdTwins.plainer(id).forEach(form -> pair(line, plainerForms.putIfAbsent(form, line)));
+    pair(line, plainerForms.get(id));
+    IdTwins.of(id).forEach(form -> pair(line, firstLines.get(form)));
+    IdTwins.asNumberOrDate(id).forEach(form -> pair(line, plainerForms.get(form)));
+    IdTwins.plainer(id).forEach(form -> plainerForms.putIfAbsent(form, line));
     // Short random ids of two workers may differ in nothing but some letter's case.
     BareIds.of(id)
-        .map(form -> form + "\n" + BareIds.folded(worker))
+        .map(form -> IdMarks.ofWorker(form, worker))
         .forEach(form -> pair(line, plainerForms.putIfAbsent(form, line)));
   }
 

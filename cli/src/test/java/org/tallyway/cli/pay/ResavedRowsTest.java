@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -30,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallyway.client.payout.BareIds;
+import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
@@ -39,10 +38,7 @@ import org.tallyway.runtime.http.Problem;
 class ResavedRowsTest {
   @TempDir Path directory;
   private final CompletableFuture<Void> firstRowRead = new CompletableFuture<>();
-  private final Map<String, String> kept = new ConcurrentHashMap<>();
-  private final List<String> inAccount = new ArrayList<>();
   private final List<String> lookedUp = new ArrayList<>();
-  private String unreadableFor = "";
 
   @Test
   void aRowThatWasLoggedWithItsWrapperIsNotSentWithoutIt() throws IOException {
@@ -53,9 +49,9 @@ class ResavedRowsTest {
             Duration.ZERO);
 
     assertThat(rows.get(0)).contains("\"line\":2", "\"id\":\"007\"", "id_conflict", "outcome");
-    assertThat(rows.get(1)).contains("\"line\":3", "id_conflict", "'008");
+    assertThat(rows.get(1)).contains("\"line\":3", "id_conflict", "marks");
     assertThat(rows.subList(2, 5)).containsExactly("sent 009", "sent 010", "sent '011");
-    assertThat(lookedUp).containsExactly("=\"007\"", "'008");
+    assertThat(lookedUp).containsExactly("007", "008");
   }
 
   @Test
@@ -129,7 +125,12 @@ class ResavedRowsTest {
         "wk01-müller|#wk01-mÃƒÂ¼ller",
         "wk01-müller|wk01-mã¼ller",
         "po_1Nv0FGq9RKhg-7|#po_1Nv0FGq9RKhgâ€“7",
-        "wk01-mÃ¼ller|wk01-müller"
+        "wk01-mÃ¼ller|wk01-müller",
+        "payoutID-17|PAYOUTID-17",
+        "tr_aBc12|tr_abc12",
+        "wk-müller|wk-muller",
+        "wk-muller|WK-MÜLLER",
+        "wk-łukasz-Søren|wk-lukasz-soren"
       })
   void aPaidRowIsNotSentUnderAnotherSpelling(String paid, String id) throws IOException {
     assertThat(read(List.of(id), logOf(paid), Duration.ZERO).getFirst()).contains("id_conflict");
@@ -174,7 +175,6 @@ class ResavedRowsTest {
   void aTablesIdIsNotSentAgainInAnyOtherLetterCase(String paid, String id) throws IOException {
     assertThat(read(List.of(paid, "wk-1", "WK-2", "Wk-3"), logOf(), Duration.ZERO))
         .allMatch(row -> row.startsWith("sent"));
-    assertThat(kept.values()).containsExactly(paid);
 
     assertThat(read(List.of(id), logOf(paid), Duration.ZERO).getFirst()).contains("id_conflict");
     assertThat(read(List.of(paid), logOf(paid), Duration.ZERO)).containsExactly("sent " + paid);
@@ -218,7 +218,6 @@ class ResavedRowsTest {
   @ParameterizedTest
   @ValueSource(strings = {"po_1Nv0FGq9RKhg", "XkQpLmZrTwAb", "kR7xQ2", "run-bT7xKq-001", "#xKqP9"})
   void aRandomIdThatNoTableSentIsNotSentInCapitals(String paid) throws IOException {
-    inAccount.add(paid);
     String small = paid.toLowerCase(Locale.ROOT);
     String titled =
         Pattern.compile("(?<![a-z])[a-z]")
@@ -229,21 +228,6 @@ class ResavedRowsTest {
       assertThat(read(List.of(id), logOf(paid), Duration.ZERO).getFirst()).contains("id_conflict");
     }
     assertThat(read(List.of(paid), logOf(paid), Duration.ZERO)).containsExactly("sent " + paid);
-  }
-
-  @Test
-  void theUsualIdsHaveNoAccountRead() {
-    List<String> ids =
-        List.of(
-            "wk01-000017",
-            "10042",
-            "settlement-1",
-            "settlement2",
-            "pay-2027W01-17",
-            "po_1Nv0FGq9RKhg",
-            "0b1e7c52-9d3a-4f60-8a11-5c2e9f7d4b30");
-
-    assertThat(ids).noneMatch(LetterCases.mayHaveBeenRandom(ids));
   }
 
   @ParameterizedTest
@@ -265,25 +249,49 @@ class ResavedRowsTest {
   void noLookUpHasMoreIdsThanTheLogTakes() throws IOException {
     List<String> rows =
         read(
-            IntStream.range(0, 2000).mapToObj(String::valueOf).toList(),
-            ids -> {
-              assertThat(ids.size()).isLessThanOrEqualTo(10_000);
-              return logOf("001999").apply(ids);
+            IntStream.range(0, 12_000).mapToObj(String::valueOf).toList(),
+            asked -> {
+              assertThat(asked.size()).isLessThanOrEqualTo(10_000);
+              return logOf("0011999").respeltAmong(asked);
             },
             Duration.ZERO);
 
-    assertThat(rows.getLast()).contains("id_conflict");
+    assertThat(rows.getLast()).contains("id_conflict", "0011999");
   }
 
-  /** Expected to fail: the log answers for all the rows of a question, or for none. */
   @Test
   void aRowWhoseAccountCannotBeReadHoldsUpNoOther() throws IOException {
-    List<String> ids = List.of("01HZX3K9QW7RTB5NMC2VJD8FYA", "01HZX3K9QW7RTB5NMC2VJD8GZB");
-    assertThat(read(ids, logOf(), Duration.ZERO)).allMatch(row -> row.startsWith("sent"));
+    String unreadable = "01HZX3K9QW7RTB5NMC2VJD8GZB";
+    List<String> ids = new ArrayList<>(List.of("01HZX3K9QW7RTB5NMC2VJD8FYA", unreadable));
+    IntStream.range(0, 5000).forEach(n -> ids.add("id-" + n));
+    ids.add(unreadable);
 
-    unreadableFor = ids.getLast();
+    List<String> rows =
+        read(
+            ids,
+            asked ->
+                asked.stream().limit(2).anyMatch(row -> row.id().equals(unreadable))
+                    ? new Respelt(Set.of(), Map.of(), Set.of(unreadable))
+                    : Respelt.NONE,
+            Duration.ZERO);
 
-    assertThat(read(ids, logOf(), Duration.ZERO)).allMatch(row -> row.contains("\"retry\""));
+    assertThat(List.of(rows.get(1), rows.getLast())).allMatch(row -> row.contains("\"retry\""));
+    assertThat(rows).filteredOn(row -> row.startsWith("sent")).hasSize(ids.size() - 2);
+  }
+
+  @Test
+  void uncheckedRowsAreAskedAboutAgainWhileTheyGetFewer() throws IOException {
+    List<String> rows =
+        read(
+            List.of("a", "b", "c"),
+            asked ->
+                new Respelt(
+                    asked.size() == 1 ? Set.of("c") : Set.of(),
+                    Map.of(),
+                    asked.stream().skip(1).map(Spelling::id).collect(Collectors.toSet())),
+            Duration.ZERO);
+
+    assertThat(rows).startsWith("sent a", "sent b").last().asString().contains("id_conflict");
   }
 
   @Test
@@ -292,11 +300,11 @@ class ResavedRowsTest {
         read(
             IntStream.range(0, 5000).mapToObj(i -> "id-" + i).toList(),
             ids -> {
-              if (ids.contains("#id-2000")) {
+              if (ids.getFirst().id().equals("id-2000")) {
                 firstRowRead.join();
                 throw Problem.unavailable("A lane has no leader.");
               }
-              return Set.of();
+              return Respelt.NONE;
             },
             Duration.ZERO);
 
@@ -313,13 +321,13 @@ class ResavedRowsTest {
         read(
             IntStream.range(0, 5000).mapToObj(i -> "id-" + i).toList(),
             ids -> {
-              if (ids.contains("#id-2000")) {
+              if (ids.getFirst().id().equals("id-2000")) {
                 failing.complete(Thread.currentThread());
                 throw Problem.unavailable("A lane has no leader.");
-              } else if (ids.contains("#id-0")) {
+              } else if (ids.getFirst().id().equals("id-0")) {
                 assertThatCode(() -> failing.join().join()).doesNotThrowAnyException();
               }
-              return Set.of();
+              return Respelt.NONE;
             },
             Duration.ZERO);
 
@@ -331,12 +339,12 @@ class ResavedRowsTest {
   @Test
   void aLookUpIsRetriedButARefusedTokenIsNot() throws IOException {
     var calls = new AtomicInteger();
-    Function<List<String>, Set<String>> busyOnce =
+    Function<List<Spelling>, Respelt> busyOnce =
         ids -> {
           if (calls.incrementAndGet() == 1) {
             throw Problem.overloaded();
           }
-          return logOf("'007").apply(ids);
+          return logOf("'007").respeltAmong(ids);
         };
     assertThat(read(List.of("007"), busyOnce, Duration.ofMinutes(1)).getFirst())
         .contains("id_conflict");
@@ -353,37 +361,22 @@ class ResavedRowsTest {
         .isSameAs(refusal);
   }
 
-  private static Function<List<String>, Set<String>> logOf(String... logged) {
-    return ids -> ids.stream().filter(Set.of(logged)::contains).collect(Collectors.toSet());
+  private static StandInLog logOf(String... logged) {
+    return StandInLog.of(logged);
   }
 
-  private Set<String> respeltAmong(List<Spelling> rows) {
-    if (rows.stream().anyMatch(row -> row.id().equals(unreadableFor) && row.payee().isPresent())) {
-      throw Problem.unavailable("A lane has no leader.");
-    }
-    Set<String> respelt =
-        rows.stream()
-            .filter(row -> isKeptOtherwise(row.id()) || isInAccountOtherwise(row))
-            .map(Spelling::id)
-            .collect(Collectors.toSet());
-    rows.stream()
-        .filter(row -> row.keep() && !respelt.contains(row.id()))
-        .forEach(row -> BareIds.of(row.id()).forEach(bare -> kept.put(bare, row.id())));
-    return respelt;
-  }
-
-  private boolean isKeptOtherwise(String id) {
-    return BareIds.of(id).anyMatch(bare -> !kept.getOrDefault(bare, id).equals(id));
-  }
-
-  private boolean isInAccountOtherwise(Spelling row) {
-    return row.payee().equals(Optional.of(new Spelling.Payee("bank-0", "NL91ABNA0417164300")))
-        && inAccount.stream().anyMatch(id -> !id.equals(row.id()) && id.equalsIgnoreCase(row.id()));
+  private List<String> read(List<String> ids, StandInLog log, Duration patience)
+      throws IOException {
+    return read(ids, new LoggedIds(log::among, log::respeltAmong, patience));
   }
 
   private List<String> read(
-      List<String> ids, Function<List<String>, Set<String>> log, Duration patience)
+      List<String> ids, Function<List<Spelling>, Respelt> spellings, Duration patience)
       throws IOException {
+    return read(ids, new LoggedIds(_ -> Set.of(), spellings, patience));
+  }
+
+  private List<String> read(List<String> ids, LoggedIds log) throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("week.csv"),
@@ -399,8 +392,7 @@ class ResavedRowsTest {
             });
     List<String> seen = new ArrayList<>();
     try (var table = new DecisionTable(file, Optional.empty())) {
-      var rows =
-          new ResavedRows(table, new LoggedIds(log, patience), this::respeltAmong, conflicts);
+      var rows = new ResavedRows(table, log, conflicts);
       for (var row = rows.next(); row.isPresent(); row = rows.next()) {
         firstRowRead.complete(null);
         seen.add(

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -179,14 +178,10 @@ class TableIdCheckTest {
   }
 
   private void run(Rule rule, List<String> ids, String... logged) throws IOException {
-    Set<String> log = Set.of(logged);
+    var log = StandInLog.of(logged);
     try (var table = table(ids)) {
       rule.apply(
-          new TableIdCheck(
-              table,
-              new LoggedIds(
-                  asked -> asked.stream().filter(log::contains).collect(Collectors.toSet()),
-                  Duration.ZERO)));
+          new TableIdCheck(table, new LoggedIds(log::among, log::respeltAmong, Duration.ZERO)));
     }
   }
 

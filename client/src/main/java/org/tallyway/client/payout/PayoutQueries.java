@@ -32,6 +32,8 @@ public final class PayoutQueries {
   /** The reason of the 403 for a caller who resumes only what it sent over a limit itself. */
   public static final String OWN_PAYOUT = "own_payout";
 
+  public static final String EXACT = "exact";
+
   public static final String SEEN = "seen_at_ms";
 
   /** Longer than the log waits for an event, or for a gateway. */
@@ -77,19 +79,10 @@ public final class PayoutQueries {
     return taken;
   }
 
-  /** Those of up to 10,000 ids that the log keeps in another letter case. */
-  public Set<String> respeltAmong(List<Spelling> rows) {
+  /** Those of up to 10,000 new ids that the log holds in another spelling. */
+  public Respelt respeltAmong(List<Spelling> rows) {
     byte[] body = Json.list("rows", rows, Spelling::write);
-    try {
-      return Set.copyOf(
-          ask(log -> Request.post(log, "/v1/payouts/spellings", body, TIMEOUT))
-              .list("ids", JsonValue::text));
-    } catch (Problem problem) {
-      if (problem.status() == 404) {
-        return Set.of(); // A log that is not upgraded yet keeps none.
-      }
-      throw problem;
-    }
+    return Respelt.read(ask(log -> Request.post(log, "/v1/payouts/spellings", body, TIMEOUT)));
   }
 
   public PayoutPage list(PayoutFilter filter, Optional<String> after) {
@@ -108,7 +101,19 @@ public final class PayoutQueries {
 
   /** Spends the receipts of these ids without paying them. Gives a result for each, in order. */
   public List<PaymentResult> cancel(List<String> ids) {
-    byte[] body = order(out -> Json.writeList(out, "ids", ids, JsonGenerator::writeString));
+    return cancel(ids, false);
+  }
+
+  /** The same. With {@code exact}, it bars a free id even if that may be a mistyped one. */
+  public List<PaymentResult> cancel(List<String> ids, boolean exact) {
+    byte[] body =
+        order(
+            out -> {
+              Json.writeList(out, "ids", ids, JsonGenerator::writeString);
+              if (exact) {
+                out.writeBooleanField(EXACT, true);
+              }
+            });
     return ask(log -> Request.post(log, "/v1/cancellations", body, TIMEOUT))
         .list(ListRequest.RESULTS, PaymentJson::read);
   }

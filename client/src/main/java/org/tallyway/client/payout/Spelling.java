@@ -13,18 +13,17 @@ import org.tallyway.runtime.json.JsonValue;
 /**
  * The spelling in which a table is about to send a worker's id.
  *
- * @param keep whether the log is to remember it, since no look-up would guess it
- * @param payee given if the id may be a random one in other letter case, to look among that
- *     account's entries
+ * @param payee whose entries may be read, while a lane has some that have left no marks
  */
-public record Spelling(String id, String worker, boolean keep, Optional<Payee> payee) {
+public record Spelling(String id, String worker, Optional<Payee> payee) {
   /** Whom the row pays. */
   public record Payee(String bank, String account) {}
 
-  public Spelling(String id, String worker, boolean keep) {
-    this(id, worker, keep, Optional.empty());
+  public static Spelling of(Decision row) {
+    return new Spelling(row.id(), row.worker(), Optional.of(new Payee(row.bank(), row.account())));
   }
 
+  /** It passes over {@code keep}, which asked for what every decision now gets. */
   public static Spelling read(JsonValue json) {
     JsonValue row = json.only(Set.of("id", "worker", "keep", "bank", "account"));
     Optional<Payee> payee = Optional.empty();
@@ -33,15 +32,15 @@ public record Spelling(String id, String worker, boolean keep, Optional<Payee> p
       require(bank.getBytes(UTF_8).length <= Decision.MAX_BANK_BYTES, "'bank' is too long.");
       payee = Optional.of(new Payee(bank, Decision.canonicalAccount(row.text("account"))));
     }
-    return new Spelling(
-        Decision.checkId(row.text("id")), row.text("worker"), row.bool("keep"), payee);
+    String worker = row.text("worker");
+    require(worker.getBytes(UTF_8).length <= Decision.MAX_ID_BYTES, "'worker' is too long.");
+    return new Spelling(Decision.checkId(row.text("id")), worker, payee);
   }
 
   static void write(JsonGenerator out, Spelling spelling) throws IOException {
     out.writeStartObject();
     out.writeStringField("id", spelling.id);
     out.writeStringField("worker", spelling.worker);
-    out.writeBooleanField("keep", spelling.keep);
     if (spelling.payee.isPresent()) {
       out.writeStringField("bank", spelling.payee.get().bank);
       out.writeStringField("account", spelling.payee.get().account);

@@ -163,6 +163,17 @@ public final class IdIndex {
     return barred;
   }
 
+  /**
+   * Counts marks as bars, without asking whether it has them: no decision can claim one, and a
+   * look-up would cost an old lane a read. They must then be given to {@link StoredIds#mark}.
+   */
+  public void mark(List<IdKey> marks, long nextSlot) {
+    for (IdKey mark : marks) {
+      remember(mark, nextSlot);
+      bars++;
+    }
+  }
+
   /** Forgets old generations that are wholly on disk, and reuses the memory of one. */
   private IdList emptyTable() {
     IdList spare = null;

@@ -1,6 +1,8 @@
 package org.tallyway.log.ids;
 
+import java.util.List;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -16,6 +18,13 @@ public record IdKey(long high, long low) implements Wire {
 
   public static IdKey of(Hash idHash) {
     return new IdKey(idHash.w0(), idHash.w1());
+  }
+
+  /** A mark is known by its hash, as an id is. */
+  public static List<IdKey> ofMarks(List<String> marks) {
+    return marks.isEmpty()
+        ? List.of()
+        : marks.stream().map(Decision::hashOfId).map(IdKey::of).toList();
   }
 
   public static IdKey decode(Decoder in) {

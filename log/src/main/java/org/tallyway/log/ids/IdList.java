@@ -135,10 +135,13 @@ final class IdList {
     words[number * WORDS + 2] = batchStart;
     places[number] = (batchSize << Short.SIZE) | position;
     int cell = homeOf(high);
-    while (cells[cell] != 0) {
+    // One mark can come thousands of times, and a cell for each would make every search long.
+    while (cells[cell] != 0 && !(batchSize == 0 && leadsTo(cells[cell], high, low))) {
       cell = (cell + 1) & numberMask;
     }
-    cells[cell] = tagOf(low) | (number + 1);
+    if (cells[cell] == 0) {
+      cells[cell] = tagOf(low) | (number + 1);
+    }
     size.setRelease(number + 1);
   }
 
@@ -168,6 +171,11 @@ final class IdList {
       }
     }
     return null;
+  }
+
+  private boolean leadsTo(int held, long high, long low) {
+    int at = ((held & numberMask) - 1) * WORDS;
+    return (held & ~numberMask) == tagOf(low) && words[at] == high && words[at + 1] == low;
   }
 
   private long startOf(int number) {

@@ -1,5 +1,7 @@
 package org.tallyway.log.issue;
 
+import java.util.List;
+import org.tallyway.client.payout.IdMarks;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
@@ -13,7 +15,7 @@ import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.Passbook;
 
 /** A decision as the lane replicates it, with its key locked, and its receipt's private part. */
-record Encrypted(Draft draft, Handling handling, Amount amount, KeyedBody body) {
+record Encrypted(Draft draft, Handling handling, Amount amount, List<IdKey> marks, KeyedBody body) {
   static Encrypted of(
       Decision decision,
       IdKey id,
@@ -32,7 +34,8 @@ record Encrypted(Draft draft, Handling handling, Amount amount, KeyedBody body) 
             wish(purpose, priority),
             !decision.follows(),
             origin);
-    return new Encrypted(draft, handling, Amount.of(decision), body);
+    List<IdKey> marks = IdKey.ofMarks(IdMarks.leftByDecision(decision.id(), decision.worker()));
+    return new Encrypted(draft, handling, Amount.of(decision), marks, body);
   }
 
   private static Handling.Wish wish(Purpose purpose, Priority priority) {

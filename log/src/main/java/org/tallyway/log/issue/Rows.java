@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.clearing.Amount;
+import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.RowMarks;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
 import org.tallyway.protocol.crypto.Hash;
@@ -21,6 +23,8 @@ final class Rows {
   private final Encoder handlings;
   private final Encoder amounts;
   private final List<Hash> tags;
+  private final RowMarks marks = new RowMarks();
+  private int markBytes;
 
   /** Of the last row. The first follows some other request in its command. */
   private @Nullable Origin origin;
@@ -37,11 +41,14 @@ final class Rows {
 
   static Rows of(List<Ticket> tickets) {
     var rows = new Rows(tickets.size());
-    tickets.forEach(ticket -> rows.add(ticket.draft(), ticket.handling(), ticket.amount()));
+    tickets.forEach(
+        ticket -> rows.add(ticket.draft(), ticket.handling(), ticket.amount(), ticket.marks()));
     return rows;
   }
 
-  void add(Draft draft, Handling handling, Amount amount) {
+  void add(Draft draft, Handling handling, Amount amount, List<IdKey> itsMarks) {
+    marks.put(size(), itsMarks);
+    markBytes += itsMarks.size() * IdKey.BYTES;
     draft.encode(drafts);
     handling.encodeAfter(origin, handlings);
     origin = handling.origin();
@@ -56,7 +63,11 @@ final class Rows {
   }
 
   int bytes() {
-    return drafts.size();
+    return drafts.size() + markBytes;
+  }
+
+  RowMarks marks() {
+    return marks;
   }
 
   List<Hash> tags() {

@@ -1,5 +1,6 @@
 package org.tallyway.log.issue;
 
+import java.util.List;
 import java.util.Optional;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
@@ -23,6 +24,7 @@ record Ticket(
     Draft draft,
     Handling handling,
     Amount amount,
+    List<IdKey> marks,
     Answers answers,
     int index) {
   static Ticket prepare(
@@ -37,7 +39,14 @@ record Ticket(
         Encrypted.of(
             decision, IdKey.of(Decision.hashOfId(decision.id())), bank, purpose, priority, origin);
     return new Ticket(
-        decision.id(), made.body(), made.draft(), made.handling(), made.amount(), answers, index);
+        decision.id(),
+        made.body(),
+        made.draft(),
+        made.handling(),
+        made.amount(),
+        made.marks(),
+        answers,
+        index);
   }
 
   void finish(DecisionResult result) {

@@ -26,6 +26,7 @@ public sealed interface Event extends Wire {
       case Opened.KIND -> new Opened(ReservedWindow.decode(in));
       case Placed.KIND -> Placed.decode(in);
       case Barred.KIND -> new Barred(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
+      case Marked.KIND -> new Marked(in.list(Integer.MAX_VALUE, IdKey::decode));
       case Booked.KIND -> new Booked(in.number(), in.bytes(Integer.MAX_VALUE));
       case Agreed.KIND -> new Agreed(in.bytes(Integer.MAX_VALUE));
       case Tenured.KIND -> new Tenured(Tenure.decode(in));
@@ -113,6 +114,16 @@ public sealed interface Event extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).number(barring).list(ids);
+    }
+  }
+
+  /** The marks of irregular ids. They follow their batch, and precede bars, which end a piece. */
+  record Marked(List<IdKey> marks) implements Event {
+    private static final int KIND = 12;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).list(marks);
     }
   }
 

@@ -6,14 +6,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.tallyway.client.payout.IdMarks;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.Moment;
+import org.tallyway.log.ids.RowMarks;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.windows.WindowKeeper;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
 
@@ -29,7 +32,7 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
    *
    * @param ids none that an earlier lane may hold
    */
-  public CompletableFuture<?> attempt(List<IdKey> ids) {
+  public CompletableFuture<?> attempt(List<String> ids) {
     return lane.machine()
         .<CompletableFuture<?>>map(machine -> barFree(machine.store().ids(), ids))
         .orElse(completedFuture(null));
@@ -66,28 +69,41 @@ public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop re
             replicaLoop);
   }
 
-  private CompletableFuture<?> barFree(StoredIds stored, List<IdKey> ids) {
+  private CompletableFuture<?> barFree(StoredIds stored, List<String> ids) {
     Moment now = stored.now();
-    Function<List<IdState>, List<IdKey>> free =
+    Function<List<IdState>, List<String>> free =
         states ->
             IntStream.range(0, ids.size())
                 .filter(i -> states.get(i) == IdState.Unplaced.FREE)
                 .mapToObj(ids::get)
                 .toList();
     return stored
-        .statesOf(ids, now.absentBelow())
+        .statesOf(keysOf(ids), now.absentBelow())
         .thenApply(found -> found.map(free).orElse(List.of()))
         .thenCompose(
             some ->
                 some.isEmpty()
                     ? completedFuture(null)
-                    : completedFuture(now)
-                        .thenComposeAsync(then -> submit(some, then), replicaLoop));
+                    : completedFuture(command(some, now))
+                        .thenComposeAsync(command -> submit(command, now), replicaLoop));
   }
 
-  private CompletableFuture<?> submit(List<IdKey> free, Moment lookedUp) {
+  private static List<IdKey> keysOf(List<String> ids) {
+    return ids.stream().map(Decision::hashOfId).map(IdKey::of).toList();
+  }
+
+  private static byte[] command(List<String> free, Moment lookedUp) {
+    var marks = new RowMarks();
+    for (int row = 0; row < free.size(); row++) {
+      marks.put(row, IdKey.ofMarks(IdMarks.leftByBar(free.get(row))));
+    }
+    var bar = new Command.Bar(lookedUp.absentBelow(), keysOf(free));
+    return Command.WithMarks.around(bar.toBytes(), marks);
+  }
+
+  private CompletableFuture<?> submit(byte[] command, Moment lookedUp) {
     return lane.machine().filter(its -> its.store().ids().isFresh(lookedUp)).isPresent()
-        ? lane.submit(new Command.Bar(lookedUp.absentBelow(), free).toBytes())
+        ? lane.submit(command)
         : CompletableFuture.completedFuture(null);
   }
 }

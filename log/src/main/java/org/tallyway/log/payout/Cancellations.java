@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tallyway.client.engine.Outcome;
@@ -31,11 +32,41 @@ record Cancellations(Questions questions, Courier courier, Gateways gateways) {
   private static final RpcMethod REMEMBER = RpcMethod.of("log.payouts.cancelling", Role.LOG);
   private static final long RETRY_MILLIS = 1000;
 
-  /** Call it on the loop. */
-  CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
+  /**
+   * Call it on the loop.
+   *
+   * @param unbarred gives the answers for those of the ids with no decision that are to stay free
+   */
+  CompletableFuture<List<PaymentResult>> cancel(
+      Loop loop,
+      List<String> ids,
+      Function<List<String>, CompletableFuture<Map<String, PaymentResult>>> unbarred) {
     return questions
         .search()
-        .orBar(ids)
+        .inAnyForm(ids)
+        .thenCompose(
+            found ->
+                unbarred
+                    .apply(ids.stream().filter(id -> !found.payouts().containsKey(id)).toList())
+                    .thenCompose(answered -> cancelOthers(loop, ids, found, answered)));
+  }
+
+  private CompletableFuture<List<PaymentResult>> cancelOthers(
+      Loop loop, List<String> ids, FoundIds found, Map<String, PaymentResult> answered) {
+    return cancelOrBar(loop, ids.stream().filter(id -> !answered.containsKey(id)).toList(), found)
+        .thenApply(List::iterator)
+        .thenApply(
+            rest ->
+                ids.stream()
+                    .map(id -> answered.containsKey(id) ? answered.get(id) : rest.next())
+                    .toList());
+  }
+
+  private CompletableFuture<List<PaymentResult>> cancelOrBar(
+      Loop loop, List<String> ids, FoundIds lookedUp) {
+    return questions
+        .search()
+        .barRest(lookedUp, ids)
         .thenComposeAsync(
             found -> {
               if (ids.stream().anyMatch(found::lacks)) {

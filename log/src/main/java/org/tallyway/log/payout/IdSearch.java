@@ -45,9 +45,12 @@ record IdSearch(Questions questions, WorkingLanes working) {
    * that a look-up found is asked about again, since it may not last yet.
    */
   CompletableFuture<FoundIds> orBar(List<String> ids) {
-    return inAnyForm(ids)
-        .thenApply(FoundIds::withoutBars)
-        .thenCompose(found -> askOfRest(found, ids, LaneAnswers.BAR, IdSearch::formToBar));
+    return inAnyForm(ids).thenCompose(found -> barRest(found, ids));
+  }
+
+  /** The same, for ids that {@link #inAnyForm} has just looked up. */
+  CompletableFuture<FoundIds> barRest(FoundIds found, List<String> ids) {
+    return askOfRest(found.withoutBars(), ids, LaneAnswers.BAR, IdSearch::formToBar);
   }
 
   /** An id that grows too long when it is composed has no such form. */

@@ -172,10 +172,10 @@ final class LaneAnswers {
 
   private void bar(
       RpcRequest request, List<String> ids, List<IdKey> keys, List<OptionalInt> claims) {
-    List<IdKey> own =
+    List<String> own =
         IntStream.range(0, keys.size())
             .filter(i -> claims.get(i).isEmpty())
-            .mapToObj(keys::get)
+            .mapToObj(ids::get)
             .toList();
     barring.attempt(own).thenRun(() -> find(request, ids, keys, claims, BAR));
   }

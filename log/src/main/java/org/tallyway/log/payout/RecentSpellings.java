@@ -1,39 +1,35 @@
 package org.tallyway.log.payout;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
-import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
-import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.payout.BareIds;
+import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
+import org.tallyway.log.ids.Unmarked;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Banks;
-import org.tallyway.log.state.Operator;
+import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.json.Json;
-import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.rpc.RpcMethod;
 
 /**
- * Finds another spelling of an id among its account's newest sealed entries in every lane. That
- * needs none of the marks of {@link KeptSpellings}, which only a table leaves. A future fails as
- * those of {@link Questions} do.
+ * Finds another spelling of an id among its account's newest sealed entries in every lane. It
+ * serves while a lane has entries that are {@link Unmarked}. A future fails as those of {@link
+ * Questions} do.
  */
 record RecentSpellings(Questions questions, WorkingLanes working) {
   /** Of one account in one lane. Each may be a request to an object store. */
@@ -41,53 +37,32 @@ record RecentSpellings(Questions questions, WorkingLanes working) {
 
   private static final RpcMethod SEARCH = RpcMethod.of("log.payouts.spellings", Role.LOG);
   private static final int ROWS_IN_PAGE = 32;
-  private static final String IDS = "ids";
 
   private record Row(String id, String bank, String account) {}
 
-  /** The ids that their accounts have in another spelling. A row with no payee is passed over. */
-  CompletableFuture<List<String>> respeltAmong(List<Spelling> spellings) {
-    List<List<Row>> pages =
+  /** It passes over a row with no payee, and one whose id the guesses would find. */
+  CompletableFuture<Respelt> respeltAmong(List<Spelling> spellings) {
+    Predicate<String> mayBeRandom =
+        LetterCases.mayHaveBeenRandom(spellings.stream().map(Spelling::id).toList());
+    List<Row> rows =
         spellings.stream()
+            .filter(its -> mayBeRandom.test(its.id()))
             .flatMap(
                 its -> its.payee().stream().map(to -> new Row(its.id(), to.bank(), to.account())))
-            .gather(Gatherers.windowFixed(ROWS_IN_PAGE))
             .toList();
-    return inLanesFrom(0, pages);
+    return EveryLane.ask(
+            working, lane -> EveryLane.inPages(rows, ROWS_IN_PAGE, page -> ask(lane, page)))
+        .thenApply(Respelt::all);
   }
 
-  /** An answer may tell this node of a lane that it did not know. */
-  private CompletableFuture<List<String>> inLanesFrom(int first, List<List<Row>> pages) {
-    int end = working.count();
-    if (first >= end) {
-      return completedFuture(List.of());
-    }
-    return Questions.all(IntStream.range(first, end).mapToObj(lane -> inLane(lane, pages)).toList())
-        .thenApply(lanes -> lanes.stream().flatMap(List::stream).toList())
-        .thenCompose(found -> inLanesFrom(end, pages).thenApply(more -> joined(found, more)));
-  }
-
-  private CompletableFuture<List<String>> inLane(int lane, List<List<Row>> pages) {
-    CompletableFuture<List<String>> all = completedFuture(List.of());
-    for (List<Row> page : pages) {
-      Wire question =
-          out -> out.list(page, (to, row) -> to.text(row.id).text(row.bank).text(row.account));
-      all =
-          all.thenCompose(
-              found ->
-                  questions
-                      .ask(lane, SEARCH, question)
-                      .thenApply(reply -> joined(found, reply.list(IDS, JsonValue::text))));
-    }
-    return all;
-  }
-
-  private static List<String> joined(List<String> some, List<String> more) {
-    return Stream.concat(some.stream(), more.stream()).toList();
+  private CompletableFuture<Respelt> ask(int lane, List<Row> page) {
+    Wire question =
+        out -> out.list(page, (to, row) -> to.text(row.id).text(row.bank).text(row.account));
+    return questions.ask(lane, SEARCH, question).thenApply(Respelt::read);
   }
 
   /** The leader's side. */
-  static void serveOn(Leaders leaders, LaneAnswers answers, Operator operator) {
+  static void serveOn(Leaders leaders, LaneAnswers answers, Lane lane, PayoutWorld world) {
     leaders.serve(
         SEARCH,
         new BoundedReads(
@@ -99,32 +74,41 @@ record RecentSpellings(Questions questions, WorkingLanes working) {
               answers.whenWhole(
                   request,
                   _ -> true,
-                  (store, _) -> search(store.archive(), operator.banksNow(), rows),
-                  found ->
-                      found.ifPresentOrElse(
-                          ids ->
-                              answers.reply(
-                                  request,
-                                  out -> Json.writeList(out, IDS, ids, JsonGenerator::writeString)),
-                          () -> request.decline("this node cannot read those accounts yet")));
+                  (_, _) -> true,
+                  _ ->
+                      Questions.all(rows.stream().map(row -> search(lane, world, row)).toList())
+                          .thenApply(Respelt::all)
+                          .thenAccept(found -> answers.reply(request, found::writeFields)));
             }));
+  }
+
+  /** Each row has a read of its own, so that an account that cannot be read holds up no other. */
+  private static CompletableFuture<Respelt> search(Lane lane, PayoutWorld world, Row row) {
+    var read = new CompletableFuture<Optional<Boolean>>();
+    var deadline = world.loop().schedule(HeldNames.PATIENCE, () -> read.complete(Optional.empty()));
+    var _ =
+        lane.readBook(
+                _ -> true,
+                (store, _) -> isRespelt(store.archive(), world.operator().banksNow(), row),
+                world.readers())
+            .thenAcceptAsync(
+                found -> {
+                  deadline.cancel();
+                  read.complete(found.flatMap(known -> known));
+                },
+                world.loop());
+    return read.thenApply(
+        known ->
+            new Respelt(
+                known.orElse(false) ? Set.of(row.id) : Set.of(),
+                Map.of(),
+                known.isEmpty() ? Set.of(row.id) : Set.of()));
   }
 
   private static Row row(Decoder in) {
     String id = in.text(Decision.MAX_ID_BYTES);
     String bank = in.text(Decision.MAX_BANK_BYTES);
     return new Row(id, bank, Decision.canonicalAccount(in.text(in.remaining())));
-  }
-
-  private static Optional<List<String>> search(Archive archive, Banks banks, List<Row> rows) {
-    List<Optional<Boolean>> respelt = NotFetched.each(rows, row -> isRespelt(archive, banks, row));
-    return respelt.contains(Optional.empty())
-        ? Optional.empty()
-        : Optional.of(
-            IntStream.range(0, rows.size())
-                .filter(i -> respelt.get(i).orElseThrow())
-                .mapToObj(i -> rows.get(i).id)
-                .toList());
   }
 
   /** Empty if this node cannot tell. A bank that it has never heard of has no entries. */

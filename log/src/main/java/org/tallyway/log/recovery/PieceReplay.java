@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.Unmarked;
 import org.tallyway.log.journal.Event;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
@@ -140,6 +141,7 @@ final class PieceReplay {
       case Event.Barred(_, var ids) ->
           Optional.of(
               new Command.Bar(Windows.firstSlot(machine.schedule().closed()), ids).toBytes());
+      case Event.Marked(var marks) -> Optional.of(new Command.Mark(marks, Unmarked.ALL).toBytes());
       case Event.Booked(_, Bytes command) ->
           own.tickOff(command) ? Optional.empty() : Optional.of(command.array());
       case Event.Agreed(Bytes command) -> Optional.of(command.array());

@@ -156,6 +156,7 @@ record IndexRebuild(
         }
         case Event.Barred(long barring, var barred) ->
             ids.bar(barring, barred.subList(skip(barred), barred.size()));
+        case Event.Marked(var marks) -> ids.mark(marks.subList(skip(marks), marks.size()));
         case Event.Booked booked -> news.accept(booked, book);
         case Event.Begun first -> {
           ids.begin(first.secret(), first.nextSlot());

@@ -20,6 +20,7 @@ import org.tallyway.protocol.window.ReservedWindow;
  * @param rows those of its command that it holds
  * @param bodies gives the body in such a row, on any thread
  * @param handlings empty while the lane keeps no book
+ * @param marks those of its irregular ids
  */
 public record Run(
     ReservedWindow window,
@@ -28,7 +29,8 @@ public record Run(
     List<Leaf> leaves,
     BitSet rows,
     IntFunction<Body> bodies,
-    List<Handling> handlings) {
+    List<Handling> handlings,
+    List<IdKey> marks) {
   public Run(ReservedWindow window, Stamp stamp, int most, IntFunction<Body> bodies) {
     this(
         window,
@@ -37,7 +39,8 @@ public record Run(
         new ArrayList<>(most),
         new BitSet(),
         bodies,
-        new ArrayList<>(most));
+        new ArrayList<>(most),
+        new ArrayList<>());
   }
 
   public void add(int row, IdKey id, Leaf leaf) {

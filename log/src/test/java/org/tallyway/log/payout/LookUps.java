@@ -24,7 +24,11 @@ public record LookUps(Payouts payouts) {
   }
 
   public CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
-    return payouts.cancel(loop, ids);
+    return payouts.cancel(loop, ids, false);
+  }
+
+  public CompletableFuture<List<PaymentResult>> cancelExactly(Loop loop, List<String> ids) {
+    return payouts.cancel(loop, ids, true);
   }
 
   public CompletableFuture<PayoutPage> list(PayoutFilter filter, Optional<String> cursor) {

@@ -23,13 +23,16 @@ public final class Slips {
 
   /** The first slip in a decision that is spelt as its bank does, in words for whoever made it. */
   public static Optional<String> in(Decision decision, AccountForm form) {
-    return invisibleIn(decision.id())
-        .or(() -> decomposedIn(decision.id()))
-        .or(() -> wrapperIn(decision.id()))
+    return inId(decision.id())
         .or(() -> Ibans.faultOf(decision.account()))
         .or(() -> form.faultOf(decision.account()))
         .or(() -> BankCodes.faultOf(decision))
         .or(() -> linkFaultIn(decision));
+  }
+
+  /** The same for an id alone. */
+  public static Optional<String> inId(String id) {
+    return invisibleIn(id).or(() -> decomposedIn(id)).or(() -> wrapperIn(id));
   }
 
   private static Optional<String> linkFaultIn(Decision decision) {

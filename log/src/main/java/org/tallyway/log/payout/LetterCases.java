@@ -1,4 +1,4 @@
-package org.tallyway.cli.pay;
+package org.tallyway.log.payout;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The letter cases under which an id is looked up. The log keeps a table's id in any other. */
+/** The letter cases under which {@link OldSpellings} looks for an id that has left no mark. */
 final class LetterCases {
   private static final int WORDS_RECASED_ALONE = 3;
   private static final int RANDOM_LETTERS = 4;
@@ -92,10 +92,7 @@ final class LetterCases {
     return Stream.of(text, small, text.toUpperCase(Locale.ROOT), titled).distinct().toList();
   }
 
-  /**
-   * With one or two capitals inside its first long word. These find an id that was logged with no
-   * spelling kept: by another way than a table, or by release 0.3.0.
-   */
+  /** With one or two capitals inside its first long word. */
   private static Stream<String> inCamelCase(String id) {
     String small = id.toLowerCase(Locale.ROOT);
     Matcher word = COMPOUND.matcher(small);

@@ -1,18 +1,18 @@
-package org.tallyway.cli.pay;
+package org.tallyway.client.payout;
 
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.tallyway.client.payout.BareIds;
 
-/** The other ids under which a table's row may have been logged, before its file was changed. */
-final class IdTwins {
+/**
+ * The other ids that an id may have been, before a spreadsheet, an editor or a person changed it.
+ * These are its regular forms, and the other ways to write it if it is a number or a date. {@link
+ * IdMarks} find the irregular ones.
+ */
+public final class IdTwins {
   private static final int MAX_PADDED_DIGITS = 20;
-
-  /** The usual id, which is no number or date, and has no marks and no letter to recode. */
-  private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]*+");
 
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=.)");
@@ -22,95 +22,46 @@ final class IdTwins {
   private static final Pattern GROUPED = Pattern.compile("[1-9][0-9]{0,2}([.,' ][0-9]{3})+");
   private static final Pattern YEAR_FIRST =
       Pattern.compile(
-          "((?:19|20)[0-9]{2})[-/.]0?([1-9]|1[0-2])[-/.]0?([1-9]|[12][0-9]|3[01])(?:[ T]0?0:00(?::00)?)?");
+          "((?:19|20)[0-9]{2})[-/.]0?([1-9]|1[0-2])[-/.]0?([1-9]|[12][0-9]|3[01])(?:[ t]0?0:00(?::00)?)?");
 
   /** How many zeros are tried at each end of a number with decimals. */
   private static final int MAX_LOST_ZEROS = 4;
 
-  /** Such as mark a line as a comment, or as quoted in an email. An id may start with its own. */
-  private static final Pattern MARKS = Pattern.compile("^[\\p{Punct} ]*");
-
   private IdTwins() {}
 
-  /** Such ids were logged before {@link FragileIds} barred them, or by another way than a table. */
-  static Stream<String> of(String id) {
-    if (NAME.matcher(id).matches()) {
-      return Stream.concat(wrapped(id), recased(id));
-    }
-    return Stream.concat(
-            BareIds.originals(id).flatMap(IdTwins::guessedFrom),
-            BareIds.of(id).flatMap(IdTwins::usualForms))
+  /** Never the id itself. */
+  public static Stream<String> of(String id) {
+    return Stream.concat(BareIds.regularForms(id), asNumberOrDate(id))
         .distinct()
         .filter(twin -> !twin.isEmpty() && !twin.equals(id));
   }
 
-  /** Whether every id that shares a bare form with it has it as a twin. The log keeps any other. */
-  static boolean isAlwaysGuessed(String id) {
-    return BareIds.of(id)
-        .allMatch(bare -> bare.equals(id) || usualForms(bare).anyMatch(id::equals));
+  /** Those of its twins that have lost something, and so may not have it among their own. */
+  public static Stream<String> plainer(String id) {
+    return Stream.concat(
+            BareIds.regularForms(id), BareIds.of(id).flatMap(bare -> ungrouped(bare).limit(1)))
+        .filter(twin -> !twin.isEmpty() && !twin.equals(id));
   }
 
-  private static Stream<String> usualForms(String id) {
-    return LetterCases.recased(id).flatMap(form -> Stream.of(form, "#" + form));
+  /** Those of its twins that are more than its bare form in another letter case. */
+  public static Stream<String> asNumberOrDate(String id) {
+    return BareIds.of(id).flatMap(bare -> respelt(bare).filter(twin -> !twin.equals(bare)));
   }
 
-  private static Stream<String> guessedFrom(String id) {
-    return Stream.of(
-            wrapped(id),
-            similar(id),
-            withDecimals(id),
-            withExponent(id),
-            ungrouped(id),
-            redated(id),
-            unedited(id),
-            unedited(id).flatMap(IdTwins::recased),
-            BareIds.misread(id))
-        .flatMap(twins -> twins);
-  }
-
-  /** Those of its twins that have lost a mark, and so do not have it among their own. */
-  static Stream<String> plainer(String id) {
-    return NAME.matcher(id).matches()
+  private static Stream<String> respelt(String bare) {
+    return bare.isEmpty() || !Character.isDigit(bare.charAt(0))
         ? Stream.empty()
-        : Stream.concat(unedited(id), ungrouped(id).limit(1))
-            .filter(twin -> !twin.isEmpty() && !twin.equals(id));
-  }
-
-  /** The id, and what it was if an editor gave it its dashes or any of its leading marks. */
-  private static Stream<String> unedited(String id) {
-    return Stream.of(id, BareIds.withHyphens(id)).flatMap(IdTwins::unmarked).distinct();
-  }
-
-  /** In other letter cases, and in any case as a comment. */
-  private static Stream<String> recased(String id) {
-    return Stream.concat(LetterCases.guessedFrom(id), LetterCases.recased(id).map("#"::concat));
-  }
-
-  /** Forms that nobody means as another id. Releases up to 0.2.0 logged them as they stood. */
-  private static Stream<String> wrapped(String id) {
-    String quoted = "\"" + id.replace("\"", "\"\"") + "\"";
-    return Stream.of("=" + quoted, "'" + id, quoted);
-  }
-
-  /** Forms with other zeros or marks in front, which may also be the ids of other payments. */
-  private static Stream<String> similar(String id) {
-    return Stream.concat(Stream.of("#" + id), unmarked(id).flatMap(IdTwins::padded));
+        : Stream.of(
+                padded(bare),
+                withDecimals(bare),
+                withExponent(bare),
+                ungrouped(bare),
+                redated(bare))
+            .flatMap(twins -> twins);
   }
 
   private static String withoutZeros(String text) {
     return LEADING_ZEROS.matcher(text).replaceFirst("");
-  }
-
-  /** With each number of its leading marks taken off. */
-  private static Stream<String> unmarked(String id) {
-    int marks = id.length() - MARKS.matcher(id).replaceFirst("").length();
-    return IntStream.rangeClosed(0, marks)
-        .mapToObj(id::substring)
-        .flatMap(
-            rest ->
-                rest.endsWith("\"")
-                    ? Stream.of(rest, rest.substring(0, rest.length() - 1))
-                    : Stream.of(rest));
   }
 
   private static Stream<String> padded(String id) {

@@ -88,6 +88,22 @@ public final class Amounts {
     return read("amount_minor", cell, "", 0);
   }
 
+  /**
+   * Whether a cell is written as only major units are: with a fraction, with the places for one, or
+   * beside a currency. A lone zero after the mark is how programs write any whole number.
+   */
+  public boolean looksMajor(String cell) {
+    Matcher parts = PARTS.matcher(cell.length() <= MAX_CHARS ? Cells.word(cell) : "");
+    if (!parts.matches() || !isNumber(cell)) {
+      return false;
+    }
+    return UNIT.matcher(around(parts)).find()
+        || readings(parts.group(2)).entrySet().stream()
+            .filter(reading -> given.orElse(reading.getKey()) == reading.getKey())
+            .map(Map.Entry::getValue)
+            .anyMatch(value -> value.scale() > 1 || value.stripTrailingZeros().scale() > 0);
+  }
+
   /** Bare digits, perhaps with a point before the last two, which have only one reading. */
   private OptionalLong plain(String cell, int decimals) {
     int length = cell.length();

@@ -58,10 +58,16 @@ public final class Cells {
     if (SCIENTIFIC.matcher(name).matches()) {
       throw turnedIntoNumber(column, name);
     }
-    if (FORMULA_ERROR.matcher(name).matches()) {
-      throw new InvalidException(column + " holds the error " + name + "; mend its formula");
+    return text(column, name);
+  }
+
+  /** Any text, as it stands. Refuses what a formula gives when it fails. */
+  public static String text(String column, String cell) {
+    if (FORMULA_ERROR.matcher(cell.strip()).matches()) {
+      throw new InvalidException(
+          column + " holds the error " + cell.strip() + "; mend its formula");
     }
-    return name;
+    return cell;
   }
 
   /** An account. It may be written '0012 or ="0012", which keep it text. */

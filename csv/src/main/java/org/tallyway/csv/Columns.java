@@ -54,6 +54,16 @@ public interface Columns {
     return false;
   }
 
+  /** Whether a column that {@link #named} does not know may be there, and is passed over. */
+  default boolean ignores(String heading) {
+    return false;
+  }
+
+  /** Whether a cell that is not empty is to be read as if it were. */
+  default boolean standsForNothing(String cell) {
+    return false;
+  }
+
   default boolean mayRepeat(String column) {
     return false;
   }

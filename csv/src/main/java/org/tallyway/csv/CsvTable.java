@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.FilterReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -43,6 +44,7 @@ public final class CsvTable implements AutoCloseable {
   private List<String> cells = List.of();
   private long line;
   private long rowChars;
+  private char lastChar;
 
   private CsvTable(Reader in, int headChars, Columns columns) throws IOException {
     this.columns = columns;
@@ -67,7 +69,7 @@ public final class CsvTable implements AutoCloseable {
         }
         places.computeIfAbsent(column.get(), _ -> new ArrayList<>()).add(i);
       }
-      if (column.isEmpty() && !heading.isBlank()) {
+      if (column.isEmpty() && !heading.isBlank() && !columns.ignores(heading)) {
         unknown.add(heading.strip());
       }
     }
@@ -75,11 +77,16 @@ public final class CsvTable implements AutoCloseable {
 
   /** Throws a {@link UnusableFileException} if the file has no usable header. */
   public static CsvTable open(Path file, Columns columns) throws IOException {
-    var in = new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8));
+    long size = Files.isRegularFile(file) ? Files.size(file) : Long.MAX_VALUE;
+    return open(Files.newInputStream(file), size, columns);
+  }
+
+  /** The same for a stream of at most so many bytes, which it closes. */
+  public static CsvTable open(InputStream bytes, long size, Columns columns) throws IOException {
+    var in = new BufferedReader(new InputStreamReader(bytes, UTF_8));
     try {
       // A file may be opened many times over, and most are far shorter than the longest head.
-      long mostChars = Files.isRegularFile(file) ? Files.size(file) : Long.MAX_VALUE;
-      return new CsvTable(in, (int) Math.min(mostChars, Layout.HEAD_CHARS), columns);
+      return new CsvTable(in, (int) Math.min(size, Layout.HEAD_CHARS), columns);
     } catch (IOException | RuntimeException unusable) {
       in.close();
       throw unusable;
@@ -200,7 +207,8 @@ public final class CsvTable implements AutoCloseable {
 
   /** The row's cell, or nothing if it has no such column. */
   public String cell(String column) {
-    return has(column) ? cellAt(placesOf(column).getFirst()) : "";
+    String cell = has(column) ? cellAt(placesOf(column).getFirst()) : "";
+    return columns.standsForNothing(cell) ? "" : cell;
   }
 
   public String cellAt(int place) {
@@ -231,10 +239,28 @@ public final class CsvTable implements AutoCloseable {
     requireAligned();
     requireUtf8();
     for (int i = 0; i < cells.size(); i++) {
-      if (headings.get(i).isBlank() && !cells.get(i).isBlank()) {
-        throw new InvalidException("cell " + (i + 1) + " has no heading; name it or empty it");
+      if (headings.get(i).isBlank() && !cells.get(i).isBlank() && !isPassedOver(i)) {
+        throw new InvalidException(
+            "cell " + (i + 1) + " has no heading; name it, empty it, or give --ignore-column ''");
       }
     }
+  }
+
+  /** Data frames write each row's number first, under no heading. */
+  private boolean isPassedOver(int place) {
+    return columns.ignores(headings.get(place))
+        || (place == 0 && cells.getFirst().chars().allMatch(Character::isDigit));
+  }
+
+  /**
+   * Once {@link #advance} has returned false: whether the file ends inside its last row, whose
+   * cells are still at hand. A closing quotation mark ends a row that has all its cells.
+   */
+  public boolean endsInsideRow() {
+    return lastChar != '\n'
+        && lastChar != '\r'
+        && !cells.stream().allMatch(String::isBlank)
+        && !(lastChar == '"' && isAligned());
   }
 
   /** Refuses a row in another encoding, whose accented letters are lost. */
@@ -271,6 +297,7 @@ public final class CsvTable implements AutoCloseable {
       }
       int read = in.read(into, offset, length);
       rowChars += read;
+      lastChar = read > 0 ? into[offset + read - 1] : lastChar;
       return read;
     }
   }

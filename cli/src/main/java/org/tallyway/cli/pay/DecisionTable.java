@@ -19,7 +19,6 @@ import org.tallyway.csv.Amounts;
 import org.tallyway.csv.Cells;
 import org.tallyway.csv.Columns;
 import org.tallyway.csv.CsvTable;
-import org.tallyway.csv.DecimalMark;
 import org.tallyway.csv.UnusableFileException;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Details;
@@ -29,12 +28,12 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.text.Terminal;
 
 /**
- * Decisions as a spreadsheet saves them. The file is read twice: first for what only the whole of
- * it shows, so that one whose structure is broken issues nothing.
+ * Decisions as a spreadsheet saves them. A copy of the file is read twice: first for what only the
+ * whole of it shows, so that a broken structure or one of the {@link TableDoubts} issues nothing.
  */
 final class DecisionTable implements Rows<Decision>, AutoCloseable {
-  private static final String AMOUNT = "amount";
-  private static final String AMOUNT_MINOR = "amount_minor";
+  static final String AMOUNT = "amount";
+  static final String AMOUNT_MINOR = "amount_minor";
   private static final String ACCOUNT = "account";
   private static final List<String> REQUIRED =
       List.of("id", "worker", "kind", "currency", "bank", ACCOUNT);
@@ -55,33 +54,47 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   private static final Map<String, String> BY_KEY =
       Stream.concat(REQUIRED.stream(), OTHERS.stream())
           .collect(Collectors.toMap(Columns::key, name -> name));
-  private static final Columns COLUMNS =
-      new Columns() {
-        @Override
-        public Optional<String> named(String heading) {
-          return Optional.ofNullable(BY_KEY.get(Columns.key(heading)));
-        }
 
-        @Override
-        public String example() {
-          return "id,worker,kind,amount,currency,bank,account";
-        }
+  /** A reason is only ever shown, so any word may be one. */
+  private static final List<String> NAMES =
+      Stream.concat(Stream.of("id", "worker", ACCOUNT, "payee_name", "ref"), DETAILS.stream())
+          .toList();
 
-        @Override
-        public boolean isRow(List<String> headings, List<String> cells) {
-          long filled = Columns.filled(cells);
-          return (filled >= FEWEST
-                  && under(headings, cells, List.of("kind")).anyMatch(DecisionTable::isKind))
-              || (filled > FEWEST
-                  && under(headings, cells, List.of(AMOUNT, AMOUNT_MINOR))
-                      .anyMatch(Amounts::isNumber));
-        }
+  private record Known(TableOptions.Given options) implements Columns {
+    @Override
+    public Optional<String> named(String heading) {
+      return Optional.ofNullable(BY_KEY.get(Columns.key(heading))).filter(_ -> !ignores(heading));
+    }
 
-        @Override
-        public boolean holdsValues(List<String> headings, List<String> cells) {
-          return DecisionTable.holdsValues(cells);
-        }
-      };
+    @Override
+    public boolean ignores(String heading) {
+      return !options.ignored().isEmpty() && options.ignored().contains(Columns.key(heading));
+    }
+
+    @Override
+    public boolean standsForNothing(String cell) {
+      return !options.nulls().isEmpty() && options.nulls().contains(cell.strip());
+    }
+
+    @Override
+    public String example() {
+      return "id,worker,kind,amount,currency,bank,account";
+    }
+
+    @Override
+    public boolean isRow(List<String> headings, List<String> cells) {
+      long filled = Columns.filled(cells);
+      return (filled >= FEWEST
+              && under(headings, cells, List.of("kind")).anyMatch(DecisionTable::isKind))
+          || (filled > FEWEST
+              && under(headings, cells, List.of(AMOUNT, AMOUNT_MINOR)).anyMatch(Amounts::isNumber));
+    }
+
+    @Override
+    public boolean holdsValues(List<String> headings, List<String> cells) {
+      return DecisionTable.holdsValues(cells);
+    }
+  }
 
   /** A spreadsheet keeps 15 digits of a number, and writes zeros for the rest. */
   private static final Pattern ROUNDED = Pattern.compile("[1-9][0-9]{14}0+");
@@ -92,7 +105,8 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   private static final Pattern PADDED_QUOTES =
       Pattern.compile("(?s)\\p{javaWhitespace}+\".*\"\\p{javaWhitespace}*");
 
-  private final Path file;
+  private final Snapshot file;
+  private final Columns columns;
   private final Amounts amounts;
   private final CsvTable table;
   private final boolean hasDetails;
@@ -103,14 +117,33 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   private boolean idsAreText;
   private boolean hasFragileIds;
+  private boolean hasNamedIds;
 
   /** The id of one row, as it stands in its cell. */
   record Id(long line, String text, String worker) {}
 
-  DecisionTable(Path file, Optional<DecimalMark> mark) throws IOException {
-    this.file = file;
-    amounts = new Amounts(mark);
-    try (CsvTable whole = CsvTable.open(file, COLUMNS)) {
+  DecisionTable(Path path, TableOptions.Given options) throws IOException {
+    file = new Snapshot(path);
+    columns = new Known(options);
+    amounts = new Amounts(options.mark());
+    try {
+      judge(new TableDoubts(options, amounts));
+      table = open();
+    } catch (IOException | RuntimeException unusable) {
+      file.close();
+      throw unusable;
+    }
+    hasDetails = DETAILS.stream().anyMatch(table::has);
+  }
+
+  private CsvTable open() throws IOException {
+    return CsvTable.open(file.open(), file.size(), columns);
+  }
+
+  private void judge(TableDoubts doubts) throws IOException {
+    try (CsvTable whole = open()) {
+      List<String> names = NAMES.stream().filter(whole::has).toList();
+      long lastLine = 0;
       checkHeader(whole);
       while (whole.advance()) {
         whole.requireOneRow(REQUIRED.size() + 1);
@@ -118,13 +151,19 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         accountsAreText |= TOO_LONG_FOR_A_NUMBER.matcher(whole.cell(ACCOUNT).strip()).matches();
         idsAreText |= TOO_LONG_FOR_A_NUMBER.matcher(whole.cell("id").strip()).matches();
         hasFragileIds = hasFragileIds || FragileIds.causeFor(whole.cell("id")).isPresent();
+        lastLine = whole.line();
         if (isDecision(whole)) {
+          if (whole.isAligned()) {
+            doubts.requireMinorUnits(whole);
+            doubts.requireValues(whole, names);
+          }
+          hasNamedIds |= !whole.cell("ref").isBlank() || !whole.cell("replaces").isBlank();
           twins.add(whole.line(), whole.cell("id").strip(), whole.cell("worker").strip());
         }
       }
+      file.requireAtRest();
+      doubts.requireEnd(whole, lastLine, columns.named(whole.headingAt(whole.width() - 1)));
     }
-    table = CsvTable.open(file, COLUMNS);
-    hasDetails = DETAILS.stream().anyMatch(table::has);
   }
 
   @Override
@@ -150,7 +189,9 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    table.close();
+    try (file) {
+      table.close();
+    }
   }
 
   TwinLines twins() {
@@ -168,11 +209,27 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   /** Reads the file once more, and passes over totals and notes. Close the stream. */
   Stream<Id> ids() throws IOException {
-    CsvTable whole = CsvTable.open(file, COLUMNS);
+    return decisions()
+        .map(row -> new Id(row.line(), row.cell("id").strip(), row.cell("worker").strip()));
+  }
+
+  /** The same for each id that a row names by {@code ref} or {@code replaces}, and no row has. */
+  Stream<Id> idsNamedElsewhere() throws IOException {
+    return (hasNamedIds ? decisions() : Stream.<CsvTable>empty())
+        .flatMap(
+            row ->
+                Stream.of("ref", "replaces")
+                    .map(column -> new Id(row.line(), row.cell(column).strip(), "")))
+        .filter(named -> !named.text().isEmpty() && !twins.has(named.text()));
+  }
+
+  /** Each item is the one table, at its next row. */
+  private Stream<CsvTable> decisions() throws IOException {
+    CsvTable whole = open();
     return Stream.generate(whole::advance)
         .takeWhile(more -> more)
-        .filter(_ -> isDecision(whole))
-        .map(_ -> new Id(whole.line(), whole.cell("id").strip(), whole.cell("worker").strip()))
+        .map(_ -> whole)
+        .filter(DecisionTable::isDecision)
         .onClose(
             () -> {
               try {
@@ -194,7 +251,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
       throw new UnusableFileException(
           "the header has unknown columns: "
               + Terminal.printable(String.join(", ", table.unknownHeadings())),
-          "Delete them, or rename each to one of %s, %s."
+          "Give --ignore-column for each, or delete them, or rename each to one of %s, %s."
               .formatted(String.join(", ", REQUIRED), String.join(", ", OTHERS)));
     }
     var missing = new ArrayList<>(REQUIRED);
@@ -232,7 +289,12 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
             && Stream.of(AMOUNT, AMOUNT_MINOR).map(row::cell).noneMatch(Amounts::isNumber));
   }
 
-  private static boolean isCurrency(String cell) {
+  /** Whether a row may be unable to do without its cell in this column. */
+  static boolean isNeeded(String column) {
+    return REQUIRED.contains(column) || column.equals(AMOUNT) || column.equals(AMOUNT_MINOR);
+  }
+
+  static boolean isCurrency(String cell) {
     return Cells.isCurrency(cell.toUpperCase(Locale.ROOT));
   }
 
@@ -244,7 +306,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
             && cells.stream().anyMatch(DecisionTable::hasDigit));
   }
 
-  private static boolean isKind(String cell) {
+  static boolean isKind(String cell) {
     return Kind.ALL.stream().map(Kind::code).anyMatch(Columns.key(cell)::equals);
   }
 
@@ -272,7 +334,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
             Cells.word(table.cell("bank")).toLowerCase(Locale.ROOT),
             account(),
             unlessEmpty(table.cell("reason")),
-            unlessEmpty(table.cell("payee_name")),
+            unlessEmpty(text("payee_name")),
             unlessEmpty(name("ref")));
     return hasDetails ? decision.with(details()) : decision;
   }
@@ -282,11 +344,11 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         unlessEmpty(name("replaces")),
         address(),
         unlessEmpty(Cells.account(table.cell("payee_bank"))),
-        unlessEmpty(table.cell("descriptor")));
+        unlessEmpty(text("descriptor")));
   }
 
   private @Nullable PostalAddress address() {
-    List<String> parts = ADDRESS.stream().map(column -> table.cell(column).strip()).toList();
+    List<String> parts = ADDRESS.stream().map(column -> text(column).strip()).toList();
     if (parts.stream().allMatch(String::isEmpty)) {
       return null;
     }
@@ -300,6 +362,10 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         parts.get(3),
         unlessEmpty(parts.get(4)),
         parts.get(5).toUpperCase(Locale.ROOT));
+  }
+
+  private String text(String column) {
+    return Cells.text(column, table.cell(column));
   }
 
   private String name(String column) {

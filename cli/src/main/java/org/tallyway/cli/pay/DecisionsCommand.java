@@ -51,6 +51,8 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
 
   @Mixin DecimalMarkOption decimalMark = new DecimalMarkOption();
 
+  @Mixin TableOptions tableOptions = new TableOptions();
+
   abstract CompletableFuture<List<Outcome<R>>> send(
       TallywayClient client, List<Decision> decisions, Duration patience, Runnable underWay);
 
@@ -66,7 +68,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       }
     }
     try (var input = new InputFile(file);
-        var table = new DecisionTable(input.path(), decimalMark.given())) {
+        var table = new DecisionTable(input.path(), tableOptions.with(decimalMark.given()))) {
       return checkOrSend(InputStream.nullInputStream(), _ -> table, table);
     }
   }
@@ -183,6 +185,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       } else {
         ids.require();
       }
+      ids.absentRefs().ifPresent(err()::println);
       return new ResavedRows(table, logged, conflicts);
     }
 

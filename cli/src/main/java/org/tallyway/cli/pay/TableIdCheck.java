@@ -2,6 +2,7 @@ package org.tallyway.cli.pay;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -95,6 +96,25 @@ final class TableIdCheck {
           "nothing was issued, since a spreadsheet may have rounded the ids: line %s has %s, and no id has more than 15 digits before its last zeros"
               .formatted(refused.getFirst().line(), refused.getFirst().text()),
           "Run the file as the program wrote it. If this is that file, send its rows as JSON lines.");
+    }
+  }
+
+  /** A row may come before the decision that it names, so this only tells a person. */
+  Optional<String> absentRefs() throws IOException {
+    try (Stream<DecisionTable.Id> named = table.idsNamedElsewhere()) {
+      Iterator<DecisionTable.Id> absent = notLogged(named).iterator();
+      if (!absent.hasNext()) {
+        return Optional.empty();
+      }
+      DecisionTable.Id first = absent.next();
+      long count = 1;
+      for (; absent.hasNext(); count++) {
+        absent.next();
+      }
+      return Optional.of(
+              "Rows that name a decision which is neither in the file nor logged: %s, first line %s with %s. None of them is paid before that decision."
+                  .formatted(count, first.line(), Terminal.printable(first.text())))
+          .filter(_ -> log.silence().isEmpty());
     }
   }
 

@@ -33,6 +33,10 @@ final class TwinLines {
         .forEach(form -> pair(line, plainerForms.putIfAbsent(form, line)));
   }
 
+  boolean has(String id) {
+    return firstLines.get(id).isPresent();
+  }
+
   /** The refusal of a row that has a twin, once all rows are added. Any thread may then ask. */
   Optional<Row<Decision>> refusalOf(Row.Send<Decision> row) {
     String id = row.item().id();

@@ -306,7 +306,9 @@ class DecisionTableTest {
   }
 
   private void assertUnreadable(byte[] content, String cause) {
-    assertThatThrownBy(() -> new DecisionTable(save(content), Optional.empty()).close())
+    assertThatThrownBy(
+            () ->
+                new DecisionTable(save(content), new TableOptions().with(Optional.empty())).close())
         .isInstanceOf(UnusableFileException.class)
         .hasMessageContaining(cause);
   }
@@ -330,7 +332,7 @@ class DecisionTableTest {
   }
 
   private List<Row<Decision>> rows(byte[] content, Optional<DecimalMark> mark) throws IOException {
-    try (var table = new DecisionTable(save(content), mark)) {
+    try (var table = new DecisionTable(save(content), new TableOptions().with(mark))) {
       return Stream.generate(table::next)
           .takeWhile(Optional::isPresent)
           .map(Optional::orElseThrow)

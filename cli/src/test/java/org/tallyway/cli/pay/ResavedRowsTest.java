@@ -391,7 +391,7 @@ class ResavedRowsTest {
               return Optional.empty();
             });
     List<String> seen = new ArrayList<>();
-    try (var table = new DecisionTable(file, Optional.empty())) {
+    try (var table = new DecisionTable(file, new TableOptions().with(Optional.empty()))) {
       var rows = new ResavedRows(table, log, conflicts);
       for (var row = rows.next(); row.isPresent(); row = rows.next()) {
         firstRowRead.complete(null);

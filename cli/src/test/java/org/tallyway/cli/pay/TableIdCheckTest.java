@@ -193,6 +193,7 @@ class TableIdCheckTest {
                 Collectors.joining(
                     "", "id,worker,kind,amount,currency,bank,account\n", "12.50,,,,,,\n"));
     return new DecisionTable(
-        Files.writeString(directory.resolve("week.csv"), text), Optional.empty());
+        Files.writeString(directory.resolve("week.csv"), text),
+        new TableOptions().with(Optional.empty()));
   }
 }

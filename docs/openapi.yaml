@@ -204,8 +204,8 @@ paths:
     post:
       operationId: findRespeltIds
       tags: [engine, log]
-      summary: Which of these ids an earlier table or decision had, for the same worker, with other capitals, dashes, marks or encoding
-      description: The log remembers each other spelling that has `keep`. That refuses no decision. For a row with `bank` and `account`, it also reads that account's newest entries. It needs the scope `pay`, and answers 503 until a watch has copied what it keeps.
+      summary: Which of these new ids the log holds in another spelling
+      description: It changes nothing, and needs the scope `pay`. While a lane has old entries without marks, it reads the newest ones of a row's `bank` and `account`. Ask about 250 such rows at a time. `keep` is ignored.
       security: [log: []]
       requestBody:
         required: true
@@ -215,10 +215,20 @@ paths:
               type: object
               required: [rows]
               properties:
-                rows: {type: array, maxItems: 10000, items: {type: object, required: [id, worker, keep], properties: {id: {type: string}, worker: {type: string}, keep: {type: boolean}, bank: {type: string}, account: {type: string}}}}
-            example: {rows: [{id: payRun-7, worker: w-48211, keep: true}]}
+                rows: {type: array, maxItems: 10000, items: {type: object, required: [id, worker], properties: {id: {type: string}, worker: {type: string}, keep: {type: boolean, deprecated: true}, bank: {type: string}, account: {type: string}}}}
+            example: {rows: [{id: payRun-7, worker: w-48211}]}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}}}}}}}
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ids, unchecked, held_as]
+                properties:
+                  ids: {type: array, items: {type: string}, description: Those that a table must not send.}
+                  unchecked: {type: array, items: {type: string}, description: "Those of `ids` for which the log could not read all that it needs. Ask again."}
+                  held_as: {type: array, items: {type: object, required: [id, as], properties: {id: {type: string}, as: {type: string}}}, description: "The other spelling, where it is known."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/events:
     get:
@@ -601,7 +611,7 @@ paths:
       operationId: cancel
       tags: [engine, gateway, log]
       summary: Spend receipts without paying them
-      description: A gateway takes `receipts`, and a log takes `ids`, and bars for good any that no decision has. Each takes its own token.
+      description: A gateway takes `receipts`, and a log takes `ids`, and bars for good any that no decision has. Unless `exact` is true, it refuses one that has a slip, or that a decision has in another spelling. Each takes its own token.
       security: [gateway: [], log: []]
       parameters:
         - $ref: "#/components/parameters/Reason"
@@ -612,7 +622,7 @@ paths:
             schema:
               oneOf:
                 - {type: object, required: [receipts], properties: {receipts: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Receipt"}}}}
-                - {type: object, required: [ids], properties: {reason: {type: string}, ids: {type: array, maxItems: 10000, items: {type: string}}}}
+                - {type: object, required: [ids], properties: {reason: {type: string}, exact: {type: boolean}, ids: {type: array, maxItems: 10000, items: {type: string}}}}
             example: {receipts: [tw1.PUBLIC.PRIVATE]}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PaymentResults"}}}}

@@ -24,3 +24,5 @@ An irregular id that was logged as JSON, or before 0.4.0, has no marks. [Its acc
 A word of six letters adds 6 to 18 guesses. None of this was timed. A spelling is kept even if its row is then refused. A log of 0.3.0 keeps none, and the table goes on without.
 
 **Test.** `ResavedRowsTest.aTablesIdIsNotSentAgainInAnyOtherLetterCase` fails without the fix, and `KeptSpellingsTest` covers the log. On real processes, three such ids were run in four cases, and each was paid once.
+
+What was left here ended when [irregular ids began to leave marks](../irregular-ids-leave-marks.md).

@@ -9,3 +9,5 @@
 **Fix.** A table brings no new id with a Latin letter or a dash that Windows-1252 lacks. The look-up of twins tries five code pages. `ü` is still taken, though a system with a Cyrillic code page may save it as `u`.
 
 **Test.** `TableIdCheckTest.anIdThatASpreadsheetWouldChangeOrHasMadePassesOnlyIfItIsLogged`, `ResavedRowsTest.aPaidRowIsNotSentUnderAnotherSpelling`.
+
+What was left here ended when [irregular ids began to leave marks](../irregular-ids-leave-marks.md).

@@ -18,3 +18,5 @@ On two lanes with all nodes on four cores, three tables of 10,000 such rows for 
 
 **Tests.** `KeptSpellingsTest.anIdThatNoTableSentIsFoundAmongItsAccountsEntriesWhateverItsLane`, and `ResavedRowsTest.aRandomIdThatNoTableSentIsNotSentInCapitals`, which was expected to fail until then.
 On real processes the row was refused, where the command of 0.3.0 paid it. `KeptSpellingsTest.anIdThatNoTableSentIsFoundAfterManyLaterPayments` is expected to fail.
+
+What was left here ended when [irregular ids began to leave marks](../irregular-ids-leave-marks.md).

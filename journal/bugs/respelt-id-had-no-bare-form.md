@@ -14,3 +14,5 @@ An irregular id that no table sent [is still not found](id-in-other-letter-case-
 **Cost.** A row whose id has a mark other than one `#`, or is misread, waits for a watch to copy its spelling. That was not timed.
 
 **Test.** `ResavedRowsTest.aTablesIdIsNotSentAgainAfterAnyThreeChanges`, `KeptSpellingsTest.aKeptIdIsFoundWithOtherMarksAndInAnotherCodePage`
+
+What was left here ended when [irregular ids began to leave marks](../irregular-ids-leave-marks.md).

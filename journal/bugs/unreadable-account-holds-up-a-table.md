@@ -10,3 +10,5 @@ Nothing is lost. The table is paid once the entry is mended or given up, or the 
 **Fix.** None has been built. The answer should list the rows that it could not check, and the table should hold back only those, and later rows with the same id. The search was kept, since the bug that it ends pays twice.
 
 **Test.** `ResavedRowsTest.aRowWhoseAccountCannotBeReadHoldsUpNoOther`, expected to fail.
+
+What was left here ended when [irregular ids began to leave marks](../irregular-ids-leave-marks.md).

@@ -1,0 +1,71 @@
+# An irregular id leaves marks in its own lane
+
+## The problem
+
+The log knows an id only by its hash, and the hash picks its lane. A table that a person has saved again may bring the same id in other letter case, so the command had to guess the earlier spelling.
+An id with n letters has 2^n. Five fixes each added a guess, and each left a narrower case:
+
+| The guess | What it missed |
+| --- | --- |
+| words in each case, and one or two capitals inside the first | `payoutID-17` |
+| spellings that a table had the log keep | every id that was sent as JSON, or barred |
+| the account's newest 32 entries, for ids that look random | an older id. And one unreadable account held up the whole table. |
+
+A cancellation made no check at all. On real processes, `wk02-17 ` with a space, and `wk02-18` for `WK02-18`, were answered `barred`. That word lets the wage be paid another way, and both payouts were then paid too.
+
+## The rule
+
+An id is **regular** if it is its own bare form, in small letters or in capitals. Any other spelling finds it by trying those two. Every other id leaves **marks** in the index of the lane that takes it, by the command that gives it its slot or its bar.
+`IdMarks` says which, and `Respellings` is the one place that judges a new id, for tables and for cancellations.
+
+| Mark | Left by | Sought by |
+| --- | --- | --- |
+| bare form and worker | a decision | a table's row |
+| bare form, as logged | a decision | a cancellation |
+| bare form, as barred | a bar | a table's row |
+
+The bare form now also drops accents and invisible characters. That ends the limit in which a code page saved `ü` as `u`. Its price is that one worker's `café-7` and `cafè-7` count as one id in tables.
+
+## Options
+
+The figures are arithmetic, for the design's 150 billion ids in ten years.
+
+| Option | Result |
+| --- | --- |
+| Hash the folded id | It would also close the race between two spellings. But it changes the public rule for lanes, and refuses sound ids: at once for a counter in base 62, and about 5,000 of 12 random characters. |
+| Put the mark in the lane of its own hash | Rejected [earlier](bugs/id-in-other-letter-case-paid-twice.md), since each payout would wait for a second lane. The mistake was to stop there: only the check need visit other lanes. |
+| Keep marks in RocksDB, with the slot as their value | One record would serve every question, and a refusal could name the logged id. But it takes about 25 local bytes an id, or 3.75 TB, in the store that ids were moved out of. |
+| One mark, with the worker | This was the first design. A cancellation has no worker, so `po_1nv0fgq9rkhg` would still have been barred beside `po_1Nv0FGq9RKhg`. |
+| One mark, without the worker | A table of ids in base 62 would refuse most of its own rows. |
+| **Two marks, stored like bars** | Chosen. An irregular id takes three entries of the index, and so 12 more local bytes. |
+
+A regular id costs one pass over its characters. Its command has the same bytes as before, and a test holds that. Nothing here was timed.
+
+## What needed care
+
+- **Marks are written blindly.** A bar is looked up first, which costs an old lane a read. So a mark can come twice, and every replica must store both, or their volumes would differ. In memory only the first gets a cell, since thousands of equal keys would make every search long.
+- **They count as bars in `IdIndex`.** A look-up stays fresh for so many entries, and marks fill volumes too.
+- **Only a row that gets its slot leaves any.** Otherwise its own next try would be refused as a respelling.
+- **In the journal they come before their bar.** A bar ends its piece, and is answered once a watch has that piece.
+- **They do not follow a cession,** so `HeldNames` asks each lane's own index, and never the copy that an added lane holds.
+- **Each name has its own answer.** If a store is down, the fingerprints still clear every name that they do not match. Only the other rows get `retry`.
+- **An older command reads only `ids` from the answer,** so unchecked rows are listed there too.
+
+## Old ids
+
+`MarkingPass` opens old entries by their locked keys, a thousand at a time. It goes newest first, because those are the ones that a person runs again or cancels. It rests in a pause, so that the lane can be backed up.
+Its progress is in the machine's marker, and a lane that is restored only marks some entries again.
+
+The old search could not simply be deleted, since any deployment may yet be upgraded. It moved from the command into the log, which alone knows when it is needed. Accounts are read while a lane has unmarked entries.
+The guesses are tried while it has any unmarked id. A deployment that is founded with marks uses neither. Keeping spellings is gone, and with it a table's wait for a watch.
+
+## What remains
+
+- **Hashes cannot be marked.** An old bar, or an entry that was lost before the pass, has no text left. A decision of release 0.1.0 opens only to its account. The guesses stay for those.
+- **JSON ids are exact,** so an engine that sends two spellings pays twice. Refusing them is the first option above. For the same reason, two tables that bring two spellings in one instant can both pass, and a bar does not stop another spelling that is still on its way.
+- **A mark cannot name its id.** A refused cancellation names the logged id only if that is regular.
+
+## Tests
+
+`RespeltIdsTest` covers lanes, lost indexes, restores, the pass and cancellations. `ColdIdsTest.withoutTheStoreOnlyTheRowsThatMayBeRespeltWait` covers a store that is down, and `IdMarksTest` the rule, on seeded text.
+One wrong guess showed there: `möller-8` was expected to pass beside `mÃ¼ller-8`. Another code page reads those two letters as a third, so the check errs towards refusing.

@@ -6,6 +6,7 @@ import static org.tallyway.log.RefRig.decision;
 import static org.tallyway.log.RefRig.successor;
 
 import java.math.BigInteger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
@@ -29,6 +31,7 @@ import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.statement.Holds;
+import org.tallyway.protocol.wire.Decoder;
 
 /** What may still be taken of a wage, and what a person is told, as money comes back. */
 class ChangedOutcomesTest {
@@ -167,7 +170,20 @@ class ChangedOutcomesTest {
   @Test
   void ofTwoHoldsInABatchThatReserveOutOfOrderOnlyOneIsPresentedWhileItCanBePaid() {
     var batch = new Origin("engine", "b");
-    log.engine().send(batch, List.of(decision("first", Kind.HOLD, 100, "bonus")));
+    // It gets no turn, like one that an older release logged.
+    log.rig.commands = ChangedOutcomesTest::storingNoTurn;
+    RigNode node = log.rig.node(2);
+    node.core
+        .payouts()
+        .pay(
+            node.loop,
+            batch,
+            List.of(decision("first", Kind.HOLD, 100, "bonus")),
+            Priority.BULK.urgency(),
+            Duration.ZERO,
+            (_, _) -> {});
+    log.rig.run(20);
+    log.rig.commands = command -> command;
     log.engine().send(batch, List.of(decision("bonus", Kind.PAY, 100, null)));
     log.engine().send(batch, List.of(decision("second", Kind.HOLD, 100, "bonus")));
     List<String> payable = new ArrayList<>();
@@ -186,6 +202,13 @@ class ChangedOutcomesTest {
 
     assertThat(payable).containsOnly("bonus", "second");
     assertThat(List.of("first", "second")).map(log::outcome).containsExactly("cancelled", "paid");
+  }
+
+  private static byte[] storingNoTurn(byte[] command) {
+    return Decoder.parse(command, Command::decode)
+            instanceof Command.Dated(long at, Command.Reserve _)
+        ? new Command.Dated(at, new Command.Reserve(List.of())).toBytes()
+        : command;
   }
 
   @Test

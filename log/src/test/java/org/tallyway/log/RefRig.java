@@ -59,7 +59,9 @@ final class RefRig {
     rig.nodes.forEach(node -> node.maxPayoutAge = PayoutRules.USUAL_MAX_AGE);
     rig.nodes.forEach(RigNode::crash);
     rig.nodes.forEach(RigNode::restart);
-    rig.node(0).lead();
+    for (int first = 0; first < rig.nodes.size(); first += Rig.REPLICAS) {
+      rig.node(first).lead();
+    }
     rig.run(3);
     return this;
   }

@@ -1,12 +1,13 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.log.RefRig.decision;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,17 +47,82 @@ class TurnsTest {
     assertThat(log.executed).containsExactly("hold", "freed");
   }
 
-  /** Expected to fail: a part is kept with the decision that it is of, which is not logged yet. */
   @Test
   void aHoldThatCameBeforeItsPaymentKeepsItsTurn() {
     log.engine().send(BATCH, List.of(decision("first", Kind.HOLD, 100, "wage")));
     log.pay("wage", Kind.PAY, 100, null);
 
-    String second = log.pay("second", Kind.HOLD, 100, "wage");
+    assertThat(log.pay("second", Kind.HOLD, 100, "wage")).isEqualTo("over_ref");
+  }
 
-    assertThatThrownBy(() -> assertThat(second).isEqualTo("over_ref"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("paid");
+  @Test
+  void aTurnOutlastsARestartAndHoldsInEitherUnicodeForm() {
+    log.engine().send(BATCH, List.of(decision("first", Kind.CLAWBACK, 100, "cafe\u0301")));
+    log.rig.nodes.forEach(RigNode::crash);
+    log.rig.nodes.forEach(RigNode::restart);
+    log.rig.node(0).lead();
+    log.rig.node(Rig.REPLICAS).lead();
+    log.rig.run(5);
+    log.pay("caf\u00e9", Kind.PAY, 100, null);
+
+    assertThat(log.pay("second", Kind.CLAWBACK, 1, "caf\u00e9")).isEqualTo("over_ref");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"back hold wage", "back wage hold", "hold back wage", "wage back hold"})
+  void aClawBackKeepsItsTurnAtThePaymentAboveItsHold(String order) {
+    for (String id : order.split(" ", -1)) {
+      switch (id) {
+        case "back" -> log.engine().send(BATCH, List.of(decision(id, Kind.CLAWBACK, 100, "hold")));
+        case "hold" -> log.pay(id, Kind.HOLD, 100, "wage");
+        default -> log.pay(id, Kind.PAY, 100, null);
+      }
+    }
+
+    assertThat(log.pay("second", Kind.CLAWBACK, 1, "wage")).isEqualTo("over_ref");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cancelled", "too large", "of another account"})
+  void anEarlyRowThatCanTakeNothingKeepsNothing(String how) {
+    long minor = how.equals("too large") ? 101 : 100;
+    String account = how.equals("of another account") ? "A2" : "A1";
+    var first =
+        new Decision(
+            "first", "w", Kind.CLAWBACK, minor, "EUR", Rig.BANK, account, null, null, "wage");
+    log.engine().send(BATCH, List.of(first));
+    if (how.equals("cancelled")) {
+      new Caller(log.rig).cancel(log.rig.node(2), "first");
+    }
+    log.pay("wage", Kind.PAY, 100, null);
+
+    assertThat(log.pay("second", Kind.CLAWBACK, 100, "wage")).isEqualTo("paid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void clawBacksGetTheirPartsInTheOrderOfTheirRequestsWhereverTheirPaymentComes(int seed) {
+    log = new RefRig(seed, 3).withUsualAgeLimit();
+    var dice = new SplittableRandom(seed);
+    String wage = "wage-" + seed;
+    int wageAt = dice.nextInt(2, 8);
+    List<String> fitting = new ArrayList<>(List.of(wage));
+    long left = 100;
+    for (int i = 0; i < 8; i++) {
+      if (i == wageAt) {
+        log.engine().send(List.of(decision(wage, Kind.PAY, 100, null)));
+      }
+      long minor = dice.nextLong(10, 60);
+      String id = "back-" + seed + "-" + i;
+      log.pay(id, Kind.CLAWBACK, minor, wage);
+      if (minor <= left) {
+        left -= minor;
+        fitting.add(id);
+      }
+    }
+    log.rig.run(30);
+
+    assertThat(log.executed).containsExactlyInAnyOrderElementsOf(fitting);
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.ref.RefVerdict;
@@ -68,13 +69,22 @@ final class LinkedRows {
     return answers;
   }
 
-  /** Those that are logged, as are the rows that they name. */
-  List<Decision> namingLoggedRows() {
-    return places()
-        .filter(this::isLogged)
-        .mapToObj(this::idAt)
+  /**
+   * Those that are logged, if the rows that they name are too, or their ids are in {@code also}.
+   */
+  List<Decision> namingLoggedRows(Set<String> also) {
+    Stream<Integer> linked =
+        places()
+            .filter(this::isLogged)
+            .mapToObj(this::idAt)
+            .distinct()
+            .flatMap(id -> naming.getOrDefault(id, List.of()).stream());
+    Stream<Integer> others =
+        places()
+            .filter(place -> rows.get(place).ref() != null && also.contains(rows.get(place).id()))
+            .boxed();
+    return Stream.concat(linked, others)
         .distinct()
-        .flatMap(id -> naming.getOrDefault(id, List.of()).stream())
         .filter(this::isLogged)
         .sorted()
         .map(rows::get)

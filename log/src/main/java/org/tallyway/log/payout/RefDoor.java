@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -79,7 +80,7 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
       return;
     }
     if (purpose != Purpose.PAYOUT) {
-      judge(decisions, origin, front, 0, done);
+      judge(decisions, origin, front, 0, _ -> {}, done);
       return;
     }
     BitSet later = LaterHolds.in(decisions);
@@ -128,22 +129,25 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
   }
 
   /**
-   * A row that names another of its list can get its part only once that is logged. This gives the
-   * results, and why some part that a later hold is judged by may be missing.
+   * A row that names another of its list can get its part only once that is logged, and one that
+   * names a free id gets a turn. This gives the results, and why some part that a later hold is
+   * judged by may be missing.
    */
   private void logAndReserve(
       List<Decision> decisions,
       Origin origin,
       Executor front,
       BiConsumer<List<DecisionResult>, Optional<RefVerdict>> done) {
+    Set<String> withTurns = ConcurrentHashMap.newKeySet();
     judge(
         decisions,
         origin,
         front,
         0,
+        withTurns::add,
         results -> {
           var rows = new LinkedRows(decisions, results);
-          List<Decision> awaited = rows.namingLoggedRows();
+          List<Decision> awaited = rows.namingLoggedRows(withTurns);
           Optional<RefVerdict> unlogged =
               Optional.<RefVerdict>of(LinkedRows.NOT_ALL_LOGGED).filter(_ -> rows.anyLeftOpen());
           if (awaited.isEmpty()) {
@@ -157,11 +161,13 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
         });
   }
 
+  /** {@code withTurns} is told each id that {@link RefLookUp.Verdicts#bearsOnTurns}. */
   private void judge(
       List<Decision> decisions,
       Origin origin,
       Executor front,
       int tries,
+      Consumer<String> withTurns,
       Consumer<List<DecisionResult>> done) {
     List<Decision> followers = decisions.stream().filter(Decision::follows).toList();
     Consumer<List<DecisionResult>> answered =
@@ -195,14 +201,20 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
                           origin,
                           front,
                           tries + 1,
+                          withTurns,
                           merged));
         };
     refs.judgeAtDoor(followers, purpose, PATIENCE, PATIENCE_FOR_RESERVING)
         .thenCompose(
-            verdicts ->
-                firstReceipts
-                    .withheld(repeats(followers, verdicts))
-                    .thenApply(withheld -> plans(decisions, verdicts, withheld)))
+            verdicts -> {
+              followers.stream()
+                  .filter(verdicts::bearsOnTurns)
+                  .map(Decision::id)
+                  .forEach(withTurns);
+              return firstReceipts
+                  .withheld(repeats(followers, verdicts))
+                  .thenApply(withheld -> plans(decisions, verdicts, withheld));
+            })
         .thenAcceptAsync(plans -> pass(decisions, plans, origin, front, answered), front);
   }
 

@@ -52,8 +52,19 @@ record RefLookUp(
     Loop loop) {
   /**
    * @param found empty if some lane did not answer
+   * @param awaited those of their own ids for which earlier payouts wait
    */
-  record Verdicts(List<RefVerdict> each, Optional<FoundIds> found) {
+  record Verdicts(List<RefVerdict> each, Optional<FoundIds> found, Set<String> awaited) {
+    Verdicts(List<RefVerdict> each, Optional<FoundIds> found) {
+      this(each, found, Set.of());
+    }
+
+    /** Whether a turn is to be kept or served once this payout is logged. */
+    boolean bearsOnTurns(Decision payout) {
+      return awaited.contains(payout.id())
+          || found.filter(ids -> !RefTurns.absentAbove(payout, ids).isEmpty()).isPresent();
+    }
+
     boolean anyUnderWay() {
       return each.stream()
           .anyMatch(
@@ -77,12 +88,13 @@ record RefLookUp(
 
   /** Takes as long as the lanes do. It also finds the ids in {@code beside}. */
   CompletableFuture<Verdicts> judge(List<Decision> followers, List<String> beside) {
-    return look(followers, beside).thenCompose(alone -> reserve(followers, alone, false));
+    return look(followers, beside).thenCompose(alone -> reserveInTurn(followers, alone, false));
   }
 
   /** The same for an engine that may just have been told that a named decision was executed. */
   CompletableFuture<Verdicts> judgeAfterNews(List<Decision> followers, List<String> beside) {
-    return lookAfterNews(followers, beside).thenCompose(alone -> reserve(followers, alone, false));
+    return lookAfterNews(followers, beside)
+        .thenCompose(alone -> reserveInTurn(followers, alone, false));
   }
 
   /**
@@ -94,7 +106,8 @@ record RefLookUp(
     List<String> own = followers.stream().map(Decision::id).toList();
     boolean payouts = purpose == Purpose.PAYOUT;
     return within(toLook, followers, payouts ? look(followers, own) : lookAfterNews(followers, own))
-        .thenCompose(alone -> within(toReserve, followers, reserve(followers, alone, payouts)));
+        .thenCompose(
+            alone -> within(toReserve, followers, reserveInTurn(followers, alone, payouts)));
   }
 
   /** Reserves for payouts that have just been logged, and goes on when its patience has ended. */
@@ -103,13 +116,59 @@ record RefLookUp(
         patience,
         payouts,
         look(payouts, payouts.stream().map(Decision::id).toList())
-            .thenCompose(alone -> reserve(payouts, alone, true))
+            .thenCompose(alone -> reserveInTurn(payouts, alone, true))
+            .thenCompose(verdicts -> keepTurns(payouts, verdicts))
             .copy());
   }
 
-  private CompletableFuture<Verdicts> reserve(
+  private CompletableFuture<Verdicts> reserveWaiting(List<Decision> payouts) {
+    return look(payouts, payouts.stream().map(Decision::id).toList())
+        .thenCompose(alone -> reserve(payouts, alone, new Terms(true, false)))
+        .thenCompose(verdicts -> keepTurns(payouts, verdicts));
+  }
+
+  private CompletableFuture<Verdicts> keepTurns(List<Decision> payouts, Verdicts verdicts) {
+    return verdicts
+        .found()
+        .map(found -> turns().keep(payouts, found))
+        .orElse(CompletableFuture.completedFuture(true))
+        .thenApply(kept -> kept ? verdicts : verdicts(payouts, Optional.empty()));
+  }
+
+  /**
+   * Reserves first for the payouts that were logged before the sources of these, or before them.
+   */
+  private CompletableFuture<Verdicts> reserveInTurn(
       List<Decision> followers, Verdicts alone, boolean evenIfWaiting) {
-    return reserve(followers, alone, new Terms(evenIfWaiting, false));
+    Chain chain = alone.found().orElse(FoundIds.NONE).chain();
+    List<List<String>> sources = followers.stream().map(chain::sourcesOf).toList();
+    Set<String> ids = new LinkedHashSet<>();
+    sources.forEach(ids::addAll);
+    if (evenIfWaiting && alone.found().isPresent()) {
+      followers.stream()
+          .filter(each -> each.ref() != null && each.kind() != Kind.CLAWBACK)
+          .forEach(each -> ids.add(each.id()));
+    }
+    return turns()
+        .serve(ids, this::reserveWaiting)
+        .thenCompose(
+            served -> {
+              List<RefVerdict> each = new ArrayList<>(alone.each());
+              for (int i = 0; i < each.size(); i++) {
+                if (!(each.get(i) instanceof RefVerdict.Never)
+                    && sources.get(i).stream().anyMatch(served.unheard()::contains)) {
+                  each.set(i, Reserving.UNHEARD);
+                }
+              }
+              return reserve(
+                  followers,
+                  new Verdicts(each, alone.found(), served.awaited()),
+                  new Terms(evenIfWaiting, false));
+            });
+  }
+
+  private RefTurns turns() {
+    return new RefTurns(questions, operator);
   }
 
   private CompletableFuture<Verdicts> reserve(
@@ -127,7 +186,7 @@ record RefLookUp(
           i -> up < sources.get(i).size() ? sources.get(i).get(up) : null;
       done = done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, terms));
     }
-    return done.thenApply(_ -> new Verdicts(each, alone.found()));
+    return done.thenApply(_ -> new Verdicts(each, alone.found(), alone.awaited()));
   }
 
   /** Changes the verdict of each that does not get its part of the source given for its place. */

@@ -26,8 +26,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.tallyway.runtime.config.Address;
 
-/** A real loop: a thread that also does the I/O of the connections bound to it. */
-public final class EventLoop implements Loop {
+/**
+ * A real loop: a thread that also does the I/O of the connections bound to it. Only the simulator
+ * extends it, to run the real HTTP client and server in simulated time.
+ */
+public class EventLoop implements Loop {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
   private static final int LEAST_READ_BYTES = 8 << 10;
   private static final int MOST_READ_BYTES = 64 << 10;

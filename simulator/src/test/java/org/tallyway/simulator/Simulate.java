@@ -8,7 +8,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.simulator.liar.LiarRun;
+import org.tallyway.simulator.load.LoadOptions;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -69,6 +71,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--site", description = "Put the ledger and every watch back to snapshots.")
   boolean site;
 
+  @ArgGroup(exclusive = false)
+  @Nullable LoadOptions load;
+
   private final Map<String, Long> counts = new TreeMap<>();
   private long ran;
   private long failed;
@@ -98,6 +103,9 @@ public final class Simulate implements Callable<Integer> {
   }
 
   private Simulation.Result run(long seed, Consumer<String> lines) {
+    if (load != null) {
+      return load.run(seed, lines);
+    }
     if (liar) {
       return grow ? LiarRun.runReplacing(seed, false, lines) : LiarRun.run(seed, lines);
     }

@@ -10,6 +10,7 @@ public final class MemoryAppendFile extends RecordFile {
   private byte[] bytes;
   private int written;
   private int synced;
+  private Runnable reads = () -> {};
 
   public MemoryAppendFile() {
     this(new byte[0]);
@@ -37,6 +38,10 @@ public final class MemoryAppendFile extends RecordFile {
     return new MemoryAppendFile(Arrays.copyOf(bytes, written));
   }
 
+  void onRead(Runnable listener) {
+    reads = listener;
+  }
+
   /** Flips one stored bit. */
   public synchronized void damage(long position) {
     bytes[Math.toIntExact(position)] ^= 1;
@@ -44,6 +49,7 @@ public final class MemoryAppendFile extends RecordFile {
 
   @Override
   protected synchronized ByteBuffer readBytes(long position, ByteBuffer into) {
+    reads.run();
     return into.put(bytes, (int) position, into.limit()).flip();
   }
 

@@ -18,6 +18,12 @@ public final class MemoryDirectory implements Directory {
         throw new UnsupportedOperationException("memory has no hard links; use copy()");
       };
 
+  private Runnable reads = () -> {};
+
+  void onRead(Runnable listener) {
+    reads = listener;
+  }
+
   /** Says which directory stands at a path, for {@link #link} to copy into. */
   void onLink(Function<Path, MemoryDirectory> targets) {
     linkTargets = targets;
@@ -40,7 +46,9 @@ public final class MemoryDirectory implements Directory {
 
   @Override
   public synchronized MemoryAppendFile open(String name) {
-    return files.computeIfAbsent(name, _ -> new MemoryAppendFile());
+    MemoryAppendFile file = files.computeIfAbsent(name, _ -> new MemoryAppendFile());
+    file.onRead(reads);
+    return file;
   }
 
   @Override

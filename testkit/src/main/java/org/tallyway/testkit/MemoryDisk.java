@@ -45,9 +45,16 @@ public final class MemoryDisk {
   }
 
   private final Contents contents;
+  private final Runnable reads;
   private final List<Consumer<RandomGenerator>> crashes = new ArrayList<>();
 
   public MemoryDisk(Contents contents) {
+    this(contents, () -> {});
+  }
+
+  /** {@code reads} runs at each read of a file, look-up and scan. */
+  public MemoryDisk(Contents contents, Runnable reads) {
+    this.reads = reads;
     this.contents = contents;
   }
 
@@ -56,6 +63,7 @@ public final class MemoryDisk {
     List<MemoryKeyValue> all = contents.keyValues;
     MemoryKeyValue store =
         find(path.resolve(KEY_VALUE), all).map(MemoryKeyValue::copy).orElseGet(MemoryKeyValue::new);
+    store.onRead(reads);
     store.onCheckpoint((target, copy) -> place(target.resolve(KEY_VALUE), all, copy));
     int number = place(path.resolve(KEY_VALUE), all, store);
     crashes.add(random -> all.set(number, store.afterCrash(random)));
@@ -69,6 +77,7 @@ public final class MemoryDisk {
         find(path.resolve(DIRECTORY), all)
             .map(MemoryDirectory::copy)
             .orElseGet(MemoryDirectory::new);
+    files.onRead(reads);
     files.onLink(this::linkTarget);
     int number = place(path.resolve(DIRECTORY), all, files);
     crashes.add(random -> all.set(number, files.afterCrash(random)));

@@ -24,6 +24,12 @@ public final class MemoryKeyValue implements KeyValue {
         throw new UnsupportedOperationException("a store in memory has no files; use copy()");
       };
 
+  private Runnable reads = () -> {};
+
+  void onRead(Runnable listener) {
+    reads = listener;
+  }
+
   /** Says where the copy goes that {@link #checkpoint} makes. */
   void onCheckpoint(BiConsumer<Path, MemoryKeyValue> keep) {
     checkpoints = keep;
@@ -54,6 +60,7 @@ public final class MemoryKeyValue implements KeyValue {
 
   @Override
   public synchronized byte @Nullable [] get(byte[] key) {
+    reads.run();
     return visible.get(key);
   }
 
@@ -73,7 +80,8 @@ public final class MemoryKeyValue implements KeyValue {
         : visible.subMap(from, to).entrySet().stream().map(Map.Entry::copyOf).toList();
   }
 
-  private static void visit(List<Map.Entry<byte[], byte[]>> entries, Visitor visitor) {
+  private void visit(List<Map.Entry<byte[], byte[]>> entries, Visitor visitor) {
+    reads.run();
     for (Map.Entry<byte[], byte[]> entry : entries) {
       if (!visitor.visit(entry.getKey(), entry.getValue())) {
         return;

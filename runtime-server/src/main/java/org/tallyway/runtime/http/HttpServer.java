@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -66,9 +67,21 @@ public final class HttpServer {
       long publicRequestsPerSecond,
       Function<Routes.Access, Predicate<String>> tokens,
       Passes.Recogniser passes) {
+    this(metrics, publicRequestsPerSecond, tokens, passes, System::nanoTime);
+  }
+
+  /**
+   * @param clock must agree with the loops that it will listen on
+   */
+  public HttpServer(
+      Metrics metrics,
+      long publicRequestsPerSecond,
+      Function<Routes.Access, Predicate<String>> tokens,
+      Passes.Recogniser passes,
+      LongSupplier clock) {
     this.metrics = metrics;
     routes = new RouteTable(tokens);
-    serverLimits = new ServerLimits(publicRequestsPerSecond, passes);
+    serverLimits = new ServerLimits(publicRequestsPerSecond, passes, clock);
     metrics.gauge(
         "tallyway_http_bytes_in_hand",
         "Bytes of the requests and responses being handled.",

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.LongSupplier;
 import org.tallyway.runtime.ConnectionCharge;
 import org.tallyway.runtime.flow.Shares;
 import org.tallyway.runtime.flow.Stage;
@@ -49,8 +50,9 @@ final class ServerLimits {
   private final Shares forPublic = new Shares(BUDGET_BYTES, PATIENCE);
   private final Shares forNodes = new Shares(BUDGET_BYTES, PATIENCE);
   private final Shares forConnections = new Shares(BUDGET_BYTES / 2);
-  private final InFlightLimit instantInFlight = InFlightLimit.forInstant(System.nanoTime());
-  private final InFlightLimit bulkInFlight = InFlightLimit.forBulk(System.nanoTime());
+  private final LongSupplier clock;
+  private final InFlightLimit instantInFlight;
+  private final InFlightLimit bulkInFlight;
   private final AtomicLong notYetLetGo = new AtomicLong();
   private final AtomicLong heldByTokens = new AtomicLong();
   private final Passes.Recogniser passes;
@@ -63,7 +65,10 @@ final class ServerLimits {
   private volatile boolean calledWhileLeaving;
   private volatile boolean draining;
 
-  ServerLimits(long publicRequestsPerSecond, Passes.Recogniser passes) {
+  ServerLimits(long publicRequestsPerSecond, Passes.Recogniser passes, LongSupplier clock) {
+    this.clock = clock;
+    instantInFlight = InFlightLimit.forInstant(clock.getAsLong());
+    bulkInFlight = InFlightLimit.forBulk(clock.getAsLong());
     this.publicRequestsPerSecond = publicRequestsPerSecond;
     this.passes = passes;
   }
@@ -74,8 +79,7 @@ final class ServerLimits {
 
   /** Every route that needs a token has one, so a new route is bounded before anyone asks. */
   Stage doorOf(RouteTable.Route route) {
-    return doors.computeIfAbsent(
-        route.name(), _ -> new Stage(System::nanoTime, PATIENCE, DOOR, DOOR));
+    return doors.computeIfAbsent(route.name(), _ -> new Stage(clock, PATIENCE, DOOR, DOOR));
   }
 
   InFlightLimit inFlight(boolean instant) {
@@ -97,8 +101,7 @@ final class ServerLimits {
   /** {@code evicted} runs on any thread. */
   Charge charge(Requester requester, Runnable evicted) {
     Shares budget = requester.known() ? forNodes : forPublic;
-    return new Charge.OfShare(
-        budget.open(requester.name(), System::nanoTime, evicted), BUDGET_BYTES);
+    return new Charge.OfShare(budget.open(requester.name(), clock, evicted), BUDGET_BYTES);
   }
 
   /** For what a connection holds that no request's charge covers. */
@@ -121,7 +124,7 @@ final class ServerLimits {
   }
 
   Allowance allowance(InetAddress caller) {
-    var fresh = new Allowance(publicRequestsPerSecond, System.nanoTime());
+    var fresh = new Allowance(publicRequestsPerSecond, clock.getAsLong());
     byte[] address = caller.getAddress();
     long prefix = 0;
     for (int i = 0; i < Math.min(address.length, CALLER_ADDRESS_BYTES); i++) {

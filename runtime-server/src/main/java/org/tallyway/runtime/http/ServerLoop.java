@@ -1,7 +1,6 @@
 package org.tallyway.runtime.http;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -25,7 +24,7 @@ final class ServerLoop {
   /** The instant requests that have yet to be passed on, oldest first. */
   final SequencedSet<ServerExchange> inFlight = new LinkedHashSet<>();
 
-  private final Set<Connection> connections = new HashSet<>();
+  private final Set<Connection> connections = new LinkedHashSet<>();
 
   ServerLoop(Loop loop, RouteTable routes, ServerLimits limits, IntConsumer answered) {
     this.loop = loop;

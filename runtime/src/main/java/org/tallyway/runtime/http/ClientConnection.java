@@ -13,24 +13,28 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.Loop;
 
 /** One of a client's connections, which carries one request at a time. */
 final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private final Loop loop;
   private final Channel channel;
   private final int maxResponseBytes;
   private final ServerPool pool;
   private @Nullable Call call;
   private boolean keepAlive;
-  private long idleSince = System.nanoTime();
+  private long idleSince;
 
-  ClientConnection(Channel channel, int maxResponseBytes, ServerPool pool) {
+  ClientConnection(Loop loop, Channel channel, int maxResponseBytes, ServerPool pool) {
+    this.loop = loop;
+    idleSince = loop.nanoTime();
     this.channel = channel;
     this.maxResponseBytes = maxResponseBytes;
     this.pool = pool;
   }
 
   boolean isFresh(Duration maxIdle) {
-    return channel.isActive() && System.nanoTime() - idleSince < maxIdle.toNanos();
+    return channel.isActive() && loop.nanoTime() - idleSince < maxIdle.toNanos();
   }
 
   void send(Call next, FullHttpRequest encoded) {
@@ -66,7 +70,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (content instanceof LastHttpContent && current.hasHead() && !current.isFinished()) {
       current.complete();
       call = null;
-      idleSince = System.nanoTime();
+      idleSince = loop.nanoTime();
       if (keepAlive) {
         pool.freed(this);
       } else {

@@ -108,7 +108,7 @@ final class ServerPool implements Pool {
             new ChannelHandler[] {
               new HttpClientCodec(
                   new HttpDecoderConfig().setMaxChunkSize(Body.CHUNK_BYTES), false, false),
-              new ClientConnection(channel, settings.maxResponseBytes(), this)
+              new ClientConnection(loop, channel, settings.maxResponseBytes(), this)
             },
         this::opened,
         this::dialFailed);

@@ -15,6 +15,8 @@ public final class KnownSignatures {
   private static final ThreadLocal<Map<ByteBuffer, Made>> MADE =
       ThreadLocal.withInitial(HashMap::new);
 
+  private static final ThreadLocal<Runnable> ON_SIGNING = ThreadLocal.withInitial(() -> () -> {});
+
   private record Made(PublicKey key, byte[] message) {}
 
   private KnownSignatures() {}
@@ -27,6 +29,7 @@ public final class KnownSignatures {
     Ed25519Provider.Verifier verifier = Ed25519Provider.IN_USE.verifier(own.point().raw());
     Ed25519Provider.Signer remembering =
         message -> {
+          ON_SIGNING.get().run();
           byte[] signature = signer.sign(message);
           MADE.get().put(ByteBuffer.wrap(signature), new Made(own, message.clone()));
           return signature;
@@ -49,9 +52,15 @@ public final class KnownSignatures {
     return key;
   }
 
+  /** Tells of each signature that this thread makes, until {@link #forget}. */
+  public static void onSigning(Runnable listener) {
+    ON_SIGNING.set(listener);
+  }
+
   /** Drops what this thread remembers. */
   public static void forget() {
     MADE.remove();
+    ON_SIGNING.remove();
   }
 
   private static Field field(Class<?> type, String name) throws NoSuchFieldException {

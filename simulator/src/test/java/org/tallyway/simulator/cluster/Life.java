@@ -22,7 +22,6 @@ import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.engine.RaftReplication;
 import org.tallyway.replication.rig.Worlds;
 import org.tallyway.replication.world.Seat;
-import org.tallyway.replication.world.Tuning;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Node;
@@ -38,7 +37,6 @@ import org.tallyway.testkit.SimulatedLoop;
 
 /** One run of one node's process: what a real node's shell would give its core. */
 final class Life {
-  /** The real election timeout, and sizes so small that a short run rolls and outruns the log. */
   private static final long QUICK_NANOS = Duration.ofMillis(1).toNanos();
 
   final Cluster cluster;
@@ -49,6 +47,8 @@ final class Life {
   final SplittableRandom random;
   final Rpc rpc;
   final Metrics metrics = new Metrics();
+  final Platform platform;
+  final Sizes sizes;
   final Loop loop;
 
   /** The thread that copies the replicated state between peers. */
@@ -60,7 +60,9 @@ final class Life {
 
   Life(Cluster cluster, Host host, Path dataDir) {
     this.dataDir = dataDir;
-    disk = new MemoryDisk(cluster.contents);
+    platform = cluster.taps.platform(host);
+    sizes = cluster.taps.sizes();
+    disk = new MemoryDisk(cluster.contents, platform::read);
     this.cluster = cluster;
     this.host = host;
     deployment = cluster.deployment;
@@ -68,7 +70,7 @@ final class Life {
     originNanos = random.nextLong() >> 8;
     rpc = cluster.taps.rpc(host.name(), cluster.network.attach(host.name(), host.node().role()));
     loop = newLoop();
-    mover = newLoop();
+    mover = newThread();
   }
 
   void start() {
@@ -87,6 +89,7 @@ final class Life {
   }
 
   void crash() {
+    platform.crashed();
     loops.forEach(SimulatedLoop::crash);
     disk.crash(random);
   }
@@ -108,7 +111,11 @@ final class Life {
     loop.execute(() -> replica().ifPresent(action));
   }
 
-  SimulatedLoop newLoop() {
+  Loop newLoop() {
+    return platform.loop(newThread());
+  }
+
+  private SimulatedLoop newThread() {
     SimulatedLoop made = cluster.clock.newLoop();
     made.setOrigin(originNanos);
     loops.add(made);
@@ -117,7 +124,7 @@ final class Life {
 
   /** A thread that computes. */
   Executor newWorker() {
-    return Worlds.worker(newLoop(), () -> random.nextLong(QUICK_NANOS));
+    return platform.worker(newLoop(), () -> random.nextLong(QUICK_NANOS));
   }
 
   /** A thread that waits for the disk. */
@@ -162,24 +169,13 @@ final class Life {
           out.writeBooleanField("leader", host.leads());
           Json.writeList(out, "concerns", concerns.get(), JsonGenerator::writeString);
         };
-    Routes routes = cluster.http.listen(host.name(), loop);
+    Routes routes =
+        platform.listen(cluster.http.listen(host.name(), loop), loop, this::newLoop, metrics);
     routes.get(
         "/health",
         Routes.Access.PUBLIC,
         call -> call.respond(Response.json(ready.getAsBoolean() ? 200 : 503, Json.object(health))));
     return routes;
-  }
-
-  private Tuning tuning() {
-    return new Tuning(
-        Tuning.DEFAULT.electionTimeout(),
-        cluster.taps.raftSegmentBytes(),
-        2,
-        8 << 10,
-        32 << 10,
-        16 << 10,
-        Duration.ofSeconds(3),
-        8 << 20);
   }
 
   /** The real Raft engine. */
@@ -199,7 +195,7 @@ final class Life {
                 host.machine,
                 random,
                 metrics,
-                tuning()),
+                sizes.tuning()),
             _ -> {},
             new RosterMarks(
                 loop,

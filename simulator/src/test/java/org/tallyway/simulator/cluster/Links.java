@@ -21,7 +21,7 @@ public final class Links {
     return reaches(one.name(), other.name()) && reaches(other.name(), one.name());
   }
 
-  boolean reaches(String from, String to) {
+  public boolean reaches(String from, String to) {
     for (BiPredicate<String, String> cut : cuts) {
       if (cut.test(from, to)) {
         return false;

@@ -1,6 +1,5 @@
 package org.tallyway.simulator.cluster;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -26,11 +25,6 @@ import org.tallyway.runtime.json.Json;
 
 /** A simulated log node's way to the gateways, on which the onlooker sees each receipt. */
 final class LogPayouts {
-  /** Short enough for a run to see a dead node's payouts taken over, and a doubt listed. */
-  private static final Duration FIRST_TRY = Duration.ofSeconds(5);
-
-  private static final int IN_HAND = 64;
-
   private LogPayouts() {}
 
   static PayoutWorld of(Life life, Operator operator, Executor readers) {
@@ -43,18 +37,18 @@ final class LogPayouts {
               return new Sender(
                   loop,
                   new Endpoints(Optional.empty(), Endpoints.Service.UNUSED, service),
-                  http,
-                  http,
+                  life.platform.forPayments(http, true),
+                  life.platform.forPayments(http, false),
                   life.random.split());
             });
     Calendar calendar = () -> Instant.EPOCH.plusNanos(life.cluster.clock.nanoTime());
     return new PayoutWorld(
         operator,
-        new PayoutRules(calendar, FIRST_TRY, life.cluster.taps.payoutMaxAge()),
+        new PayoutRules(calendar, life.sizes.firstTry(), life.cluster.taps.payoutMaxAge()),
         gateways,
         life.newLoop(),
         readers,
-        IN_HAND);
+        life.sizes.payoutsInHand());
   }
 
   private static HttpClient overheard(HttpClient client, Onlooker onlooker) {

@@ -58,7 +58,6 @@ import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.ledgerapi.ShardWitnesses;
 import org.tallyway.ledgerapi.Witness;
 import org.tallyway.log.LogCore;
-import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.node.LockedKeyRoute;
 import org.tallyway.log.node.LogRoutes;
@@ -102,15 +101,8 @@ import org.tallyway.watch.statement.TestimonyRoutes;
  * one.
  */
 final class Shells {
-  /** About eight decisions, so that a short run packs most of its history. */
-  private static final long OBJECT_TILE_BYTES = 256;
-
   private static final int DEMAND_LINE_BYTES = 1 << 20;
   private static final int KEYED_REQUESTS_PER_SECOND = 100;
-  private static final int PAYMENTS_IN_HAND = 1000;
-
-  /** So few that look-ups often have to go back to the stored index. */
-  private static final int RECENT_IDS = 8;
 
   private Shells() {}
 
@@ -209,7 +201,7 @@ final class Shells {
                         undamaged(life, directory.resolve(LaneStore.IDS)),
                         new IdWorld(
                             lane,
-                            IdSizes.TINY,
+                            life.sizes.ids(),
                             life.disk.directory(directory.resolve(LaneStore.FINGERPRINTS)),
                             objects,
                             writers.rebuilder()),
@@ -219,7 +211,7 @@ final class Shells {
                                 life, objects, lane, directory.resolve(LaneStore.ARCHIVE), sealers),
                         Bookkeeper::of,
                         writers),
-                RECENT_IDS,
+                life.sizes.recentIds(),
                 life.cluster.board(life.host.name(), threads.board(), peerPort),
                 life.host::diskLow,
                 Long.MAX_VALUE,
@@ -281,6 +273,9 @@ final class Shells {
                         new VouchFeed.Source(watch.publicKey(), new HttpWatch(http, watch.url())))
                 .toList());
     BoardView outlook = life.cluster.taps.outlook(boardFollower);
+    var rejections = new RecentRejections();
+    Routes routes = life.listen(boardFollower::isReady);
+    var parts = new GatewayParts(life, http, boardFollower, rejections, routes);
     var banks = new LinkedHashMap<String, ServedBank>();
     for (String bank : Deployment.BANKS) {
       var terms =
@@ -299,9 +294,12 @@ final class Shells {
               bank.equals(Deployment.PATIENT_BANK),
               new BankDesk(
                   life.loop,
-                  deployment.hasKeys(bank)
-                      ? keyedBank(life, http, boardFollower)
-                      : new HttpBank(http, terms))));
+                  life.cluster.taps.bank(
+                      parts,
+                      bank,
+                      deployment.hasKeys(bank)
+                          ? keyedBank(life, http, boardFollower)
+                          : new HttpBank(http, terms)))));
     }
     var core =
         Gateway.of(
@@ -314,8 +312,8 @@ final class Shells {
                 LedgerClient.connect(life.rpc, life.loop, life.host::heard, outlook::status),
                 banks,
                 () -> life.host.heard().nodes(Role.GATEWAY).stream().map(Node::name).toList()),
-            new PaymentsUnderWay(PAYMENTS_IN_HAND),
-            new RecentRejections(),
+            new PaymentsUnderWay(life.sizes.paymentsInHand()),
+            rejections,
             new OwnSends(life.host.name(), "its only machine"));
     core.sweepDoubts(1, done -> done.accept(true));
     var logKeys =
@@ -323,8 +321,7 @@ final class Shells {
             http,
             lane -> life.host.heard().group(Role.LOG, lane).stream().map(Node::url).toList(),
             () -> "");
-    new GatewayRoutes(Map.of(life.loop, core), List.of(), logKeys, life.metrics)
-        .addTo(life.listen(boardFollower::isReady));
+    new GatewayRoutes(Map.of(life.loop, core), List.of(), logKeys, life.metrics).addTo(routes);
   }
 
   static void watch(Life life) {
@@ -475,7 +472,7 @@ final class Shells {
       Life life, StoredObjects objects, int lane, Path path, Executor sealers) {
     MemoryDisk disk = life.disk;
     return Archive.open(lane, disk.directory(path), disk.keyValue(path.resolve("index")), sealers)
-        .keepHistoryIn(objects, life.newWriter(), OBJECT_TILE_BYTES);
+        .keepHistoryIn(objects, life.newWriter(), life.sizes.tileBytes());
   }
 
   private static ArchiveRoutes serveArchives(

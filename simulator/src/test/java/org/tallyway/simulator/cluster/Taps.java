@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 import org.tallyway.board.state.Head;
 import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.objects.StorePlan;
@@ -34,6 +35,20 @@ public interface Taps {
   /** The size of a Raft log's files: so small that a short run fills and reuses them. */
   default int raftSegmentBytes() {
     return 16 << 10;
+  }
+
+  /** What a new process of the host runs on. */
+  default Platform platform(Host host) {
+    return Platform.FREE;
+  }
+
+  default Sizes sizes() {
+    return Sizes.small(raftSegmentBytes());
+  }
+
+  /** Stands in place of the adapter that a gateway's process has for a bank. */
+  default Bank bank(GatewayParts gateway, String name, Bank usual) {
+    return usual;
   }
 
   /** The stores of the watches. */

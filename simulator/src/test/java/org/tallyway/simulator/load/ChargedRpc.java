@@ -1,0 +1,80 @@
+package org.tallyway.simulator.load;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.sandbox.crooked.party.ForwardingPeer;
+import org.tallyway.sandbox.crooked.party.ForwardingRequest;
+
+/** Charges a node for each message that it sends or receives. */
+record ChargedRpc(Meter meter, Rpc real, List<String> board) implements Rpc {
+  private enum Leg {
+    ASKS,
+    IS_ASKED,
+    ANSWERS,
+    IS_ANSWERED
+  }
+
+  private record Place(String method, Leg leg) {}
+
+  /** What passes to and from the board holds no rows, and does not grow with the load. */
+  private void charge(String peer, RpcMethod method, Leg leg, byte[] body) {
+    Work eachByte = method.name().startsWith("raft.") ? Work.REPLICATED_BYTE : Work.BYTE;
+    meter.charge(
+        Work.MESSAGE,
+        new Place(method.name(), leg),
+        1,
+        eachByte,
+        board.contains(peer) ? 0 : body.length);
+  }
+
+  @Override
+  public void serve(RpcMethod method, Loop loop, Consumer<RpcRequest> handler) {
+    real.serve(
+        method,
+        loop,
+        request -> {
+          charge(request.caller(), method, Leg.IS_ASKED, request.body());
+          handler.accept(
+              new ForwardingRequest(request) {
+                @Override
+                public void reply(byte[] body) {
+                  charge(request.caller(), method, Leg.ANSWERS, body);
+                  request.reply(body);
+                }
+              });
+        });
+  }
+
+  @Override
+  public RpcPeer connect(String node, Loop loop) {
+    return new ForwardingPeer(real.connect(node, loop)) {
+      @Override
+      public void call(RpcMethod method, byte[] body, Duration timeout, Consumer<RpcResult> done) {
+        charge(node, method, Leg.ASKS, body);
+        peer.call(
+            method,
+            body,
+            timeout,
+            result -> {
+              if (result instanceof RpcResult.Reply(byte[] reply)) {
+                charge(node, method, Leg.IS_ANSWERED, reply);
+              }
+              done.accept(result);
+            });
+      }
+
+      @Override
+      public void send(RpcMethod method, byte[] body) {
+        charge(node, method, Leg.ASKS, body);
+        peer.send(method, body);
+      }
+    };
+  }
+}

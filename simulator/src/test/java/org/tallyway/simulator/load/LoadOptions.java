@@ -1,0 +1,40 @@
+package org.tallyway.simulator.load;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.tallyway.simulator.Simulation;
+import picocli.CommandLine.Option;
+
+/** The options of {@code scripts/simulate} for a run under load. */
+public final class LoadOptions {
+  @Option(
+      names = "--load",
+      required = true,
+      paramLabel = "RATE",
+      description = "Charge for work, and offer this many cash-outs a second, as on a real lane.")
+  double cashOuts;
+
+  @Option(names = "--file", paramLabel = "RATE", description = "Add a payday file of this rate.")
+  double file;
+
+  @Option(names = "--plain", description = "Send the cash-outs without the client library.")
+  boolean plain;
+
+  @Option(names = "--fault", description = "One of ${COMPLETION-CANDIDATES}.")
+  Upset upset = Upset.NONE;
+
+  @Option(names = "--seconds", description = "Of load from the fault on. By default, 20.")
+  int seconds = 20;
+
+  /** Prints the run's report. */
+  public Simulation.Result run(long seed, Consumer<String> trace) {
+    var trial = new Trial(cashOuts, file, plain, upset, Duration.ofSeconds(seconds));
+    LoadRun.Ended ended = LoadRun.run(seed, trial, trace);
+    ended
+        .report()
+        .ifPresent(
+            report ->
+                System.out.println("Seed " + seed + ": " + report + "\n" + report.itemised()));
+    return ended.result();
+  }
+}

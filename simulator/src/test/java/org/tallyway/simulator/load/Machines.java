@@ -1,0 +1,111 @@
+package org.tallyway.simulator.load;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.tallyway.gateway.bank.Bank;
+import org.tallyway.gateway.bank.BankNews;
+import org.tallyway.gateway.bank.Capacity;
+import org.tallyway.gateway.bank.HttpBank;
+import org.tallyway.gateway.bank.Refusals;
+import org.tallyway.gateway.bank.RequestPacer;
+import org.tallyway.protocol.crypto.KnownSignatures;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.simulator.cluster.Cluster;
+import org.tallyway.simulator.cluster.GatewayParts;
+import org.tallyway.simulator.cluster.Host;
+import org.tallyway.simulator.cluster.Platform;
+import org.tallyway.simulator.cluster.Sizes;
+import org.tallyway.simulator.cluster.Taps;
+
+/**
+ * Gives each log node, ledger replica and gateway one core, so that the lane's leader is the limit.
+ * The board, the watches, the bank and the engines work in no time.
+ */
+final class Machines implements Taps {
+  private static final Set<Role> PAYING = Set.of(Role.LOG, Role.LEDGER, Role.GATEWAY);
+  private static final Capacity AT_BANK = new Capacity(4096, Capacity.LONGEST_LIST);
+
+  private final Meter meter = new Meter();
+  private final Map<String, Bill> bills = new HashMap<>();
+
+  @SuppressWarnings("NullAway.Init") // A cluster needs its taps first.
+  private Cluster cluster;
+
+  @SuppressWarnings("NullAway.Init")
+  private Sockets sockets;
+
+  /** Call it before any node starts. */
+  void serve(Cluster served) {
+    cluster = served;
+    sockets = new Sockets(served.newLoop(), served.links());
+    KnownSignatures.onSigning(() -> meter.charge(Work.SIGNATURE));
+  }
+
+  void endWarmUp() {
+    meter.endWarmUp();
+  }
+
+  /** All that a host's processes have done so far. */
+  Bill billOf(Host host) {
+    return new Bill().plus(bills.getOrDefault(host.name(), new Bill()));
+  }
+
+  void cutPower(Host host) {
+    sockets.cutPower(host.name());
+    host.crash(true);
+  }
+
+  /** An engine's process: its loop, and its real clients. */
+  record Engine(Loop loop, HttpClient multiplexed, HttpClient serial) {}
+
+  Engine engine(String host) {
+    Sockets.OfProcess own = sockets.open(host);
+    Loop loop = ChargedLoop.free(own, cluster.newLoop());
+    return new Engine(loop, new EngineClient(own.client(loop, true)), own.client(loop, false));
+  }
+
+  @Override
+  public Platform platform(Host host) {
+    Role role = host.node().role();
+    return PAYING.contains(role)
+        ? new Computer(
+            meter,
+            role,
+            new Processors(cluster.newLoop(), 1),
+            sockets.open(host.name()),
+            bills.computeIfAbsent(host.name(), _ -> new Bill()))
+        : Platform.FREE;
+  }
+
+  @Override
+  public Sizes sizes() {
+    return Sizes.REAL;
+  }
+
+  @Override
+  public Rpc rpc(String host, Rpc rpc) {
+    return new ChargedRpc(meter, rpc, cluster.deployment().names(Role.BOARD, 0));
+  }
+
+  @Override
+  public HttpClient http(String host, HttpClient client) {
+    return new ChargedClient(meter, client);
+  }
+
+  @Override
+  public Bank bank(GatewayParts gateway, String name, Bank usual) {
+    return new HttpBank(
+        gateway.http(),
+        new HttpBank.Terms(
+            name, "sandbox", cluster.deployment().bankUrl(), () -> "", Kind.ALL, true),
+        AT_BANK,
+        new RequestPacer(() -> Double.POSITIVE_INFINITY, gateway.loop().nanoTime()),
+        BankNews.UNHEARD,
+        new Refusals(name));
+  }
+}

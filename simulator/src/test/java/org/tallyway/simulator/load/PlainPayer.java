@@ -1,0 +1,63 @@
+package org.tallyway.simulator.load;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.tallyway.client.log.DecisionJson;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.simulator.Dice;
+
+/**
+ * An engine that knows only the guide's rule: on {@code retry}, {@code unknown}, an error or no
+ * answer, it sends the same decision again, to any log node. It speaks HTTP/2, in order.
+ */
+record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) implements Payer {
+  /** It is the least stall that this engine sees when a node falls silent. */
+  static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private static final long WAIT_MS = 2000;
+
+  @Override
+  public void pay(List<Decision> decisions, Priority priority, Runnable taken) {
+    byte[] body =
+        Json.object(
+            out -> {
+              out.writeNumberField("wait_ms", WAIT_MS);
+              Json.writeList(out, "decisions", decisions, DecisionJson::write);
+            });
+    http.send(
+        Request.post(dice.oneOf(logs).url(), "/v1/payouts", body, TIMEOUT).withToken(""),
+        result -> {
+          List<Decision> again =
+              result instanceof HttpResult.Answered(Response response) && response.status() == 200
+                  ? notLogged(decisions, response)
+                  : decisions;
+          if (again.isEmpty()) {
+            taken.run();
+          } else {
+            http.loop().schedule(dice.millis(100, 300), () -> pay(again, priority, taken));
+          }
+        });
+  }
+
+  private List<Decision> notLogged(List<Decision> sent, Response response) {
+    List<String> statuses =
+        Json.parse(response.body()).list("results", (JsonValue each) -> each.text("status"));
+    List<Decision> again = new ArrayList<>();
+    for (int i = 0; i < sent.size(); i++) {
+      switch (statuses.get(i)) {
+        case "retry", "unknown" -> again.add(sent.get(i));
+        case String status -> payouts.answered(sent.get(i).id(), status.equals("executed"));
+      }
+    }
+    return again;
+  }
+}

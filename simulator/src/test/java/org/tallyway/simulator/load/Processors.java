@@ -1,0 +1,74 @@
+package org.tallyway.simulator.load;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import org.tallyway.runtime.Loop;
+
+/**
+ * One process's cores. The threads that owe time share them equally, as under a scheduler that
+ * slices time finely, so a long task slows a heartbeat's thread and does not block it.
+ */
+final class Processors {
+  private record Debt(double paidAt, long order, Runnable paid) {}
+
+  private final Loop clock;
+  private final int cores;
+  private final PriorityQueue<Debt> debts =
+      new PriorityQueue<>(Comparator.comparingDouble(Debt::paidAt).thenComparingLong(Debt::order));
+
+  /** The time that a thread would have had if it had always owed some. */
+  private double servedNanos;
+
+  private double busyNanos;
+  private long reckonedAt;
+  private long made;
+  private Loop.Timer next = () -> {};
+
+  Processors(Loop clock, int cores) {
+    this.clock = clock;
+    this.cores = cores;
+    reckonedAt = clock.nanoTime();
+  }
+
+  /** Runs {@code paid} once a thread has had this much of a core. */
+  void owe(double nanos, Runnable paid) {
+    reckon();
+    debts.add(new Debt(servedNanos + nanos, made++, paid));
+    planNext();
+  }
+
+  /** See {@link Loop#busyNanos}. */
+  long busyNanos() {
+    reckon();
+    return (long) busyNanos;
+  }
+
+  private double share() {
+    return Math.min(1, (double) cores / debts.size());
+  }
+
+  private void reckon() {
+    long passed = clock.nanoTime() - reckonedAt;
+    reckonedAt += passed;
+    if (!debts.isEmpty()) {
+      servedNanos += passed * share();
+      busyNanos += passed * share() * debts.size() / cores;
+    }
+  }
+
+  private void planNext() {
+    next.cancel();
+    if (!debts.isEmpty()) {
+      double left = (debts.element().paidAt() - servedNanos) / share();
+      next = clock.schedule(Duration.ofNanos((long) Math.ceil(left)), this::settle);
+    }
+  }
+
+  private void settle() {
+    reckon();
+    Debt first = debts.remove();
+    planNext();
+    first.paid().run();
+  }
+}

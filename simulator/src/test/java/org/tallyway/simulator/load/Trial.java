@@ -1,0 +1,30 @@
+package org.tallyway.simulator.load;
+
+import java.time.Duration;
+
+/**
+ * What one run under load does. Rates are those of a real lane: see {@link Work#SCALE}.
+ *
+ * @param plain whether the cash-outs' engine does without the client library
+ * @param loadAfter for how long the load stays on from the start of the fault
+ */
+public record Trial(
+    double cashOutsPerSecond,
+    double filePerSecond,
+    boolean plain,
+    Upset upset,
+    Duration loadAfter) {
+
+  /** Cash-outs alone, through the library. */
+  public static Trial of(double perSecond, Upset upset, Duration loadAfter) {
+    return new Trial(perSecond, 0, false, upset, loadAfter);
+  }
+
+  public Trial besideFile(double perSecond) {
+    return new Trial(cashOutsPerSecond, perSecond, plain, upset, loadAfter);
+  }
+
+  public Trial withPlainEngine() {
+    return new Trial(cashOutsPerSecond, filePerSecond, true, upset, loadAfter);
+  }
+}

@@ -1,0 +1,81 @@
+package org.tallyway.simulator.load;
+
+import static java.util.stream.Collectors.toCollection;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.simulator.cluster.Cluster;
+import org.tallyway.simulator.cluster.Host;
+
+/** The one fault of a run under load. */
+public enum Upset {
+  NONE(0, 0),
+  /** The lane's leader stands still for 10 s. Its successor has never led. */
+  FROZEN_LEADER(10_000, 400),
+  /** The site of the lane's leader, with a third of every role, is cut off for 10 s. */
+  SITE_CUT(10_000, 700),
+  /** The lane is without power for 1 s, and its processes take 2 s to start. */
+  POWER_CUT(3_000, 3_500),
+  /** The whole lane stands still for 5 s. */
+  OUTAGE(5_000, 5_000),
+  /** For 5 s, the engine sends each cash-out again while it is at its bank. */
+  EARLY_REPEATS(5_000, 5_000),
+  /** The same, once it has been paid. */
+  LATE_REPEATS(5_000, 5_000);
+
+  private static final int SITES = 3;
+
+  final Duration length;
+
+  /** For how long it keeps any design from working as usual. */
+  final Duration floor;
+
+  Upset(long lengthMillis, long floorMillis) {
+    length = Duration.ofMillis(lengthMillis);
+    floor = Duration.ofMillis(floorMillis);
+  }
+
+  /** How long after its first try a cash-out is sent again for no reason, if it is. */
+  Optional<Duration> repeatAfter() {
+    return switch (this) {
+      case EARLY_REPEATS -> Optional.of(LoadRun.BANK_TIME.dividedBy(2));
+      case LATE_REPEATS -> Optional.of(LoadRun.BANK_TIME.multipliedBy(3).dividedBy(2));
+      default -> Optional.empty();
+    };
+  }
+
+  /** Gives the steps that undo it. */
+  List<Runnable> strike(Cluster cluster, Machines machines, Host leader) {
+    List<Host> lane = cluster.groupOf(leader);
+    return switch (this) {
+      case NONE, EARLY_REPEATS, LATE_REPEATS -> List.of();
+      case FROZEN_LEADER -> List.of(leader.pause());
+      case SITE_CUT -> cut(cluster, lane.indexOf(leader));
+      case POWER_CUT -> {
+        lane.forEach(machines::cutPower);
+        yield lane.stream().<Runnable>map(host -> host::start).toList();
+      }
+      case OUTAGE -> lane.stream().map(Host::pause).toList();
+    };
+  }
+
+  private static List<Runnable> cut(Cluster cluster, int site) {
+    Set<String> inside = new TreeSet<>();
+    for (Role role : List.of(Role.LOG, Role.LEDGER, Role.GATEWAY, Role.BOARD, Role.WATCH)) {
+      List<String> names = new ArrayList<>(cluster.deployment().names(role, 0));
+      for (int i = site; i < names.size(); i += SITES) {
+        inside.add(names.get(i));
+      }
+    }
+    Set<String> outside =
+        cluster.hosts().stream().map(Host::name).collect(toCollection(TreeSet::new));
+    outside.addAll(List.of(LoadRun.CASH_OUTS_HOST, LoadRun.FILE_HOST));
+    outside.removeAll(inside);
+    return List.of(cluster.links().cut(inside, outside), cluster.links().cut(outside, inside));
+  }
+}

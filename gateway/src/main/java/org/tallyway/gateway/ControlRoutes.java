@@ -11,7 +11,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.client.gateway.Presented;
-import org.tallyway.gateway.doubt.LogKeys;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.LedgerActs;
@@ -33,7 +32,7 @@ import org.tallyway.runtime.store.Act;
 import org.tallyway.runtime.store.ActList;
 
 /** Takes the log's freezes to the ledger, and keeps there the orders given to the payment side. */
-record ControlRoutes(Function<Exchange, Gateway> cores, LogKeys log) {
+record ControlRoutes(Function<Exchange, Gateway> cores) {
   private static final Duration RETRY = Duration.ofMillis(200);
   private static final int MOST_TRIES = 30;
 
@@ -42,10 +41,7 @@ record ControlRoutes(Function<Exchange, Gateway> cores, LogKeys log) {
     routes.taking("after").get(LedgerActs.PATH, Routes.Access.TOKEN, this::acts);
   }
 
-  /**
-   * Records an admin's order about a payment, has the log copy that, and only then obeys it. A log
-   * that does not answer stops no order, or the operator could keep a return from being recorded.
-   */
+  /** Records an admin's order about a payment, and obeys it once the witnesses have the record. */
   void recordThen(Exchange call, String action, SlotId slot, Runnable obey) {
     World world = cores.apply(call).world();
     Act act =
@@ -68,10 +64,10 @@ record ControlRoutes(Function<Exchange, Gateway> cores, LogKeys log) {
                 call.guard(
                     () -> {
                       if (!recorded) {
-                        throw Problem.unavailable("This gateway cannot reach the ledger's quorum.");
+                        throw Problem.unavailable(
+                            "This gateway cannot reach the ledger's quorum, or that cannot reach its witnesses.");
                       }
-                      log.whenCopied(world.ledger().shardOf(slot))
-                          .thenRunAsync(() -> call.guard(obey), world.loop());
+                      obey.run();
                     }));
   }
 
@@ -133,7 +129,6 @@ record ControlRoutes(Function<Exchange, Gateway> cores, LogKeys log) {
     core.freezes()
         .relay(
             order.freezes(),
-            order.partial(),
             order.countFor(),
             answer -> call.respond(Response.of(200, FreezeOrder.TYPE, answer.toBytes())));
   }

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
@@ -19,66 +18,35 @@ import org.tallyway.runtime.flow.Countdown;
  * this is also how a new or resumed one inherits (journal/freezes.md). Used on one loop.
  */
 public final class FreezeRelay {
-  /** A working log repeats its freezes every second, so one that is silent for longer has none. */
-  private static final long WAIT_FOR_LOG_NANOS = Duration.ofSeconds(5).toNanos();
-
   /** To hear the shards, to give each what the others had, and to meet a change made meanwhile. */
   private static final int ROUNDS = 3;
 
   private final Loop loop;
   private final LedgerApi ledger;
   private Freezes known = Freezes.NONE;
-  private boolean aShardLacks;
-  private OptionalLong logWorksSince = OptionalLong.empty();
 
   FreezeRelay(Loop loop, LedgerApi ledger) {
     this.loop = loop;
     this.ledger = ledger;
   }
 
-  void start(Duration period, LogProbe log) {
-    Consumer<Boolean> next =
-        works -> {
-          long now = loop.nanoTime();
-          logWorksSince = works ? OptionalLong.of(logWorksSince.orElse(now)) : OptionalLong.empty();
-          round(
-              now - logWorksSince.orElse(now) > WAIT_FOR_LOG_NANOS ? Lack.RESUMED : Lack.NONE,
-              "",
-              ledger.shards(),
-              ROUNDS,
-              _ -> loop.schedule(period, () -> start(period, log)));
-        };
-    if (aShardLacks) {
-      log.works(next);
-    } else {
-      next.accept(false);
-    }
+  void start(Duration period) {
+    relay(Freezes.NONE, "", _ -> loop.schedule(period, () -> start(period)));
   }
 
-  /** Takes the log's freezes to the shards. A resumed shard waits on if they may not be all. */
-  public void relay(
-      Freezes ofLog, boolean partial, String countFor, Consumer<FreezeOrder.Answer> done) {
+  /** Takes the log's freezes to the shards. */
+  public void relay(Freezes ofLog, String countFor, Consumer<FreezeOrder.Answer> done) {
     known = known.with(ofLog);
-    round(
-        partial ? Lack.NONE : Lack.RESUMED,
-        countFor,
-        ledger.shards(),
-        ROUNDS,
-        answer ->
-            done.accept(
-                new FreezeOrder.Answer(
-                    answer.freezes(),
-                    answer.everywhere(),
-                    answer.granted(),
-                    partial && answer.partial())));
+    round(Lack.NONE, countFor, ledger.shards(), ROUNDS, done);
   }
 
   /**
-   * A shard is told to go on only after the others have been heard, so never in the first round.
+   * Only a shard that is sure of its own freezes can tell another to go on. The log cannot, since a
+   * freeze waits for no lane.
    */
   private void round(
       Lack mends, String countFor, int shards, int roundsLeft, Consumer<FreezeOrder.Answer> done) {
-    var offer = new ShardFreezes.Offer(known, roundsLeft == ROUNDS ? Lack.NONE : mends, countFor);
+    var offer = new ShardFreezes.Offer(known, mends, countFor);
 
     List<ShardFreezes> answers = new ArrayList<>();
     Runnable answered =
@@ -87,13 +55,12 @@ public final class FreezeRelay {
             () -> {
               answers.forEach(answer -> known = known.with(answer.freezes()));
               boolean anyLacks = answers.stream().anyMatch(answer -> answer.lack() != Lack.NONE);
-              aShardLacks = anyLacks;
               if (answers.stream().anyMatch(answer -> answer.lack() == Lack.ADDED)) {
                 known = new Freezes(known.settings().withGroups(shards));
               }
               boolean alike = answers.stream().allMatch(answer -> answer.freezes().covers(known));
               if ((anyLacks || !alike) && roundsLeft > 1) {
-                round(mendedBy(answers, shards, mends), countFor, shards, roundsLeft - 1, done);
+                round(mendedBy(answers, shards), countFor, shards, roundsLeft - 1, done);
                 return;
               }
               done.accept(
@@ -116,11 +83,11 @@ public final class FreezeRelay {
     }
   }
 
-  private static Lack mendedBy(List<ShardFreezes> answers, int shards, Lack otherwise) {
+  private static Lack mendedBy(List<ShardFreezes> answers, int shards) {
     return answers.stream()
         .filter(ShardFreezes::whole)
         .map(answer -> answer.freezes().settings().groups() >= shards ? Lack.ADDED : Lack.RESUMED)
         .max(Comparator.naturalOrder())
-        .orElse(otherwise);
+        .orElse(Lack.NONE);
   }
 }

@@ -43,10 +43,10 @@ public record Gateway(
    * Starts settling overdue claims, as one of so many gateways. One core of each process is enough.
    * Call it on the loop.
    */
-  public void sweepDoubts(int gateways, LogProbe log) {
+  public void sweepDoubts(int gateways) {
     Sweep.start(world, settler, gateways);
     sends.startDisowning(world, Sweep.periodAmong(gateways));
-    freezes.start(Sweep.periodAmong(gateways), log);
+    freezes.start(Sweep.periodAmong(gateways));
   }
 
   /** The same for a bank that was added later. */

@@ -136,8 +136,7 @@ public final class GatewayNode implements RunningNode {
     Gateway first = cores.values().iterator().next();
     LogKeys logKeys = logKeys();
     adapters.checkAmountsBy(new AmountCheck(first.world(), logKeys));
-    LogProbe log = LogProbe.overHttp(nodesClient(context.loop()), context::trust);
-    context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size(), log));
+    context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size()));
     addGauges();
     banks.follow(List.copyOf(cores.values()));
     Standby.warmUp(

@@ -108,7 +108,7 @@ public final class GatewayRoutes {
   public GatewayRoutes(
       Map<Loop, Gateway> cores, List<Loop> bulkLoops, LogKeys logKeys, Metrics metrics) {
     this.logKeys = logKeys;
-    controls = new ControlRoutes(this::core, logKeys);
+    controls = new ControlRoutes(this::core);
     this.cores = cores;
     this.bulkLoops = bulkLoops;
     var payments =

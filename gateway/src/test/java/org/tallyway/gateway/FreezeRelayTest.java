@@ -17,65 +17,57 @@ import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedLoop;
 
 class FreezeRelayTest {
-  private Lack lack = Lack.RESUMED;
-  private boolean logWorks;
+  /** Each shard's. */
+  private final List<Lack> lacks = new ArrayList<>(List.of(Lack.RESUMED, Lack.RESUMED));
 
   @Test
-  void aRestoredLedgerWaitsForTheLogWhichMayHaveAFreeze() {
+  void neitherTheLogsWordNorItsSilenceEndsALedgersDoubtOfItsFreezes() {
     var clock = new SimulatedClock();
     SimulatedLoop loop = clock.newLoop();
-    var relay = new FreezeRelay(loop, onlyShard());
-    loop.execute(() -> relay.start(Duration.ofSeconds(1), done -> done.accept(logWorks)));
-
-    clock.runFor(Duration.ofHours(1));
-    logWorks = true;
-    clock.runFor(Duration.ofSeconds(4));
-    assertThat(lack).isEqualTo(Lack.RESUMED);
-
-    clock.runFor(Duration.ofSeconds(4));
-    assertThat(lack).as("once a working log has sent none").isEqualTo(Lack.NONE);
-  }
-
-  @Test
-  void aRestoredLedgerDoesNotTakeTheWordOfALogThatMayBeRestoredToo() {
-    var relay = new FreezeRelay(new SimulatedClock().newLoop(), onlyShard());
-
-    relay.relay(Freezes.NONE, true, "", _ -> {});
-    assertThat(lack).isEqualTo(Lack.RESUMED);
-
-    relay.relay(Freezes.NONE, false, "", _ -> {});
-    assertThat(lack).isEqualTo(Lack.NONE);
-  }
-
-  @Test
-  void anAnswerIsPartialOnlyIfNeitherTheLogNorAShardIsSure() {
-    var relay = new FreezeRelay(new SimulatedClock().newLoop(), onlyShard());
+    var relay = new FreezeRelay(loop, shards());
+    loop.execute(() -> relay.start(Duration.ofSeconds(1)));
     List<Boolean> partial = new ArrayList<>();
 
-    for (boolean logMayBeBehind : List.of(true, false, true)) {
-      relay.relay(Freezes.NONE, logMayBeBehind, "", answer -> partial.add(answer.partial()));
-    }
+    clock.runFor(Duration.ofHours(1));
+    relay.relay(Freezes.NONE, "", answer -> partial.add(answer.partial()));
 
-    assertThat(partial).containsExactly(true, false, false);
+    assertThat(lacks).containsOnly(Lack.RESUMED);
+    assertThat(partial).containsExactly(true);
+  }
+
+  @Test
+  void aShardThatIsSureOfItsFreezesEndsAnothersDoubt() {
+    lacks.set(1, Lack.NONE);
+    var relay = new FreezeRelay(new SimulatedClock().newLoop(), shards());
+    List<Boolean> partial = new ArrayList<>();
+
+    relay.relay(Freezes.NONE, "", answer -> partial.add(answer.partial()));
+
+    assertThat(lacks).containsOnly(Lack.NONE);
+    assertThat(partial).containsExactly(false);
   }
 
   /** The relay makes only one of the ledger's calls. */
   @SuppressWarnings("unchecked")
-  private LedgerApi onlyShard() {
+  private LedgerApi shards() {
     return (LedgerApi)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {LedgerApi.class},
             (_, method, given) -> {
               if (method.getName().equals("freezes")) {
-                lack = ((ShardFreezes.Offer) given[1]).mends() == Lack.NONE ? lack : Lack.NONE;
+                int shard = (int) given[0];
+                if (((ShardFreezes.Offer) given[1]).mends() != Lack.NONE) {
+                  lacks.set(shard, Lack.NONE);
+                }
+                Lack lack = lacks.get(shard);
                 ((Consumer<Optional<ShardFreezes>>) given[2])
                     .accept(
                         Optional.of(
                             new ShardFreezes(
                                 Freezes.NONE, lack, lack == Lack.NONE, ShardFreezes.Granted.NONE)));
               }
-              return 1;
+              return lacks.size();
             });
   }
 }

@@ -15,18 +15,16 @@ import org.tallyway.protocol.wire.Wire;
  * engine that makes two calls holds the gateways' token. A copy that is sent again adds nothing.
  *
  * @param countFor see {@link ShardFreezes.Offer}
- * @param partial whether the sender may be on old disks, and so lack some freezes
  */
-public record FreezeOrder(
-    Freezes freezes, String countFor, PublicKey key, Signature signature, boolean partial)
+public record FreezeOrder(Freezes freezes, String countFor, PublicKey key, Signature signature)
     implements Wire {
   public static final String PATH = "/v1/freeze-orders";
   public static final String TYPE = "application/octet-stream";
 
   /**
    * @param everywhere whether every shard has all of these freezes, which include the order's
-   * @param partial whether the order was, and no shard is sure of its own freezes either. Any of
-   *     them may then have been lifted since a backup.
+   * @param partial whether no shard is sure of its freezes. One may then be missing, or have been
+   *     lifted since a backup.
    */
   public record Answer(
       Freezes freezes, boolean everywhere, ShardFreezes.Granted granted, boolean partial)
@@ -35,31 +33,18 @@ public record FreezeOrder(
         new Answer(Freezes.NONE, false, ShardFreezes.Granted.NONE, false);
 
     public static Answer decode(Decoder in) {
-      return new Answer(
-          Freezes.decode(in),
-          in.bool(),
-          ShardFreezes.Granted.decode(in),
-          in.remaining() > 0 && in.bool());
+      return new Answer(Freezes.decode(in), in.bool(), ShardFreezes.Granted.decode(in), in.bool());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.put(freezes).bool(everywhere).put(granted);
-      // A log of release 0.3.0 reads no more, and sends no partial order.
-      if (partial) {
-        out.bool(true);
-      }
+      out.put(freezes).bool(everywhere).put(granted).bool(partial);
     }
   }
 
   public static FreezeOrder sign(
       Freezes freezes, String countFor, Genesis genesis, SigningKey key) {
-    return new FreezeOrder(
-        freezes, countFor, key.publicKey(), key.sign(signed(freezes, genesis)), false);
-  }
-
-  public FreezeOrder partialIf(boolean mayLackSome) {
-    return new FreezeOrder(freezes, countFor, key, signature, mayLackSome);
+    return new FreezeOrder(freezes, countFor, key.publicKey(), key.sign(signed(freezes, genesis)));
   }
 
   public boolean isSigned(Genesis genesis) {
@@ -68,20 +53,12 @@ public record FreezeOrder(
 
   public static FreezeOrder decode(Decoder in) {
     return new FreezeOrder(
-        Freezes.decode(in),
-        in.text(in.remaining()),
-        PublicKey.decode(in),
-        Signature.decode(in),
-        in.remaining() > 0 && in.bool());
+        Freezes.decode(in), in.text(in.remaining()), PublicKey.decode(in), Signature.decode(in));
   }
 
   @Override
   public void encode(Encoder out) {
     out.put(freezes).text(countFor).put(key).put(signature);
-    // A gateway of release 0.3.0 reads no more, and must still take a freeze.
-    if (partial) {
-      out.bool(true);
-    }
   }
 
   /** The native signer takes no message over 1 MiB, and freezes pile up. */

@@ -18,11 +18,8 @@ public record LedgerActs(List<Optional<List<ActList.Placed>>> byShard) implement
 
   public static final String GATEWAY = "payment-side:gateway";
 
-  /** The action of the first act after those that a rollback has taken from a shard. */
+  /** The action of the first act after a rollback. It says whether any before it are lost. */
   public static final String RESUME_SHARD = "resume_shard";
-
-  /** The first lane's leader answers here once it has copied all that a shard had recorded. */
-  public static final String COPIED_PATH = "/v1/audit-events/copied";
 
   public static final LedgerWire.Format<List<ActList.Placed>> PAGE =
       new LedgerWire.Format<>((acts, out) -> out.list(acts), ActList.Placed::decodeAll);

@@ -22,7 +22,7 @@ public record ShardFreezes(Freezes freezes, Lack lack, boolean whole, Granted gr
   /** Why a shard may lack a freeze, and so grants nothing. The order is part of the format. */
   public enum Lack implements Wire {
     NONE,
-    /** It has resumed from an old state. */
+    /** It has resumed from an old state, and did not get all of its freezes back. */
     RESUMED,
     /** It is new, and only an older shard's answer will do. */
     ADDED;

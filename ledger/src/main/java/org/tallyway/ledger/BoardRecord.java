@@ -2,13 +2,15 @@ package org.tallyway.ledger;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.marks.GroupMark;
 import org.tallyway.client.board.marks.HeldMark;
 import org.tallyway.client.board.marks.MarkPoll;
 import org.tallyway.client.board.marks.MarkSubject;
+import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.History;
+import org.tallyway.ledger.store.OrderLink.Head;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
@@ -34,15 +36,20 @@ final class BoardRecord {
    * What a shard writes in its mark.
    *
    * @param returns the number of the last change to its returns, as of the mark or later
+   * @param orders the head of its chain of orders, as of the same time. Release 0.4.0 wrote none.
    */
-  private record Note(Mark mark, long returns) implements Wire {
+  private record Note(Mark mark, long returns, Optional<Head> orders) implements Wire {
     static Note decode(Decoder in) {
-      return new Note(Mark.decode(in), in.number());
+      return new Note(
+          Mark.decode(in),
+          in.number(),
+          in.remaining() > 0 ? Optional.of(Head.decode(in)) : Optional.empty());
     }
 
     @Override
     public void encode(Encoder out) {
       out.put(mark).number(returns);
+      orders.ifPresent(out::put);
     }
   }
 
@@ -50,21 +57,20 @@ final class BoardRecord {
   private final MarkSubject subject;
   private final MarkPoll poll;
   private final Lease lease;
-  private final LongSupplier returns;
+  private final Supplier<ClaimStore> store;
   private final Runnable answered;
 
   /** Null until it has been read since the last {@link #forget}. */
   private @Nullable HeldMark held;
 
   private Optional<Note> note = Optional.empty();
+  private long linksCounted;
   private long askedAt;
   private long answeredAt;
 
-  /**
-   * @param returns the number of the last change to the shard's returns
-   */
-  BoardRecord(int shard, Ledger.World world, Lease lease, LongSupplier returns, Runnable answered) {
-    this.returns = returns;
+  BoardRecord(
+      int shard, Ledger.World world, Lease lease, Supplier<ClaimStore> store, Runnable answered) {
+    this.store = store;
     this.lease = lease;
     this.answered = answered;
     loop = world.loop();
@@ -77,6 +83,7 @@ final class BoardRecord {
     poll.close();
     held = null;
     note = Optional.empty();
+    linksCounted = 0;
   }
 
   boolean isRead() {
@@ -90,8 +97,17 @@ final class BoardRecord {
   /** Whether the board shows that this replica holds every return that was ever confirmed. */
   boolean showsNoLostReturn(History own) {
     return note.filter(its -> its.mark().generation() == own.generation())
-        .filter(its -> its.returns() == returns.getAsLong())
+        .filter(its -> its.returns() == store.get().returns().lastNumber())
         .isPresent();
+  }
+
+  Optional<Salvage.Counted> counted() {
+    return note.flatMap(its -> its.orders().map(head -> new Salvage.Counted(its.mark(), head)));
+  }
+
+  /** How many of this replica's own links the board has counted. */
+  long linksCounted() {
+    return linksCounted;
   }
 
   /** Whether the board has seen more than this replica holds. */
@@ -171,14 +187,16 @@ final class BoardRecord {
 
   private void offer(long serial, Mark next) {
     askedAt = loop.nanoTime();
-    var offered =
-        new GroupMark(
-            subject, 0, serial, Bytes.wrap(new Note(next, returns.getAsLong()).toBytes()));
+    ClaimStore own = store.get();
+    var written = new Note(next, own.returns().lastNumber(), Optional.of(own.orders().head()));
+    var offered = new GroupMark(subject, 0, serial, Bytes.wrap(written.toBytes()));
     poll.offer(
         offered,
         answer -> {
           if (answer.keepsMarks()) {
-            heard(answer, answer.mark().equals(Optional.of(offered)));
+            boolean taken = answer.mark().equals(Optional.of(offered));
+            linksCounted = taken ? written.orders().orElseThrow().last().number() : linksCounted;
+            heard(answer, taken);
           } else {
             // Only a read is sure to be current.
             forget();

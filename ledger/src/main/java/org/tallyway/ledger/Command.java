@@ -66,7 +66,7 @@ record Command(Type type, byte[] body) implements Wire {
     CLOSE_FACTS,
     FREEZES,
     RECORD_ACT,
-    /** The leader's own, before it resumes. */
+    /** Written by releases up to 0.4.0 only. */
     DOUBT_FREEZES,
     /** The leader's own: the map after an amendment. */
     TAKE_MAP,
@@ -75,11 +75,21 @@ record Command(Type type, byte[] body) implements Wire {
     RECALL,
     TAKE_BACK,
     EXECUTE_LATE,
-    RETELL
+    RETELL,
+    /** The leader's own, as its era begins. */
+    BEGIN_ORDERS,
+    /** The leader's own, before it resumes: links that a watch has given back. */
+    STAGE_ORDERS,
+    /** The leader's own, as it resumes. */
+    REPLAY_ORDERS
   }
 
   static Command beginEra(RandomGenerator random) {
     return new Command(Type.BEGIN_ERA, new Encoder().u8(VERSION).i64(random.nextLong()).toArray());
+  }
+
+  static Command beginOrders() {
+    return new Command(Type.BEGIN_ORDERS, LedgerWire.DONE.encode(true));
   }
 
   static Command doubtReturns(boolean doubted) {

@@ -1,6 +1,7 @@
 package org.tallyway.ledger;
 
 import java.util.List;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.ShardState;
 
 /** What the {@link RollbackGuard} tells a person. */
@@ -57,6 +58,14 @@ final class GuardWords {
         + " `tallyway doubts resume "
         + shard
         + " --returns-recorded`.";
+  }
+
+  static String lacksFreezes(ShardFreezes.Lack why, int shard) {
+    return why == ShardFreezes.Lack.ADDED
+        ? "Ledger shard %d grants nothing until a gateway has told it of any freezes."
+            .formatted(shard)
+        : "Ledger shard %d may have lost a freeze in a rollback, so it grants nothing. %s"
+            .formatted(shard, ShardState.checkTheFreezes(shard));
   }
 
   static String boardOutOfReach(int shard) {

@@ -15,12 +15,14 @@ import org.tallyway.ledger.rules.Departing;
 import org.tallyway.ledger.rules.Earmarking;
 import org.tallyway.ledger.rules.FactListing;
 import org.tallyway.ledger.rules.OpenClaims;
+import org.tallyway.ledger.rules.Replaying;
 import org.tallyway.ledger.rules.Reporting;
 import org.tallyway.ledger.rules.Sourcing;
 import org.tallyway.ledger.rules.Spending;
 import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.EncryptedAmounts;
+import org.tallyway.ledger.store.OrderLink;
 import org.tallyway.ledger.store.Origin;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledger.store.Roster;
@@ -28,6 +30,7 @@ import org.tallyway.ledger.store.StoreScrub;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.Grounds;
+import org.tallyway.ledgerapi.Keeping;
 import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
@@ -69,6 +72,8 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private final Earmarking earmarking;
   private final Departing departing;
   private final Sourcing sourcing;
+  private final OrderLink.Cipher ofOrders;
+  private final Replaying replaying;
   private Optional<StoreScrub> scrub = Optional.empty();
 
   /**
@@ -90,6 +95,8 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     sourcing = new Sourcing(store, openClaims);
     earmarking = new Earmarking(store, loop::nanoTime);
     reporting = new Reporting(store, spending, openClaims);
+    ofOrders = shard.ofOrders();
+    replaying = new Replaying(store, spending, ofOrders);
   }
 
   void closeFirst(StoreScrub ofItsStore) {
@@ -139,6 +146,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     var replies = new ArrayList<Optional<byte[]>>();
     for (Command command : Command.split(entry)) {
       replies.add(read(command).map(Supplier::get));
+      store.orders().link(ofOrders);
     }
     store.applied(index);
     return replies;
@@ -205,10 +213,15 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case BARE_ENROL ->
                 done(store.banks()::record, Decoder.parse(body, BankRegister.Entry::decode));
             case FREEZES ->
-                done(store.freezes()::take, Decoder.parse(body, ShardFreezes.Offer::decode));
-            case RECORD_ACT -> done(store.acts()::add, Decoder.parse(body, Act::decode));
+                done(store::takeFreezes, Decoder.parse(body, ShardFreezes.Offer::decode));
+            case RECORD_ACT -> done(store::record, Decoder.parse(body, Act::decode));
             case DOUBT_FREEZES ->
                 done(store.freezes()::doubt, Decoder.parse(body, ShardFreezes.Lack::decode));
+            case BEGIN_ORDERS -> done(_ -> store.orders().begin(), LedgerWire.DONE.decode(body));
+            case STAGE_ORDERS ->
+                done(store.lostOrders()::stage, Decoder.parse(body, Keeping.Page::decode));
+            case REPLAY_ORDERS ->
+                done(replaying::replay, Decoder.parse(body, Replaying.Finding::decode));
             case TAKE_MAP -> done(this::takeMap, Decoder.parse(body, ShardMap::decode));
             case FOLLOW_MAP -> done(store::follow, Decoder.parse(body, ShardMap::decode));
             case EXPLAIN ->

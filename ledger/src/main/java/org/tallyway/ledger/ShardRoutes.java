@@ -3,10 +3,10 @@ package org.tallyway.ledger;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.tallyway.ledger.store.Resumption;
-import org.tallyway.ledgerapi.LedgerActs;
-import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.window.Windows;
@@ -25,7 +25,16 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
     routes.taking(Act.REASON).post(ShardState.RESUME_PATH, Routes.Access.ADMIN, this::resume);
     routes
         .taking(Act.REASON)
-        .post(ShardState.RETURNS_RECORDED_PATH, Routes.Access.ADMIN, this::trustReturns);
+        .post(
+            ShardState.RETURNS_RECORDED_PATH,
+            Routes.Access.ADMIN,
+            call -> ifServing(call, ledger.admin()::trustReturns));
+    routes
+        .taking(Act.REASON)
+        .post(
+            ShardState.FREEZES_CHECKED_PATH,
+            Routes.Access.ADMIN,
+            call -> ifServing(call, ledger.admin()::trustFreezes));
   }
 
   private void resume(Exchange call) {
@@ -49,37 +58,15 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
       respond(call, before);
       return;
     }
-    recordThen(
-        call,
-        LedgerActs.RESUME_SHARD,
-        ShardFreezes.Lack.RESUMED,
-        () -> ledger.resume(windows, height, done -> confirm(call, done)));
+    ledger.admin().resume(windows, height, Act.reasonInQuery(call), done -> confirm(call, done));
   }
 
-  private void trustReturns(Exchange call) {
+  private void ifServing(Exchange call, BiConsumer<String, Consumer<Boolean>> order) {
     if (ledger.shardState().equals(Optional.of(ShardState.SERVING))) {
-      recordThen(
-          call,
-          "trust_returns",
-          ShardFreezes.Lack.NONE,
-          () -> ledger.trustReturns(done -> confirm(call, done)));
+      order.accept(Act.reasonInQuery(call), done -> confirm(call, done));
     } else {
       respond(call, ledger.shardState());
     }
-  }
-
-  private void recordThen(Exchange call, String action, ShardFreezes.Lack lack, Runnable obey) {
-    ledger.record(
-        action,
-        Act.reasonInQuery(call),
-        lack,
-        recorded -> {
-          if (recorded) {
-            obey.run();
-          } else {
-            confirm(call, false);
-          }
-        });
   }
 
   private void confirm(Exchange call, boolean done) {
@@ -90,13 +77,14 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
     }
   }
 
-  private static void respond(Exchange call, Optional<ShardState> state) {
+  private void respond(Exchange call, Optional<ShardState> state) {
     call.respond(
         Response.json(
             out -> {
               out.writeBooleanField("leader", state.isPresent());
               if (state.isPresent()) {
                 out.writeStringField("state", Codes.of(state.get()));
+                ledger.doubts().writeFields(out);
               }
             }));
   }

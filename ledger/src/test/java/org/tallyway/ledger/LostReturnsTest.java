@@ -49,7 +49,7 @@ class LostReturnsTest extends WitnessedShard {
     assertThat(told(1, 2, 3)).containsExactly(RETURNED, UNKNOWN, PAID);
 
     var done = new CompletableFuture<Boolean>();
-    shardLoop.execute(() -> leader().trustReturns(done::complete));
+    shardLoop.execute(() -> leader().admin().trustReturns("", done::complete));
     assertThat(clock.await(done)).isTrue();
     assertThat(told(1, 2)).containsExactly(RETURNED, PAID);
     assertThat(leader().health().concerns()).noneMatch(each -> each.contains("lost returns"));

@@ -67,7 +67,7 @@ public record MemoryShard(
 
   /** Bars the slots of so many windows of the first lane, as after a rollback. */
   public static void resume(Ledger leader, long windows) {
-    leader.resume(List.of(windows), 0, _ -> {});
+    leader.guard().resume(List.of(windows), 0, List.of(), _ -> {});
   }
 
   private Pins pins() {

@@ -448,7 +448,9 @@ class RollbackTest extends WitnessedShard {
     assertThat(claim(1)).isEqualTo(GRANTED);
     order.accept(", \"even_if_serving\": true");
     assertForgotten(2);
-    assertThat(claim(LATER_SLOT)).as("it may have lost a freeze").isEmpty();
+    assertThat(claim(LATER_SLOT + 1).isPresent())
+        .as("only the board can show that it has lost no freeze")
+        .isEqualTo(board.keepsMarks);
     gateway.freezes(
         0, new ShardFreezes.Offer(Freezes.NONE, ShardFreezes.Lack.RESUMED, ""), _ -> {});
     pause();

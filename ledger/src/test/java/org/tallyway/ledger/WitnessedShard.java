@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerClient;
@@ -181,7 +182,7 @@ abstract class WitnessedShard {
 
   void resume() {
     var done = new CompletableFuture<Boolean>();
-    shardLoop.execute(() -> leader().resume(List.of(1L), 0, done::complete));
+    shardLoop.execute(() -> leader().guard().resume(List.of(1L), 0, List.of(), done::complete));
     assertThat(clock.await(done)).isTrue();
     pause();
   }
@@ -210,10 +211,14 @@ abstract class WitnessedShard {
   }
 
   void startWatch(String name, MemoryDirectory disk) {
+    startWatch(name, disk, UnaryOperator.identity());
+  }
+
+  void startWatch(String name, MemoryDirectory disk, UnaryOperator<Rpc> wiring) {
     SimulatedLoop loop = clock.newLoop();
     Optional.ofNullable(watches.put(name, loop)).ifPresent(SimulatedLoop::crash);
     disks.put(name, disk);
-    Rpc rpc = network.attach(name, Role.WATCH);
+    Rpc rpc = wiring.apply(network.attach(name, Role.WATCH));
     watchRpcs.put(name, rpc);
     var world =
         new Witness.World(

@@ -399,36 +399,6 @@ class CallersTest {
   }
 
   @Test
-  void aFreezeThatNoLaneHadTakenOutlastsARollbackOfTheLedger() {
-    assertThat(standingAfterALeaderlessFreezeAndARollback(() -> {})).hasSize(1);
-  }
-
-  /** Expected to fail: no disk has the freeze but the ledger's. */
-  @Test
-  void aFreezeThatNoLaneHadTakenOutlastsItsNodeAndARollback() {
-    Runnable restart =
-        () -> {
-          rig.node(1).crash();
-          rig.node(1).restart();
-        };
-
-    assertThat(standingAfterALeaderlessFreezeAndARollback(restart)).isEmpty();
-  }
-
-  private List<Freeze> standingAfterALeaderlessFreezeAndARollback(Runnable meanwhile) {
-    rig.node(0).leaveLaneWithoutLeader();
-    rig.node(3).leaveLaneWithoutLeader();
-    ok(1, "POST", "/v1/freezes", OPERATOR, "{'reason': 'x'}");
-    rig.run(10);
-    meanwhile.run();
-    rig.gateway.freezes = Freezes.NONE;
-    rig.node(0).lead();
-    rig.node(3).lead();
-    rig.run(5);
-    return rig.gateway.freezes.standing();
-  }
-
-  @Test
   void settingsThatHavePiledUpAreSavedAndAChangeLogsOnlyItself() {
     addLiftedFreezes(1);
     rig.run(0.7);

@@ -1,7 +1,6 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -9,8 +8,6 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.LoggedOutcome;
 import org.tallyway.log.node.LoggedOutcomeRoute;
 import org.tallyway.protocol.decision.Kind;
-import org.tallyway.protocol.decision.PaymentOutcome;
-import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
@@ -70,23 +67,6 @@ class LoggedOutcomeTest {
     rig.run(5);
 
     assertThat(outcome()).isEqualTo("cancelled");
-  }
-
-  /** Expected to fail: the log hears of it only as a fact, which a rollback can take away. */
-  @Test
-  void soDoesOneThatWentStraightToAGateway() {
-    rig.gateway.takesNoPayments = true;
-    rig.run(10);
-    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.CANCELLED));
-    assertThat(engine.lookUp("wage").outcome()).isEqualTo(PaymentOutcome.CANCELLED);
-
-    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.IN_DOUBT));
-    rig.run(5);
-
-    String logged = outcome();
-    assertThatThrownBy(() -> assertThat(logged).isEqualTo("cancelled"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("in_doubt");
   }
 
   @Test

@@ -2,7 +2,6 @@ package org.tallyway.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.brakes.Limits;
+import org.tallyway.client.control.AuditPage;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
@@ -55,34 +55,15 @@ class OrdersTest {
   }
 
   @Test
-  void theFeedKeepsAnOrderFromJustBeforeAShardsRollback() {
-    Function<RigNode, Integer> copied =
-        node -> http.call(node, "GET", LedgerActs.COPIED_PATH + "?shard=0", "", "").status();
-    recordInShard(10, "record_return", "");
-    rig.gateway.ledgerDown = true;
-    assertThat(copied.apply(rig.node(0))).isEqualTo(503);
-    rig.gateway.ledgerDown = false;
-    assertThat(copied.apply(rig.node(1))).isEqualTo(200);
+  void aResumptionThatGotEveryOrderBackLeavesTheFeedComplete() {
+    for (boolean kept : List.of(true, false)) {
+      long place = rig.gateway.acts.size() + 1;
+      Json.Fields verdict = out -> out.writeBooleanField(AuditPage.ALL_ORDERS_KEPT, kept);
+      rig.gateway.acts.add(
+          new ActList.Placed(place, Act.of(place, LedgerActs.ADMIN, "resume_shard", "", verdict)));
 
-    rig.gateway.acts.removeLast();
-    recordInShard(20, "resume_shard", "");
-
-    assertThat(actionsIn(feed(""))).containsExactly("record_return", "resume_shard");
-  }
-
-  /** Expected to fail: a gateway that cannot reach the log obeys an order that has no copy. */
-  @Test
-  void theFeedKeepsAnOrderWhoseGatewayCouldNotReachTheLog() {
-    recordInShard(10, "record_return", "");
-    assertThat(actionsIn(feed(""))).containsExactly("record_return");
-
-    rig.gateway.acts.removeLast();
-    recordInShard(20, "resume_shard", "");
-    rig.run(2);
-
-    List<String> actions = actionsIn(feed(""));
-    assertThatThrownBy(() -> assertThat(actions).contains("record_return"))
-        .isInstanceOf(AssertionError.class);
+      assertThat(feed("").bool("complete")).isEqualTo(kept);
+    }
   }
 
   @Test

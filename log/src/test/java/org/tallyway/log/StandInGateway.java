@@ -156,7 +156,6 @@ final class StandInGateway {
       case FreezeOrder.PATH -> {
         FreezeOrder order = Decoder.parse(request.body(), FreezeOrder::decode);
         freezes = ledgerDown ? freezes : freezes.with(order.freezes());
-        lacksFreezes &= order.partial();
         yield new FreezeOrder.Answer(freezes, !ledgerDown, ShardFreezes.Granted.NONE, lacksFreezes)
             .toBytes();
       }

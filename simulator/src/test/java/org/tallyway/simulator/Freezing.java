@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +64,14 @@ class Freezing implements Simulation.Defect {
     }
   }
 
+  @Override
+  public void checkFreezes(Runnable noneMissing) {
+    Objects.requireNonNull(person).check(noneMissing);
+  }
+
   void underLastFreeze(Cluster cluster, Journal journal) {}
 
-  private record Frozen(String bank, List<String> alreadyGranted) {}
+  private record Frozen(String id, String bank, List<String> alreadyGranted) {}
 
   private final class Person {
     private final Cluster cluster;
@@ -80,6 +86,9 @@ class Freezing implements Simulation.Defect {
     private @Nullable Frozen frozen;
 
     private @Nullable String valid;
+
+    /** Whether a shard has said that it may have lost a freeze. */
+    private boolean asked;
 
     Person(Cluster cluster, Dice dice, Journal journal) {
       this.cluster = cluster;
@@ -101,7 +110,8 @@ class Freezing implements Simulation.Defect {
           Freeze.PATH,
           order,
           answer -> {
-            frozen = new Frozen(bank, answer.list("references", JsonValue::text));
+            frozen =
+                new Frozen(answer.text("id"), bank, answer.list("references", JsonValue::text));
             journal.note("frozen", frozen);
             boolean last = endsAt - loop.nanoTime() < RUN.toNanos() / 6;
             if (last) {
@@ -125,6 +135,22 @@ class Freezing implements Simulation.Defect {
                         }
                       });
                 });
+          });
+    }
+
+    /** If their freeze is lost, they keep the ledger stopped until they would have lifted it. */
+    void check(Runnable noneMissing) {
+      asked = true;
+      insist(
+          Duration.ZERO,
+          "GET",
+          Freeze.PATH,
+          "",
+          list -> {
+            if (frozen == null
+                || list.list("freezes", each -> each.text("id")).contains(frozen.id())) {
+              noneMissing.run();
+            }
           });
     }
 
@@ -208,7 +234,8 @@ class Freezing implements Simulation.Defect {
                         || answer.status() == 503) {
                       journal.count("an order was sent again");
                       insist(PAUSE, method, path, json, answered);
-                    } else if (answer.status() == 200) {
+                    } else if (answer.status() == 200
+                        || (answer.status() == 404 && asked && path.startsWith(Freeze.PATH))) {
                       answered.accept(Json.parse(answer.body()));
                     } else {
                       journal.breach(

@@ -27,7 +27,9 @@ class RulingsTest {
     Simulation.Result result = Simulation.runPlanted(seed, new ForgottenPayments(), RUN, _ -> {});
 
     assertThat(result.breaches()).isEmpty();
-    assertThat(result.counts()).containsKeys("resumed a shard", "ruled EXECUTED");
+    assertThat(result.counts())
+        .containsKeys("resumed a shard", "ruled EXECUTED")
+        .doesNotContainKeys("a shard may lack cancellations", "a shard may lack freezes");
   }
 
   @Test

@@ -79,6 +79,11 @@ public final class Simulation {
     /** Called as a bank executes a transfer. */
     default void executed(String reference, String bank) {}
 
+    /** Runs {@code noneMissing} unless a freeze should stand that a rollback has lost. */
+    default void checkFreezes(Runnable noneMissing) {
+      noneMissing.run();
+    }
+
     /** Called once, before any node starts. */
     default void plant(Cluster cluster) {}
 
@@ -113,6 +118,7 @@ public final class Simulation {
   private final Dice dice;
   private final Cluster cluster;
   private final Referee referee;
+  private final Consumer<Runnable> askAboutFreezes;
   private final Engine engine;
   private final boolean payingAnew;
   private final Runnable sendPayouts;
@@ -127,6 +133,7 @@ public final class Simulation {
       Cluster cluster,
       Referee referee,
       Defect variant) {
+    askAboutFreezes = variant::checkFreezes;
     this.clock = clock;
     this.journal = journal;
     this.dice = dice;
@@ -305,7 +312,7 @@ public final class Simulation {
     work.accept(this);
     journal.note("calm", "at board time " + referee.board.newest().timeMs());
     Status atCalm = referee.board.newest();
-    new Steward(cluster, journal, referee).start();
+    new Steward(cluster, journal, referee, askAboutFreezes).start();
     journal.collect();
     engine.onReceipt(_ -> {});
     engine.decideLast();

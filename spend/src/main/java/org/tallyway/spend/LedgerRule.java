@@ -192,6 +192,31 @@ public final class LedgerRule {
     return true;
   }
 
+  /**
+   * Cancels a slot that had ended so before a rollback, and says whether that is a change. Any
+   * attempt that is held here had been released by then. The bar stays, as on a copy from that
+   * time.
+   */
+  public static boolean cancelAgain(Slot slot) {
+    if (!slot.isBarred() || slot.state().fate() != null) {
+      return false;
+    }
+    if (slot.state().isHeld()) {
+      move(slot, slot.state() == ORPHAN ? OPEN : RELEASED);
+    }
+    move(slot, CANCELLED);
+    return true;
+  }
+
+  /** Cancels a slot that is free, and says whether it was. */
+  public static boolean cancelFreed(Slot slot) {
+    if (look(slot) != Verdict.FREE) {
+      return false;
+    }
+    move(slot, CANCELLED);
+    return true;
+  }
+
   /** Whether an attempt has ended, or may have before a rollback, so that it can be corrected. */
   public static boolean mayCorrect(Slot slot, long attempt) {
     return slot.isBarred() || !(slot.state().isHeld() && slot.attempt() == attempt);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -30,6 +31,7 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.store.Act;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,6 +70,12 @@ public final class ResumeShardCommand extends Subcommand {
           "After it has resumed: say that every return since its backup has been recorded again, so that workers' statements show its earlier payments as paid.")
   boolean returnsRecorded;
 
+  @Option(
+      names = "--freezes-checked",
+      description =
+          "After it has resumed, if it may have lost a freeze: say that `tallyway freezes` lacks none, so that it grants payments again.")
+  boolean freezesChecked;
+
   @Mixin ReasonOption reason;
   @Mixin Target target;
 
@@ -81,19 +89,20 @@ public final class ResumeShardCommand extends Subcommand {
           "no node of shard " + shard + " is run from " + target.dir(),
           "Check the number, and give --dir the payment side's directory.");
     }
-    if (force && returnsRecorded) {
+    if (force && (returnsRecorded || freezesChecked)) {
       throw new Failure(
           Exit.USAGE,
-          "--force and --returns-recorded do not go together",
-          "Resume the shard first, and record its returns again.");
+          "--force and "
+              + (returnsRecorded ? "--returns-recorded" : "--freezes-checked")
+              + " do not go together",
+          "Resume the shard first, and then see what `tallyway status` asks for.");
     }
     try (var network = new Network(target::trust)) {
-      if (returnsRecorded) {
-        confirmReturns(network, replicas);
+      if (returnsRecorded || freezesChecked) {
+        giveWord(network, replicas);
         return Exit.DONE;
       }
-      ShardState state =
-          askLeader(network, replicas, node -> Request.get(node.url(), ShardState.PATH, TIMEOUT));
+      ShardState state = stateIn(askLeader(network, replicas, this::question));
       if (state == ShardState.SERVING && !force) {
         report(Map.of("resumed", false), "Shard " + shard + " is serving. Nothing was changed.");
         return Exit.DONE;
@@ -109,27 +118,36 @@ public final class ResumeShardCommand extends Subcommand {
     return Exit.DONE;
   }
 
-  private void confirmReturns(Network network, List<Node> replicas) throws InterruptedException {
+  private void giveWord(Network network, List<Node> replicas) throws InterruptedException {
+    var given = new TreeMap<String, Object>();
+    var lines = new ArrayList<String>();
+    if (freezesChecked) {
+      giveWord(network, replicas, ShardState.FREEZES_CHECKED_PATH);
+      given.put("freezes_checked", true);
+      lines.add("Shard " + shard + " grants payments again, but for those that are frozen.");
+    }
+    if (returnsRecorded) {
+      giveWord(network, replicas, ShardState.RETURNS_RECORDED_PATH);
+      given.put("returns_recorded", true);
+      lines.add("Workers' statements show shard " + shard + "'s earlier payments again.");
+    }
+    report(given, String.join("\n", lines));
+  }
+
+  private void giveWord(Network network, List<Node> replicas, String path)
+      throws InterruptedException {
     byte[] order = Json.object(_ -> {});
-    ShardState state =
+    JsonValue answer =
         askLeader(
             network,
             replicas,
-            node ->
-                Request.post(
-                    node.url(),
-                    ShardState.RETURNS_RECORDED_PATH + Act.asQuery(reason.text()),
-                    order,
-                    TIMEOUT));
-    if (state != ShardState.SERVING) {
+            node -> Request.post(node.url(), path + Act.asQuery(reason.text()), order, TIMEOUT));
+    if (stateIn(answer) != ShardState.SERVING) {
       throw new Failure(
           Exit.REFUSED,
           "shard " + shard + " is not serving",
           "Nothing was changed. See `tallyway status`.");
     }
-    report(
-        Map.of("returns_recorded", true),
-        "Workers' statements show shard " + shard + "'s earlier payments again.");
   }
 
   private void resume(Network network, List<Node> replicas) throws InterruptedException {
@@ -160,19 +178,46 @@ public final class ResumeShardCommand extends Subcommand {
                     IntStream.range(0, reserved.size())
                         .allMatch(lane -> now.lane(lane).sealedWindows() >= reserved.get(lane)))
             .isPresent();
+    // Another shard may have told it of the freezes by now.
+    var doubts = ShardState.Doubts.read(askLeader(network, replicas, this::question));
     report(
-        Map.of("resumed", true, "barred_windows", reserved, "sealed", sealed),
+        Map.of(
+            "resumed",
+            true,
+            "barred_windows",
+            reserved,
+            "sealed",
+            sealed,
+            "may_lack_freezes",
+            doubts.freezes(),
+            "may_lack_cancellations",
+            doubts.cancellations()),
         """
         Shard %d is serving. %s
+        %s
         Every earlier receipt that it shows as unspent is in doubt. Do not issue those anew.
         So is every return that it has recorded, until `tallyway returned` confirms it or takes it back.
         Give each bank's statement to `tallyway doubts settle --statement`, then see `tallyway doubts`.
         `tallyway status` says whether it may have lost returns too."""
             .formatted(
                 shard,
-                sealed
-                    ? "Receipts issued from now on are paid as usual."
-                    : "Receipts are paid as usual once the log has sealed the windows that are open now."));
+                doubts.freezes()
+                    ? "It may have lost a freeze, so it grants nothing yet. "
+                        + ShardState.checkTheFreezes(shard)
+                    : sealed
+                        ? "Receipts issued from now on are paid as usual."
+                        : "Receipts are paid as usual once the log has sealed the windows that are open now.",
+                doubts.cancellations()
+                    ? "It may have lost cancellations, so a ruling of not_executed cancels an earlier payout. Issue that anew, unless it was cancelled before."
+                    : "It has all of its cancellations and other orders back."));
+  }
+
+  private Request question(Node node) {
+    return Request.get(node.url(), ShardState.PATH, TIMEOUT);
+  }
+
+  private static ShardState stateIn(JsonValue leadersAnswer) {
+    return ShardState.read(leadersAnswer).orElseThrow();
   }
 
   private Status currentStatus(Network network) throws InterruptedException {
@@ -207,8 +252,7 @@ public final class ResumeShardCommand extends Subcommand {
                 .filter(wanted));
   }
 
-  private ShardState askLeader(
-      Network network, List<Node> replicas, Function<Node, Request> request)
+  private JsonValue askLeader(Network network, List<Node> replicas, Function<Node, Request> request)
       throws InterruptedException {
     return repeat(
             PATIENCE,
@@ -224,7 +268,7 @@ public final class ResumeShardCommand extends Subcommand {
                     "Start all of its nodes, see `tallyway status`, then run this again."));
   }
 
-  private Optional<ShardState> ask(Network network, Node node, Request request) {
+  private Optional<JsonValue> ask(Network network, Node node, Request request) {
     HttpResult result = network.http().send(request.withToken(target.adminToken(node))).join();
     if (!(result instanceof HttpResult.Answered(Response response)) || response.status() >= 500) {
       return Optional.empty();
@@ -232,7 +276,8 @@ public final class ResumeShardCommand extends Subcommand {
     if (response.status() != 200) {
       throw Failure.of(Problem.from(response));
     }
-    return ShardState.read(Json.parse(response.body()));
+    return Optional.of(Json.parse(response.body()))
+        .filter(answer -> ShardState.read(answer).isPresent());
   }
 
   private static <T> Optional<T> repeat(Duration patience, Supplier<Optional<T>> attempt)

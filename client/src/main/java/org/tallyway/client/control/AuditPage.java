@@ -13,12 +13,21 @@ public record AuditPage(List<Event> events, String next, boolean complete) {
   public static final String PATH = "/v1/audit-events";
   public static final String KEY_MISSING = "key_missing";
 
+  /** The field by which a shard's resumption says that the rollback lost none of its acts. */
+  public static final String ALL_ORDERS_KEPT = "all_orders_kept";
+
   /** {@code fields} is the whole event, with what it acted on. */
   public record Event(String caller, String action, long atMs, String reason, JsonValue fields) {}
 
-  /** Whether it has the resumption of a shard, whose last events before that may be lost. */
+  /** Whether it has the resumption of a shard that may have lost its last events before that. */
   public boolean followsRollback() {
-    return events.stream().anyMatch(event -> event.action().equals("resume_shard"));
+    return events.stream().map(Event::fields).anyMatch(AuditPage::followsALoss);
+  }
+
+  /** The same for one event. */
+  public static boolean followsALoss(JsonValue event) {
+    return event.text("action").equals("resume_shard")
+        && !(event.has(ALL_ORDERS_KEPT) && event.bool(ALL_ORDERS_KEPT));
   }
 
   /** Whether the node had no key for an event's reason, and for what it acted on. */

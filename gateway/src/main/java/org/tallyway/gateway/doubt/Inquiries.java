@@ -268,11 +268,7 @@ public final class Inquiries {
                 Runnable record =
                     () -> settler.now(ofSlot, _ -> stateAfterRollback(ruling.slot(), done));
                 if (reply.get() instanceof SlotState.Forgotten) {
-                  admitForgotten(
-                      ruling,
-                      forRail(ruling, overruleBank, false),
-                      () -> unparkIfFreed(ruling, record, declined),
-                      declined);
+                  admitForgotten(ruling, forRail(ruling, overruleBank, false), record, declined);
                 } else if (reply.get() instanceof SlotState.Unwitnessed
                     && ruling.ending() != Ending.RELEASED) {
                   admitIfReopened(ruling, overruleBank, record, declined);
@@ -293,30 +289,6 @@ public final class Inquiries {
                                 () -> apply(ruling, ofSlot, overruleBank, held, done, declined)));
               } else {
                 answer.run();
-              }
-            });
-  }
-
-  /**
-   * Old disks may have brought back a parking that a person has lifted since. The bar still guards
-   * the slot, and the log parks again what it has stopped once that reads as unsent.
-   */
-  private void unparkIfFreed(Settlement ruling, Runnable next, Consumer<String> declined) {
-    if (ruling.ending() != Ending.RELEASED) {
-      next.run();
-      return;
-    }
-    world
-        .ledger()
-        .park(
-            world.ledger().shardOf(ruling.slot()),
-            List.of(ruling.slot()),
-            false,
-            lifted -> {
-              if (lifted) {
-                next.run();
-              } else {
-                declined.accept("This gateway cannot reach the ledger's quorum.");
               }
             });
   }

@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.log.LockedKeys;
 import org.tallyway.client.log.LoggedOutcome;
-import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.InvalidException;
@@ -44,11 +43,6 @@ public record LogKeys(HttpClient http, IntFunction<List<URI>> nodesOfLane, Suppl
   CompletableFuture<Optional<PaymentOutcome>> outcomeOf(SlotId slot) {
     return ask(
         slot.lane(), LoggedOutcome.path(slot), json -> ReportJson.read(json).outcome(), _ -> true);
-  }
-
-  /** Completes once the first lane has copied a shard's orders, or has failed to say so in time. */
-  public CompletableFuture<?> whenCopied(int shard) {
-    return ask(0, LedgerActs.COPIED_PATH + "?shard=" + shard, _ -> true, _ -> true);
   }
 
   /** The first answer that is enough by itself, or else one of them if every node has answered. */

@@ -4,22 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.tallyway.gateway.GatewayRoutes;
 import org.tallyway.gateway.doubt.LogKeys;
-import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
-import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
-import org.tallyway.runtime.http.Response;
-import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.testkit.SimulatedHttp;
@@ -47,19 +42,16 @@ class AdminOrdersTest {
   }
 
   @Test
-  void anOrderWaitsForTheLogsCopyOfItsRecord() {
-    List<Exchange> asked = new ArrayList<>();
-    http.listen("log", side.outside)
-        .taking("shard")
-        .get(LedgerActs.COPIED_PATH, Routes.Access.GATEWAY, asked::add);
+  void anOrderWaitsUntilItsRecordIsWitnessed() {
     side.runFor(Duration.ofSeconds(1));
+    side.cutOff.add("watch");
 
     CompletableFuture<String> outcome = postReturn();
-    side.runFor(Duration.ofSeconds(1));
+    side.runFor(Duration.ofMillis(500));
+    side.cutOff.remove("watch");
     assertThat(outcome).isNotDone();
 
-    side.outside.execute(() -> asked.getFirst().respond(Response.json(_ -> {})));
-    side.runFor(Duration.ofSeconds(1));
+    side.runFor(Duration.ofSeconds(3));
     assertThat(outcome).isCompletedWithValue("returned");
   }
 

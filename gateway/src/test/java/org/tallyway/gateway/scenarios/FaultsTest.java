@@ -1,7 +1,6 @@
 package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -243,33 +242,13 @@ class FaultsTest {
   }
 
   @Test
-  void aRulingThatFreesASlotLiftsAParkingThatOldDisksBroughtBack() {
+  void aRulingLiftsNoParkingSinceOnlyTheLedgerKnowsWhetherThatWasLifted() {
     assertThat(park(true)).isEqualTo(PaymentOutcome.NOT_SENT);
     fallIntoARollbacksDoubt();
 
     assertThat(rule(Ruling.NOT_EXECUTED, false, "")).isEqualTo("UNCLAIMED");
 
-    assertThat(awaitOne(payForLog(0))).isEqualTo("executed");
-  }
-
-  /** Expected to fail: a parking beside an attempt may be all that stops that from being sent. */
-  @Test
-  void aRulingLiftsAParkingThatOldDisksBroughtBackBesideAnAttempt() {
-    bank.fences = false;
-    claimAndDie();
-    side.startGateway(0);
-    side.runFor(Duration.ofSeconds(3));
-    park(true);
-    fallIntoARollbacksDoubt();
-    side.runFor(Duration.ofMinutes(1));
-    assertThat(rule(Ruling.NOT_EXECUTED, false, "")).as("on the slot").isEqualTo("IN_DOUBT");
-    assertThat(rule(Ruling.NOT_EXECUTED, false, "")).as("on the attempt").isEqualTo("UNCLAIMED");
-
-    String answer = awaitOne(payForLog(0));
-
-    assertThatThrownBy(() -> assertThat(answer).isEqualTo("executed"))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("parked");
+    assertThat(awaitOne(payForLog(0))).isEqualTo("refused parked");
   }
 
   @ParameterizedTest

@@ -193,7 +193,7 @@ final class PaymentSide {
             new PaymentsUnderWay(inHandLimit),
             rejections,
             new OwnSends("gateway-" + number, machine));
-    loop.execute(() -> gateway.sweepDoubts(1, done -> done.accept(true)));
+    loop.execute(() -> gateway.sweepDoubts(1));
     gateways.put(number, gateway);
   }
 

@@ -209,6 +209,10 @@ public final class Spending {
         refusals.ended(settlement.slot());
       }
       reopenIfAccepted(slot);
+      // Its lost cancellation may have been followed by a reissue.
+      if (store.lostOrders().mayConcern(slot.id()) && LedgerRule.cancelFreed(slot)) {
+        refusals.ended(slot.id());
+      }
     }
     for (Grounds grounds : settlements.grounds()) {
       if (slot.moveTo(grounds.slot()).state() == ClaimState.REJECTED) {
@@ -322,11 +326,27 @@ public final class Spending {
     }
   }
 
+  /** Takes a cancellation that a rollback had lost. */
+  void cancelAgain(SlotId id) {
+    StoredSlot slot = at(id);
+    WholeClaim before = slot.whole();
+    if (!LedgerRule.cancelAgain(slot)) {
+      return;
+    }
+    refusals.ended(id);
+    if (before != null && before.isHeld()) {
+      openClaims.ended(new Settlement(id, before.attempt(), Settlement.Ending.RELEASED), before);
+      store.departures().free(id, before.attempt());
+      store.departures().forget(id);
+    }
+  }
+
   /** Lets any gateway send a held attempt, and says whether that is now so. */
   public boolean share(Sharing wish) {
     HeldAttempt asked = wish.held();
     boolean stopped = store.parked().has(asked.slot()) || store.cancelling().has(asked.slot());
     return !(wish.forLog() && stopped)
+        && !store.lostOrders().mayConcern(asked.slot())
         && !store.freezes().stop(store.bankOf(asked.slot()))
         && LedgerRule.share(at(asked.slot()), asked.attempt());
   }

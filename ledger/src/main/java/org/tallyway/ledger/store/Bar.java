@@ -51,6 +51,11 @@ public final class Bar {
     return Arrays.stream(windows).sum();
   }
 
+  /** How many windows of each lane it covers. */
+  public List<Long> byLane() {
+    return Arrays.stream(windows).boxed().toList();
+  }
+
   public void free(SlotId slot) {
     newlyFreed.add(slot);
   }
@@ -65,7 +70,7 @@ public final class Bar {
   void writeTo(Batch batch) {
     if (newlyRaised) {
       var out = new Encoder().u8(Wire.VERSION);
-      out.list(Arrays.stream(windows).boxed().toList(), Encoder::number);
+      out.list(byLane(), Encoder::number);
       batch.put(Keys.BAR.first(), out.toArray());
       batch.deleteRange(Keys.FREED.first(), Keys.FREED.end());
       newlyRaised = false;

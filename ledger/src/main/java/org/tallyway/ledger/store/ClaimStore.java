@@ -17,6 +17,8 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.ledger.store.OrderResult.Change;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Run;
@@ -24,6 +26,7 @@ import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Act;
 import org.tallyway.runtime.store.ActList;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
@@ -60,6 +63,8 @@ public final class ClaimStore {
   private final TakeBacks takeBacks;
   private final StoredFreezes freezes;
   private final ActList acts;
+  private final OrderChain orders;
+  private final LostOrders lostOrders;
   private final LatePayers latePayers;
   private final LateAcceptances lateAcceptances;
   private final LinkedHashMap<Run, Page> cache = new LinkedHashMap<>(16, 0.75f, true);
@@ -101,8 +106,12 @@ public final class ClaimStore {
     banks = new BankRegister(store);
     departures = new Departures(store);
     sources = new ClaimSources(store);
-    parked = new ParkedSlots(store, Keys.PARKED);
-    cancelling = new ParkedSlots(store, Keys.CANCELLING);
+    orders = new OrderChain(store, history);
+    lostOrders = new LostOrders(store);
+    parked = new ParkedSlots(store, Keys.PARKED, orders.noting(Change.PARKED, Change.UNPARKED));
+    cancelling =
+        new ParkedSlots(
+            store, Keys.CANCELLING, orders.noting(Change.CANCELLING, Change.NO_LONGER_CANCELLING));
     takeBacks = new TakeBacks(store);
     freezes = new StoredFreezes(store);
     acts = new ActList(store, Keys.ACTS.first()[0]);
@@ -181,6 +190,39 @@ public final class ClaimStore {
 
   public ActList acts() {
     return acts;
+  }
+
+  public OrderChain orders() {
+    return orders;
+  }
+
+  public LostOrders lostOrders() {
+    return lostOrders;
+  }
+
+  public void takeFreezes(ShardFreezes.Offer offer) {
+    if (freezes.isNews(offer)) {
+      freezes.take(offer);
+      orders.add(new OrderResult.FreezesTaken(offer));
+    }
+  }
+
+  public void record(Act act) {
+    acts.add(act);
+    orders.add(new OrderResult.ActRecorded(new ActList.Placed(acts.lastPlace(), act)));
+  }
+
+  /** Puts back an act that a rollback took. */
+  public void restore(ActList.Placed placed) {
+    acts.restore(placed).ifPresent(put -> orders.add(new OrderResult.ActRecorded(put)));
+  }
+
+  public void doubtOrders(OrderResult.SomeLost lost) {
+    lostOrders.widen(lost.windows());
+    if (lost.freezes()) {
+      freezes.doubt(ShardFreezes.Lack.RESUMED);
+    }
+    orders.add(lost);
   }
 
   public LatePayers latePayers() {
@@ -373,6 +415,8 @@ public final class ClaimStore {
     takeBacks.writeTo(batch);
     freezes.writeTo(batch);
     acts.writeTo(batch);
+    orders.writeTo(batch);
+    lostOrders.writeTo(batch);
     latePayers.writeTo(batch);
     lateAcceptances.writeTo(batch);
     var position = new Encoder().u8(Wire.VERSION).number(appliedIndex);

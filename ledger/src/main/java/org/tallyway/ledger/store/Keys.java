@@ -58,6 +58,11 @@ enum Keys {
   FREEZES('Z'),
   /** The {@code ActList}, which has keys of its own form. */
   ACTS('A'),
+  /** A link of the {@link OrderChain}, under its number. */
+  ORDER_LINK('K'),
+  ORDERS_HEAD('H'),
+  /** See {@link LostOrders}. */
+  LOST_ORDERS('L'),
   PAGE('p'),
   /** See {@link UnnumberedReturns}. */
   UNNUMBERED_RETURNS('r'),

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
@@ -22,9 +23,19 @@ public final class ParkedSlots {
   private final Set<Run> unwritten = new TreeSet<>();
 
   private final Keys kind;
+  private final BiConsumer<SlotId, Boolean> ordered;
 
+  /** For a set that no rollback needs to get back. */
   ParkedSlots(KeyValue store, Keys kind) {
+    this(store, kind, (_, _) -> {});
+  }
+
+  /**
+   * @param ordered told of each change that {@link #set} makes
+   */
+  ParkedSlots(KeyValue store, Keys kind, BiConsumer<SlotId, Boolean> ordered) {
     this.kind = kind;
+    this.ordered = ordered;
     store.scan(
         kind.first(),
         kind.end(),
@@ -42,6 +53,20 @@ public final class ParkedSlots {
   }
 
   public void set(SlotId slot, boolean parked) {
+    if (has(slot) != parked) {
+      ordered.accept(slot, parked);
+      put(slot, parked);
+    }
+  }
+
+  /**
+   * The slot has ended. That is no order, and a copy that lacks the ending still needs the stop.
+   */
+  void ended(SlotId slot) {
+    put(slot, false);
+  }
+
+  private void put(SlotId slot, boolean parked) {
     if (has(slot) != parked) {
       runs.computeIfAbsent(slot.run(), _ -> new BitSet()).set(slot.offset(), parked);
       runs.computeIfPresent(slot.run(), (_, bits) -> bits.isEmpty() ? null : bits);

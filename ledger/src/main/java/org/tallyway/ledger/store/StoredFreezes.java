@@ -43,7 +43,7 @@ public final class StoredFreezes {
     return !all.covers(offer.freezes()) || lackAfter(offer) != lack;
   }
 
-  public void take(ShardFreezes.Offer offer) {
+  void take(ShardFreezes.Offer offer) {
     all = all.with(offer.freezes());
     lack = lackAfter(offer);
     changed = true;

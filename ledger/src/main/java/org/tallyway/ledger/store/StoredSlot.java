@@ -159,8 +159,11 @@ public final class StoredSlot implements Slot {
     }
     Fate fate = claim.fate();
     if (fate != null) {
-      store.parked().set(id, false);
-      store.cancelling().set(id, false);
+      store.parked().ended(id);
+      store.cancelling().ended(id);
+      if (fate == Fate.CANCELLED) {
+        store.orders().add(OrderResult.Change.CANCELLED, id);
+      }
       store.facts().ended(page.run(), id.offset(), fate, claim.bank());
     }
     if (shrink) {

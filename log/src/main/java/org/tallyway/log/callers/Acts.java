@@ -1,5 +1,6 @@
 package org.tallyway.log.callers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -174,7 +175,6 @@ public final class Acts {
   }
 
   void addTo(Routes routes) {
-    shards.addTo(routes);
     routes.taking("after").get(AuditPage.PATH, Routes.Access.READ, this::feed);
   }
 
@@ -279,8 +279,8 @@ public final class Acts {
                       pages.stream().allMatch(Optional::isPresent)
                           && events.stream().noneMatch(ActCipher::isUnreadable)
                           && events.stream()
-                              .map(Act::action)
-                              .noneMatch(LedgerActs.RESUME_SHARD::equals));
+                              .map(act -> Json.parse(act.json().getBytes(UTF_8)))
+                              .noneMatch(AuditPage::followsALoss));
                 }));
   }
 

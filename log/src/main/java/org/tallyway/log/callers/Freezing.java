@@ -36,7 +36,7 @@ import org.tallyway.runtime.store.Settings;
 
 /**
  * Makes and lifts freezes. The ledger enforces them. The lanes keep a copy, by which they spare
- * frozen payouts, and which their leaders give a restored shard back (journal/freezes.md).
+ * frozen payouts, and which their leaders offer the shards (journal/freezes.md).
  */
 final class Freezing {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -58,9 +58,6 @@ final class Freezing {
 
   /** The ids of the orders to lift that are under way at this node. */
   private final Queue<String> lifting = new ConcurrentLinkedQueue<>();
-
-  /** What this node has frozen, until a lane has it. A rollback could take it from the ledger. */
-  private final Queue<Freezes> unspread = new ConcurrentLinkedQueue<>();
 
   private volatile Read read = new Read(Settings.NONE, Settings.NONE, Freezes.NONE);
 
@@ -107,8 +104,6 @@ final class Freezing {
 
   /** Finishes what an order left half done, whichever side has it. */
   private void review() {
-    unspread.removeIf(known()::covers);
-    var _ = unspread.stream().reduce(Freezes::with).map(all -> settings.commit(all.settings()));
     CompletableFuture<?> round =
         lane.replica().leading() ? relay(Freezes.NONE, "", _ -> true) : completedFuture(null);
     var _ =
@@ -156,6 +151,7 @@ final class Freezing {
   private CompletableFuture<Json.Fields> freeze(
       Caller caller, String bank, String reason, Freezes before, boolean behind) {
     String id = idOf(caller, bank, reason, before, behind);
+    boolean whole = lane.isWhole();
     if (before.find(id).isEmpty()
         && before.standing().stream()
             .anyMatch(its -> its.covers(bank) && !lifting.contains(its.id()))) {
@@ -175,9 +171,6 @@ final class Freezing {
             _ -> {
               // The money must stop even while a lane has no leader.
               Freezes news = before.newsOf(freeze);
-              if (unspread.stream().noneMatch(kept -> kept.covers(news))) {
-                unspread.add(news);
-              }
               var _ = settings.spread(news.settings());
               return relay(news, id, FreezeOrder.Answer::everywhere);
             })
@@ -186,7 +179,7 @@ final class Freezing {
               Freezes after = before.with(known()).with(answer.freezes());
               if (isLifted(id, after)) {
                 return freeze(caller, bank, reason, after, behind);
-              } else if (!answer.everywhere() || (answer.partial() && !behind)) {
+              } else if (!answer.everywhere() || (answer.partial() && !whole && !behind)) {
                 throw new Problem(
                     503,
                     LogControls.UNKNOWN,
@@ -323,7 +316,6 @@ final class Freezing {
   private CompletableFuture<FreezeOrder.Answer> relay(
       Freezes news, String countFor, Predicate<FreezeOrder.Answer> enough) {
     Operator operator = world.operator();
-    boolean partial = !lane.isWhole();
     Freezes all = known().with(news);
     return operator
         .signingKey(
@@ -331,7 +323,7 @@ final class Freezing {
                 .get()
                 .map(status -> status.keys().newest())
                 .orElse(operator.genesis().operator().signingKey()))
-        .map(key -> FreezeOrder.sign(all, countFor, operator.genesis(), key).partialIf(partial))
+        .map(key -> FreezeOrder.sign(all, countFor, operator.genesis(), key))
         .map(
             order ->
                 world

@@ -4,10 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -19,20 +17,17 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.http.Problem;
-import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.runtime.store.ActList;
 
 /**
  * The payment side's part of the audit feed. The first lane copies each shard's acts, and the feed
- * joins both lists, so a shard's rollback loses only what was not yet copied. A gateway waits for
- * the copy before it obeys an order. Any thread may call.
+ * joins both lists. That copy serves if a shard is rolled back and its watches lose their disks
+ * too. Any thread may call.
  */
 final class ShardActs {
   private static final RpcMethod COPIES = RpcMethod.of("log.acts.copies", Role.LOG);
-  private static final RpcMethod COPY = RpcMethod.of("log.acts.copy", Role.LOG);
   private static final int FIRST_LANE = 0;
   private static final Duration PERIOD = Duration.ofMillis(500);
   private static final List<Optional<List<ActList.Placed>>> UNHEARD = List.of(Optional.empty());
@@ -45,18 +40,12 @@ final class ShardActs {
   /** As the last answer of a gateway had it. */
   private volatile int shards = 1;
 
-  /** Those who wait for a round to begin. This and the next are used on the world's loop. */
-  private final List<CompletableFuture<Set<Long>>> waiting = new ArrayList<>();
-
-  private boolean copying;
-
   ShardActs(Controls.Parts parts, ActCipher cipher) {
     this.parts = parts;
     this.cipher = cipher;
     lane = parts.lane();
     world = parts.payouts();
     parts.leaders().serve(COPIES, this::listCopies);
-    parts.leaders().serve(COPY, this::copyNow);
     if (lane.number() == FIRST_LANE) {
       world.loop().execute(this::review);
     }
@@ -123,81 +112,19 @@ final class ShardActs {
         .thenAccept(pages -> request.reply(pages.filter(_ -> lane.isWhole()).orElse(new byte[0])));
   }
 
-  void addTo(Routes routes) {
-    routes
-        .taking("shard")
-        .get(
-            LedgerActs.COPIED_PATH,
-            Routes.Access.GATEWAY,
-            call -> {
-              long shard = call.number("shard");
-              Controls.answer(
-                  call,
-                  Controls.ask(parts.leaders(), FIRST_LANE, COPY, new byte[0], ShardActs::numbers)
-                      .thenApply(
-                          whole -> {
-                            if (!whole.orElse(List.of()).contains(shard)) {
-                              throw Problem.unavailable(
-                                  "The first lane has no leader, or cannot hear that shard.");
-                            }
-                            return _ -> {};
-                          }));
-            });
-  }
-
-  private void copyNow(RpcRequest request) {
-    nextRound()
-        .thenAccept(
-            whole -> {
-              Wire answer = out -> out.list(whole.stream().sorted().toList(), Encoder::number);
-              request.reply(answer.toBytes());
-            });
-  }
-
   private static List<Long> numbers(Decoder in) {
     return in.list(Short.MAX_VALUE, Decoder::number);
   }
 
   private void review() {
     var _ =
-        nextRound().thenRunAsync(() -> world.loop().schedule(PERIOD, this::review), world.loop());
-  }
-
-  /** Gives the shards that a round which begins after this call has copied to their ends. */
-  private CompletableFuture<Set<Long>> nextRound() {
-    var ended = new CompletableFuture<Set<Long>>();
-    world
-        .loop()
-        .execute(
-            () -> {
-              waiting.add(ended);
-              beginRound();
-            });
-    return ended;
-  }
-
-  private void beginRound() {
-    if (copying || waiting.isEmpty()) {
-      return;
-    }
-    copying = true;
-    List<CompletableFuture<Set<Long>>> served = List.copyOf(waiting);
-    waiting.clear();
-    var _ =
         copyNews()
-            .exceptionally(_ -> Set.of())
-            .thenAcceptAsync(
-                whole -> {
-                  copying = false;
-                  served.forEach(each -> each.complete(whole));
-                  beginRound();
-                },
-                world.loop());
+            .whenCompleteAsync((_, _) -> world.loop().schedule(PERIOD, this::review), world.loop());
   }
 
-  private CompletableFuture<Set<Long>> copyNews() {
+  private CompletableFuture<Boolean> copyNews() {
     if (lane.number() != FIRST_LANE || !lane.leadsWhole()) {
-      return completedFuture(Set.of());
+      return completedFuture(false);
     }
     return lane.consult(
             book ->
@@ -206,10 +133,10 @@ final class ShardActs {
                     .toList(),
             (_, places) -> places,
             world.readers())
-        .thenCompose(places -> places.map(this::copyAfter).orElse(completedFuture(Set.of())));
+        .thenCompose(places -> places.map(this::copyAfter).orElse(completedFuture(false)));
   }
 
-  private CompletableFuture<Set<Long>> copyAfter(List<Long> places) {
+  private CompletableFuture<Boolean> copyAfter(List<Long> places) {
     return ofShards(places)
         .thenComposeAsync(
             pages -> {
@@ -218,15 +145,11 @@ final class ShardActs {
                 return copyNews();
               }
               List<byte[]> commands = new ArrayList<>();
-              Set<Long> heard = new HashSet<>();
               for (int shard = 0; shard < pages.size(); shard++) {
                 List<ActList.Placed> page =
                     pages.get(shard).orElse(List.of()).stream()
                         .map(each -> each.with(cipher::encrypt))
                         .toList();
-                if (pages.get(shard).isPresent()) {
-                  heard.add((long) shard);
-                }
                 if (!page.isEmpty()) {
                   commands.add(new Command.CopyActs(shard, page).toBytes());
                 }
@@ -236,11 +159,7 @@ final class ShardActs {
                       .flatMap(Optional::stream)
                       .anyMatch(page -> ActList.reachOf(page) < Long.MAX_VALUE);
               return (commands.isEmpty() ? completedFuture(true) : lane.submitInOrder(commands))
-                  .thenCompose(
-                      copied ->
-                          copied && more
-                              ? copyNews()
-                              : completedFuture(copied ? heard : Set.<Long>of()));
+                  .thenCompose(copied -> copied && more ? copyNews() : completedFuture(copied));
             },
             parts.replicaLoop());
   }

@@ -1,9 +1,10 @@
 package org.tallyway.runtime.store;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
@@ -58,6 +59,26 @@ public final class ActList {
     }
   }
 
+  /**
+   * Puts an act back in its place, or last if another has that. Gives where it is now, unless it
+   * was there already.
+   */
+  public Optional<Placed> restore(Placed placed) {
+    byte[] there =
+        unwritten.containsKey(placed.place())
+            ? unwritten.get(placed.place())
+            : store.get(key(placed.place()));
+    if (there == null) {
+      lastPlace = Math.max(lastPlace(), placed.place());
+      unwritten.put(placed.place(), placed.act().toBytes());
+      return Optional.of(placed);
+    } else if (Arrays.equals(there, placed.act().toBytes())) {
+      return Optional.empty();
+    }
+    add(placed.act());
+    return Optional.of(new Placed(lastPlace, placed.act()));
+  }
+
   /** Zero if it has none. */
   public long lastPlace() {
     if (lastPlace < 0) {
@@ -82,19 +103,31 @@ public final class ActList {
 
   /** The next page. */
   public List<Placed> after(long place) {
-    List<Placed> page = new ArrayList<>();
+    var stored = new TreeMap<Long, byte[]>();
     var bytes = new AtomicInteger();
-    KeyValue.Visitor filling =
-        (key, act) ->
-            bytes.getAndAdd(act.length) < PAGE_BYTES
-                && page.add(new Placed(placeIn(key), Decoder.parse(act, Act::decode)));
-    store.scan(key(place + 1), key(Long.MAX_VALUE), filling);
-    for (var act : unwritten.tailMap(place, false).entrySet()) {
-      if (!filling.visit(key(act.getKey()), act.getValue())) {
-        break;
+    store.scan(
+        key(place + 1),
+        key(Long.MAX_VALUE),
+        (key, act) -> {
+          stored.put(placeIn(key), act);
+          return bytes.addAndGet(act.length) < PAGE_BYTES;
+        });
+    // An act that was put back may lie among the stored ones.
+    stored.putAll(firstPageOf(unwritten.tailMap(place, false)));
+    return firstPageOf(stored).entrySet().stream()
+        .map(each -> new Placed(each.getKey(), Decoder.parse(each.getValue(), Act::decode)))
+        .toList();
+  }
+
+  private static NavigableMap<Long, byte[]> firstPageOf(NavigableMap<Long, byte[]> acts) {
+    int bytes = 0;
+    for (var act : acts.entrySet()) {
+      bytes += act.getValue().length;
+      if (bytes >= PAGE_BYTES) {
+        return acts.headMap(act.getKey(), true);
       }
     }
-    return page;
+    return acts;
   }
 
   public void writeTo(Batch batch) {

@@ -44,6 +44,9 @@ public final class Transfers {
   /** The references of those decisions. */
   private final Set<String> writtenOffReferences = new HashSet<>();
 
+  /** Those of them that were cancelled. The ledger must remember that, so the person need not. */
+  private final Set<String> cancelledReferences = new HashSet<>();
+
   private final Set<String> ruledRejected = new HashSet<>();
   private final Set<String> ruledNotExecuted = new HashSet<>();
 
@@ -55,6 +58,9 @@ public final class Transfers {
 
   /** How many windows of each lane the last resumption barred. */
   private List<Long> barredWindows = List.of();
+
+  /** The same for the last one after which a shard said that it may have lost cancellations. */
+  private List<Long> doubtedWindows = List.of();
 
   Transfers(Deployment deployment, BoardHistory board, Receipts receipts, Journal journal) {
     this.deployment = deployment;
@@ -75,6 +81,10 @@ public final class Transfers {
         || (result instanceof PaymentResult.Refused refused && !refused.spendable())) {
       writtenOff.add(id);
       writtenOffReferences.add(receipts.reference(receipt));
+      if (!(result instanceof PaymentResult.Refused refused)
+          || refused.reason() == PaymentResult.Refusal.CANCELLED) {
+        cancelledReferences.add(receipts.reference(receipt));
+      }
       journal.check(
           !paid, PAID_ONCE, () -> id + " was reported as never paid, and the bank has paid it");
     }
@@ -85,7 +95,7 @@ public final class Transfers {
     if (executed.containsKey(reference)) {
       return Ruling.EXECUTED;
     }
-    if (writtenOffReferences.contains(reference)) {
+    if (writtenOffReferences.contains(reference) && !cancelledReferences.contains(reference)) {
       ruledRejected.add(reference);
       return Ruling.REJECTED;
     }
@@ -100,6 +110,18 @@ public final class Transfers {
 
   public void noteResumption(List<Long> reservedWindows) {
     barredWindows = reservedWindows;
+  }
+
+  public void noteLostCancellations() {
+    doubtedWindows = barredWindows;
+  }
+
+  /** Whether a ruling of not executed had to cancel it, since its shard could not know better. */
+  public boolean wasCancelledToBeSafe(Receipt receipt) {
+    PublicPart part = receipt.publicPart();
+    return wasRuledNotExecuted(receipt)
+        && part.lane() < doubtedWindows.size()
+        && part.window() < doubtedWindows.get(part.lane());
   }
 
   /** Of two receipts for a paid slot that a resumption barred, only the sealed one is known. */

@@ -263,7 +263,9 @@ public final class Engine {
             case BANK_REJECTED ->
                 decision.account().equals(Instruction.CLOSED_ACCOUNT)
                     || referee.transfers.wasRuledRejected(receipt);
-            case CANCELLED -> cancelled.contains(decision.id());
+            case CANCELLED ->
+                cancelled.contains(decision.id())
+                    || referee.transfers.wasCancelledToBeSafe(receipt);
             default -> false;
           };
       journal.check(

@@ -1,5 +1,6 @@
 package org.tallyway.simulator.clients;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -47,13 +48,19 @@ public final class Steward {
   private final Cluster cluster;
   private final Journal journal;
   private final Referee referee;
+  private final Consumer<Runnable> askAboutFreezes;
   private final Loop loop;
   private final HttpClient http;
   private final Set<SlotId> settledFromStatement = new HashSet<>();
   private long startedAt;
   private boolean ruling;
 
-  public Steward(Cluster cluster, Journal journal, Referee referee) {
+  /**
+   * @param askAboutFreezes runs its argument if whoever may freeze misses no freeze
+   */
+  public Steward(
+      Cluster cluster, Journal journal, Referee referee, Consumer<Runnable> askAboutFreezes) {
+    this.askAboutFreezes = askAboutFreezes;
     this.cluster = cluster;
     this.journal = journal;
     this.referee = referee;
@@ -71,7 +78,31 @@ public final class Steward {
     if (replica.leads()) {
       send(
           Request.get(replica.node().url(), ShardState.PATH, PERIOD),
-          answer -> ShardState.read(answer).ifPresent(state -> consider(replica, state)));
+          answer ->
+              ShardState.read(answer)
+                  .ifPresent(
+                      state -> {
+                        consider(replica, state);
+                        if (state == ShardState.SERVING) {
+                          seeTo(replica, ShardState.Doubts.read(answer));
+                        }
+                      }));
+    }
+  }
+
+  private void seeTo(Host leader, ShardState.Doubts doubts) {
+    if (doubts.cancellations()) {
+      journal.count("a shard may lack cancellations");
+      referee.transfers.noteLostCancellations();
+    }
+    if (doubts.freezes()) {
+      journal.note("a shard may lack freezes", leader);
+      URI node = leader.node().url();
+      askAboutFreezes.accept(
+          () ->
+              send(
+                  Request.post(node, ShardState.FREEZES_CHECKED_PATH, Json.object(_ -> {}), PERIOD),
+                  _ -> {}));
     }
   }
 

@@ -315,7 +315,7 @@ final class Shells {
             new PaymentsUnderWay(life.sizes.paymentsInHand()),
             rejections,
             new OwnSends(life.host.name(), "its only machine"));
-    core.sweepDoubts(1, done -> done.accept(true));
+    core.sweepDoubts(1);
     var logKeys =
         new LogKeys(
             http,

@@ -1,0 +1,107 @@
+package org.tallyway.ledger.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tallyway.ledgerapi.ShardFreezes;
+import org.tallyway.protocol.decision.RecordCipher;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Act;
+import org.tallyway.runtime.store.ActList;
+
+/**
+ * What an order did to a shard. Only this is kept for a rollback, and never the order: one that met
+ * a grant would succeed on a copy that lacks the grant. No result lifts a {@link Bar}.
+ */
+public sealed interface OrderResult extends Wire {
+  /** The first link. What the shard was ordered before is in no chain. */
+  record Begun() implements OrderResult {}
+
+  record FreezesTaken(ShardFreezes.Offer offer) implements OrderResult {}
+
+  record ActRecorded(ActList.Placed placed) implements OrderResult {}
+
+  /**
+   * A resumption did not get every order back.
+   *
+   * @param freezes whether a freeze may be among those lost
+   * @param windows for each lane, how many may have lost a cancellation or a parking
+   */
+  record SomeLost(boolean freezes, List<Long> windows) implements OrderResult {}
+
+  /** {@code slots} are in order. */
+  record SlotsChanged(Change change, List<SlotId> slots) implements OrderResult {}
+
+  /** The order is part of the format. */
+  enum Change {
+    PARKED,
+    UNPARKED,
+    /** A cancellation met an attempt or a bar, and is only remembered. */
+    CANCELLING,
+    NO_LONGER_CANCELLING,
+    CANCELLED
+  }
+
+  default boolean concernsFreezes() {
+    return switch (this) {
+      case Begun _, FreezesTaken _ -> true;
+      case SomeLost lost -> lost.freezes();
+      case ActRecorded _, SlotsChanged _ -> false;
+    };
+  }
+
+  @Override
+  default void encode(Encoder out) {
+    switch (this) {
+      case Begun _ -> out.u8(0);
+      case FreezesTaken(var offer) -> out.u8(1).put(offer);
+      case ActRecorded(var placed) ->
+          out.u8(2).number(placed.place()).bytes(RecordCipher.padded(placed.act().toBytes()));
+      case SomeLost(var freezes, var windows) ->
+          out.u8(3).bool(freezes).list(windows, Encoder::number);
+      case SlotsChanged(var change, var slots) -> writeStretches(out.u8(4).choice(change), slots);
+    }
+  }
+
+  static OrderResult decode(Decoder in) {
+    return switch (in.u8()) {
+      case 0 -> new Begun();
+      case 1 -> new FreezesTaken(ShardFreezes.Offer.decode(in));
+      case 2 ->
+          new ActRecorded(
+              new ActList.Placed(
+                  in.number(),
+                  Decoder.parse(
+                      RecordCipher.unpadded(in.bytes(in.remaining()).array()), Act::decode)));
+      case 3 -> new SomeLost(in.bool(), in.list(Genesis.MAX_LANES, Decoder::number));
+      case 4 -> new SlotsChanged(in.choice(Change.values()), readStretches(in));
+      default -> throw new InvalidException("unknown result of an order");
+    };
+  }
+
+  /** A batch's slots lie side by side, so they take a few bytes however many they are. */
+  private static void writeStretches(Encoder out, List<SlotId> slots) {
+    for (int first = 0, end = 1; first < slots.size(); first = end++) {
+      while (end < slots.size() && slots.get(end).equals(slots.get(end - 1).next())) {
+        end++;
+      }
+      out.number(end - first).put(slots.get(first));
+    }
+    out.number(0);
+  }
+
+  private static List<SlotId> readStretches(Decoder in) {
+    var slots = new ArrayList<SlotId>();
+    for (long length = in.number(); length > 0; length = in.number()) {
+      SlotId first = SlotId.decode(in);
+      for (long i = 0; i < length; i++) {
+        slots.add(new SlotId(first.lane(), first.slot() + i));
+      }
+    }
+    return slots;
+  }
+}

@@ -490,7 +490,7 @@ paths:
       operationId: getAuditEvents
       tags: [log]
       summary: What callers have ordered, from a cursor on
-      description: "Needs `read`. Each event also names what it acted on. `complete` is false if a lane or shard gave no answer, and its events then come in a later page. It is also false if the page has a `resume_shard`, since that shard's last events before it may be lost, or an event with `key_missing`, whose details the node cannot decrypt."
+      description: "Needs `read`. Each event also names what it acted on. `complete` is false if a lane or shard gave no answer, and its events then come in a later page. It is also false if the page has a `resume_shard` whose `all_orders_kept` is not true, since that shard's last events before it may be lost, or an event with `key_missing`, whose details the node cannot decrypt."
       security: [log: []]
       parameters:
         - $ref: "#/components/parameters/Cursor"
@@ -1485,6 +1485,19 @@ paths:
       summary: Say that the returns which a rollback lost have been recorded again
       description: >-
         Only the leader acts, and only if the shard is serving. Its earlier payments then read `paid` again.
+      security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/Reason"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ShardState"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/shard/freezes-checked:
+    post:
+      operationId: postShardFreezesChecked
+      tags: [ledger]
+      summary: Say that no freeze is missing after a rollback
+      description: >-
+        Only the leader acts, and only if the shard is serving. A shard with `may_lack_freezes` then grants payments again.
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/Reason"
@@ -2588,6 +2601,8 @@ components:
       properties:
         leader: {type: boolean}
         state: {enum: [serving, waiting, rolled_back]}
+        may_lack_freezes: {type: boolean, description: "A rollback may have lost a freeze, so it grants nothing until a person has checked."}
+        may_lack_cancellations: {type: boolean, description: "The last rollback may have lost a cancellation, so a ruling of `not_executed` cancels any slot that it barred."}
     RecoverRequest:
       type: object
       additionalProperties: false

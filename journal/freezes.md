@@ -42,3 +42,5 @@ The leader neither sends nor asks about a frozen bank's unsent payouts. In `Call
 
 A gateway answers `retry` with `bank_down`. A reason `frozen` would be clearer, but the released library refuses a reason that it does not know.
 To a bank's files, a freeze looks like the ledger's silence, which they already wait out. An answer that named no file would have listed the file as stuck, for a person to send by hand.
+
+**Since then.** Neither the log nor its silence lets a restored shard go on: [the witnesses keep the orders](witnesses-keep-the-orders.md).

@@ -19,3 +19,5 @@
 **Cost.** None in normal running.
 
 **Test.** `CallersTest.aFreezeThatNoLaneHadTakenOutlastsARollbackOfTheLedger` fails without the fix. `aFreezeThatNoLaneHadTakenOutlastsItsNodeAndARollback` is expected to fail.
+
+**Since then.** It is fixed: [the witnesses keep the orders](../witnesses-keep-the-orders.md).

@@ -19,3 +19,5 @@ A freeze is now refused for room only if one that stands already stops the same 
 Earlier releases cannot read a sweep.
 
 **Test.** In the log's `CallersTest`: `theOldestLiftedFreezesAreForgottenAndNoneThatStands`, `theOldestEndedTokensAreForgottenAndNoOldCopyBringsOneBack` and `onlyAFreezeThatWouldStopNothingMoreIsRefusedForRoom`.
+
+**Since then.** No old copy brings a lifted freeze back: [each forgotten one is named](../witnesses-keep-the-orders.md#forgotten-freezes).

@@ -15,3 +15,5 @@
 **Cost.** One more command for each such ruling.
 
 **Tests.** `FaultsTest.aRulingThatFreesASlotLiftsAParkingThatOldDisksBroughtBack`, on a real ledger. It replaces a test in the log's rig, which had no ruling.
+
+**Since then.** The rest is fixed, and the ruling lifts no parking any more: [the witnesses keep the orders](../witnesses-keep-the-orders.md).

@@ -18,3 +18,5 @@ So an order from such a time can still be lost, as can a `resume_shard` or `trus
 After a rollback, every run of `audit-events` from the start exits 3. A ruling or return waits for a round of copying, and up to 3 s for a silent log.
 
 **Test.** The first three of `OrdersTest`, `AdminOrdersTest`, and on real processes `RollbackTest.theAuditFeedKeepsAnOrderThatAShardLostAndIsNotCalledComplete`.
+
+**Since then.** The rest is fixed, and no gateway waits for the log any more: [the witnesses keep the orders](../witnesses-keep-the-orders.md).

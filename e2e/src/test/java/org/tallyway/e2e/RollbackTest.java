@@ -46,11 +46,12 @@ class RollbackTest {
 
       cluster.run("doubts", "resume", "0").expect(0);
       cluster.payroll().pay(cluster.payroll().decide(List.of("later")));
-      for (Shell.Output barred : List.of(cancelled, unpaid)) {
-        Web.until(
-            "the receipt is in doubt",
-            () -> send(cluster, "/v1/payments", barred).equals(List.of("in_doubt")));
-      }
+      Web.until(
+          "the cancellation is back",
+          () -> send(cluster, "/v1/payments", cancelled).equals(List.of("refused")));
+      Web.until(
+          "the receipt is in doubt",
+          () -> send(cluster, "/v1/payments", unpaid).equals(List.of("in_doubt")));
       Web.until(
           "the paid receipts are in doubt",
           () -> send(cluster, "/v1/payments", paid).stream().allMatch("in_doubt"::equals));
@@ -58,10 +59,8 @@ class RollbackTest {
       cluster.run("doubts", "settle", "--statement", statement(cluster).toString()).expect(0);
       assertThat(Payroll.field(cluster.payroll().pay(paid), "status"))
           .containsOnly("already_spent");
-      Web.until("two doubts are left", () -> doubts(cluster).size() == 2);
-      List<String> left = doubts(cluster);
-      settle(cluster, left.getFirst(), "rejected");
-      settle(cluster, left.getLast(), "not_executed");
+      Web.until("one doubt is left", () -> doubts(cluster).size() == 1);
+      settle(cluster, doubts(cluster).getFirst(), "not_executed");
       assertThat(send(cluster, "/v1/payments", cancelled)).containsExactly("refused");
       cluster.payroll().pay(unpaid);
 
@@ -77,24 +76,19 @@ class RollbackTest {
   }
 
   @Test
-  void theAuditFeedKeepsAnOrderThatAShardLostAndIsNotCalledComplete() throws Exception {
+  void theAuditFeedKeepsAnOrderThatAShardLost() throws Exception {
     try (var cluster = Cluster.up("--replicas", "1", "--gateways", "1")) {
       Shell.Output wage = cluster.payroll().pay(cluster.payroll().decide(List.of("wage")));
       save(cluster, Role.LEDGER);
       cluster.run("returned", Payroll.field(wage, "reference").getFirst()).expect(0);
-      // The log copies a shard's orders twice a second, and a hold waits longer for its seal.
-      cluster
-          .payroll()
-          .pay(cluster.payroll().decideLines(List.of(Payroll.decision("held", "hold", "A1"))))
-          .expect(0);
       putBack(cluster, Role.LEDGER);
       cluster.run("up");
       cluster.run("audit-events").expect(3);
       cluster.run("doubts", "resume", "0").expect(0);
       cluster.payroll().pay(cluster.payroll().decide(List.of("later")));
 
-      assertThat(cluster.run("audit-events").expect(3).out())
-          .containsSubsequence("record_return", "resume_shard");
+      assertThat(cluster.run("audit-events").expect(0).out())
+          .containsSubsequence("record_return", "resume_shard", "\"all_orders_kept\":true");
     }
   }
 

@@ -49,7 +49,7 @@ public enum ShardState {
 
   /** What a person must do for a shard that may lack a freeze. */
   public static String checkTheFreezes(int shard) {
-    return "Ask everyone who may freeze whether `tallyway freezes` lacks one of theirs, and have them freeze again. Then run `tallyway doubts resume %d --freezes-checked`."
+    return "Ask everyone who may freeze whether `tallyway freeze --list` lacks one of theirs, and have them freeze again. Then run `tallyway doubts resume %d --freezes-checked`."
         .formatted(shard);
   }
 

@@ -73,7 +73,7 @@ public final class ResumeShardCommand extends Subcommand {
   @Option(
       names = "--freezes-checked",
       description =
-          "After it has resumed, if it may have lost a freeze: say that `tallyway freezes` lacks none, so that it grants payments again.")
+          "After it has resumed, if it may have lost a freeze: say that `tallyway freeze --list` lacks none, so that it grants payments again.")
   boolean freezesChecked;
 
   @Mixin ReasonOption reason;

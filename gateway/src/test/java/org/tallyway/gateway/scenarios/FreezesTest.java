@@ -81,7 +81,7 @@ class FreezesTest {
             .mapToObj(i -> Freezes.of(new Freeze("old-" + i, "", "x".repeat(100_000), "", 1, 2)))
             .reduce(Freezes.NONE, Freezes::with);
     CompletableFuture<FreezeOrder.Answer> inherited =
-        side.on(0, (core, done) -> core.freezes().relay(lifted, false, "", done));
+        side.on(0, (core, done) -> core.freezes().relay(lifted, "", done));
 
     assertThat(side.clock.await(inherited).everywhere()).isTrue();
     assertThat(relay(FREEZE).everywhere()).isTrue();
@@ -91,7 +91,7 @@ class FreezesTest {
   private FreezeOrder.Answer relay(Freeze freeze) {
     CompletableFuture<FreezeOrder.Answer> answer =
         side.on(
-            0, (core, done) -> core.freezes().relay(Freezes.of(freeze), false, freeze.id(), done));
+            0, (core, done) -> core.freezes().relay(Freezes.of(freeze), freeze.id(), done));
     return side.clock.await(answer);
   }
 }

@@ -13,3 +13,5 @@
 **Cost.** A lane that takes no notes, as while it catches up, answers a cancellation by id with 503. A silent ledger costs one more call.
 
 **Tests.** Three of `LoggedOutcomeTest` fail without the fix. Its `soDoesOneThatWentStraightToAGateway` shows what is left.
+
+**Since then.** The rest is fixed: [the witnesses keep the orders](../witnesses-keep-the-orders.md).

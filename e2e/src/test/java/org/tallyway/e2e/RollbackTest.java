@@ -122,12 +122,16 @@ class RollbackTest {
       Shell.Output paid = payroll.decide(List.of("once"));
       payroll.pay(paid);
       cluster.run("returned", reference).expect(0);
+      cluster.run("freeze", "--reason", "a doubt").expect(0);
       putBack(cluster, Role.LEDGER, Role.WATCH);
 
       assertThat(cluster.run("up").err()).contains("rolled back");
       assertThat(send(cluster, "/v1/payments", paid)).containsOnly("retry");
-      cluster.run("doubts", "resume", "0").expect(0);
-      assertThat(cluster.run("status").out()).contains("--returns-recorded");
+      assertThat(cluster.run("doubts", "resume", "0").expect(0).out())
+          .contains("may have lost a freeze", "may have lost cancellations");
+      assertThat(cluster.run("status").out()).contains("--returns-recorded", "--freezes-checked");
+      cluster.run("doubts", "resume", "0", "--freezes-checked").expect(0);
+      assertThat(cluster.run("freeze", "--list").expect(0).out()).contains("a doubt");
       assertThat(outcomeOfWorker1(cluster)).isEqualTo("unknown");
       assertThat(listsOfReturns(cluster)).extracting(Web.Reply::status).containsOnly(503);
 
@@ -137,7 +141,8 @@ class RollbackTest {
       List<Web.Reply> lists = listsOfReturns(cluster);
       assertThat(ReturnPage.read(lists.getFirst().json()).slots()).hasSize(1);
       assertThat(ReturnChanges.read(lists.getLast().json()).changes()).hasSize(1);
-      assertThat(cluster.run("status").out()).doesNotContain("--returns-recorded");
+      assertThat(cluster.run("status").out())
+          .doesNotContain("--returns-recorded", "--freezes-checked");
       assertThat(cluster.paidIds()).containsExactlyInAnyOrder("old", "once");
     }
   }

@@ -128,6 +128,8 @@ class EnrolmentsTest {
 
   @Test
   void aBankWaitsNoMoreOnceEveryGatewayHasTheSettingOff() {
+    // Gateways enrol on the second, and a killed one's call could overtake its successor's.
+    side.runFor(Duration.ofMillis(500));
     side.patientBanks.clear();
     IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
     side.runFor(Duration.ofSeconds(2));

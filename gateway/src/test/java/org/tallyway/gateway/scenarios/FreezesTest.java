@@ -90,8 +90,7 @@ class FreezesTest {
 
   private FreezeOrder.Answer relay(Freeze freeze) {
     CompletableFuture<FreezeOrder.Answer> answer =
-        side.on(
-            0, (core, done) -> core.freezes().relay(Freezes.of(freeze), freeze.id(), done));
+        side.on(0, (core, done) -> core.freezes().relay(Freezes.of(freeze), freeze.id(), done));
     return side.clock.await(answer);
   }
 }

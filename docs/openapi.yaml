@@ -1871,7 +1871,7 @@ components:
       description: Why a payout needs a person.
       enum: [too_old, awaiting_ref, refused, invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, in_doubt, long_at_bank, ref_returned, over_ref, paid_and_replaced, return_disputed, over_limit, unknown]
     PayoutEntryLost: {const: true, description: "Present with the reason `unknown` if the cause is an entry that was written off. Resuming the payout then passes over the log's own check."}
-    PayoutBankCode: {type: string, description: "The bank's own code for a rejection or a return."}
+    PayoutBankCode: {type: string, description: "The bank's own code for a rejection or a return, or for the refusals that have listed a payout as `refused`."}
     PayoutReturnedMinor: {type: integer, minimum: 1, description: "The part that came back, while the outcome stays `paid`."}
     PayoutResult:
       description: payouts.md explains each status. One with a slot is logged.

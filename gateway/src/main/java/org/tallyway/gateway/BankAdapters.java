@@ -243,7 +243,9 @@ final class BankAdapters {
                 .indexOf(context.config().name());
         var keyed =
             new Keyed(bank, atOnce.getAsInt(), StripeLimits.onReads(atOnce, gateways, place));
-        var options = new StripeProvider.Options(isSet(bank, TEST_MODE), isSet(bank, NEVER_RESENT));
+        var options =
+            new StripeProvider.Options(
+                isSet(bank, TEST_MODE), isSet(bank, NEVER_RESENT), Declarations.payeeCodes(bank));
         var account =
             new StripeAccount(
                 outside(bank, context.loop()),
@@ -274,7 +276,7 @@ final class BankAdapters {
       }
       case "http" -> {
         HttpBank.Terms terms = httpTerms(bank, rail(bank));
-        Capacity capacity = capacity(bank, DEFAULT_REQUESTS);
+        Capacity capacity = capacity(bank, DEFAULT_REQUESTS, usualList(bank, terms));
         Optional<Duration> idle = idleLife(bank);
         var serial =
             HttpClient.Settings.DEFAULT
@@ -431,9 +433,23 @@ final class BankAdapters {
 
   /** One loop's share of what the bank allows a gateway. */
   private Capacity capacity(BankSettings bank, int usualRequests) {
+    return capacity(bank, usualRequests, Capacity.LONGEST_LIST);
+  }
+
+  private Capacity capacity(BankSettings bank, int usualRequests, int usualList) {
     return new Capacity(
         Math.max(1, requestsAtOnce(bank, usualRequests) / loops),
-        count(bank, "transfers_in_request", Capacity.LONGEST_LIST, Capacity.LONGEST_LIST));
+        count(bank, "transfers_in_request", usualList, Capacity.LONGEST_LIST));
+  }
+
+  /**
+   * A worker chooses their own name, and must not be able to put a whole list in doubt with it.
+   * Under a rate limit, single transfers would make a payday last days.
+   */
+  static int usualList(BankSettings bank, HttpBank.Terms terms) {
+    return terms.freesRefusedLists() || bank.options().containsKey(RATE)
+        ? Capacity.LONGEST_LIST
+        : 1;
   }
 
   /** The sandbox's banks share a process, and so each loop's connections to it. */
@@ -477,7 +493,8 @@ final class BankAdapters {
         flag(bank, "fences"),
         isSet(bank, IDEMPOTENCY_KEY),
         isSet(bank, NEVER_RESENT),
-        Declarations.payeeCodes(bank));
+        Declarations.payeeCodes(bank),
+        isSet(bank, Declarations.NOT_TAKEN_ON_4XX));
   }
 
   private Supplier<String> token(BankSettings bank) {
@@ -551,7 +568,8 @@ final class BankAdapters {
         debtor,
         gatherPeriod(bank),
         new LedgerRegister(context.loop(), ledger, genesis, bank.name()),
-        new SecureRandom());
+        new SecureRandom(),
+        Declarations.payeeCodes(bank));
   }
 
   private static @Nullable DebtorAddress debtorsAddress(BankSettings bank) {

@@ -13,11 +13,11 @@ final class BankOptions {
   private static final String REQUESTS =
       "url token_file never_resent requests_at_once requests_per_second ";
   private static final String LISTS =
-      REQUESTS + "kinds payee_codes fences idempotency_key transfers_in_request ";
+      REQUESTS + "kinds payee_codes fences idempotency_key not_taken_on_4xx transfers_in_request ";
   private static final String KEYS = REQUESTS + "kinds payee_codes key_life_seconds ";
   private static final String FILES =
       """
-      directory kinds gather_seconds time_zone refuses_repeated_files payee_bic
+      directory kinds gather_seconds time_zone refuses_repeated_files payee_bic payee_codes
       sepa sepa_characters sepa_instant initiator_id initiator_scheme initiator_issuer
       debtor_name debtor_account debtor_bic debtor_street debtor_postcode debtor_town debtor_country
       """;
@@ -32,7 +32,7 @@ final class BankOptions {
           "http_keys",
           KEYS + "rail",
           "stripe",
-          REQUESTS + "rail test_mode",
+          REQUESTS + "rail test_mode payee_codes",
           "iso20022",
           FILES);
 

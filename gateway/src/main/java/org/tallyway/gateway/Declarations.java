@@ -28,6 +28,13 @@ final class Declarations {
   static final String NEVER_RESENT = "never_resent";
 
   /**
+   * Lets a list that is answered with a 4xx be sent again, at a bank without fences, and so lets
+   * such a bank have lists. It is off because a bank may pay some rows before it refuses one. Set
+   * it for a bank that promises not to (journal/refused-requests.md).
+   */
+  static final String NOT_TAKEN_ON_4XX = "not_taken_on_4xx";
+
+  /**
    * Puts a file bank's files in a plain outbox, so that its transport needs no command. It is off
    * because a restored outbox is sent again. Set it for a bank that refuses every repeated message
    * id, for as long as any backup is kept (journal/sending-through-the-ledger.md).
@@ -86,7 +93,9 @@ final class Declarations {
             .filter(code -> !code.isEmpty())
             .collect(Collectors.toSet());
     for (String code : codes) {
-      if (!Fault.of(code).mayBeDeclared()) {
+      // The second copy of a paid file comes late.
+      boolean ofACopy = bank.adapter().equals("iso20022") && Fault.of(code) == Fault.TIMING;
+      if (!Fault.of(code).mayBeDeclared() || ofACopy) {
         throw BankAdapters.wrong(
             bank,
             "options." + PAYEE_CODES,

@@ -17,6 +17,9 @@ import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
+import org.tallyway.log.book.PayoutRules;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -88,6 +91,38 @@ class BackedUpBankTest {
     keepWaiting(why, _ -> false, 2000);
     rig.run(10);
     assertThat(rig.gateway.paidSlots).hasSize(10_300);
+  }
+
+  @Test
+  void aRowThatIsRefusedForTenMinutesUnderAnUnclearCodeIsListedWithIt() {
+    rig.nodes.forEach(node -> node.maxPayoutAge = PayoutRules.USUAL_MAX_AGE);
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.forEach(RigNode::restart);
+    rig.node(0).lead();
+    rig.run(3);
+    var engine = new RigEngine(rig, rig.node(2));
+    rig.gateway.script =
+        receipt ->
+            Optional.of(
+                new PaymentReply(
+                    OwnWait.REFUSED.answer(
+                        Optional.of("MS03").filter(_ -> receipt.open().id().equals("unclear")))));
+    engine.send(List.of(Rig.decision("unclear"), Rig.decision("blocked")));
+    rig.run(590);
+    assertThat(engine.lookUp("unclear").remarks()).isEqualTo(Remarks.NONE);
+
+    rig.run(40);
+    assertThat(engine.lookUp("unclear").remarks())
+        .isEqualTo(new Remarks(Optional.of(WaitReason.REFUSED), "MS03", 0));
+    assertThat(engine.lookUp("blocked").remarks()).isEqualTo(Remarks.NONE);
+
+    rig.gateway.script = _ -> Optional.empty();
+    rig.run(30);
+    assertThat(rig.gateway.paidSlots).as("it waits for a person").hasSize(1);
+    assertThat(rig.clock.await(engine.lookUps().resume(List.of("unclear"))).count()).isOne();
+    rig.run(30);
+    assertThat(engine.lookUp("unclear").outcome()).isEqualTo(PaymentOutcome.PAID);
+    assertThat(engine.lookUp("unclear").remarks()).isEqualTo(Remarks.NONE);
   }
 
   @Test

@@ -13,6 +13,8 @@ public enum OwnWait {
 
   private static final long RETRY_AFTER_MILLIS = 500;
 
+  private static final String BEFORE_CODE = " Its code may be about the payer or the payee: ";
+
   private final String detail;
 
   OwnWait(String detail) {
@@ -20,10 +22,27 @@ public enum OwnWait {
   }
 
   public static Optional<OwnWait> in(PaymentResult.Retry retry) {
-    return Arrays.stream(values()).filter(each -> each.detail.equals(retry.detail())).findFirst();
+    return Arrays.stream(values())
+        .filter(each -> retry.detail().startsWith(each.detail))
+        .findFirst();
+  }
+
+  /** The bank's code, if it fits either side and the bank has paid others since. */
+  public static Optional<String> unclearCodeIn(PaymentResult.Retry retry) {
+    String start = REFUSED.detail + BEFORE_CODE;
+    return Optional.of(retry.detail())
+        .filter(detail -> detail.startsWith(start))
+        .map(detail -> detail.substring(start.length()));
+  }
+
+  /** An answer that gives such a code, if this is a refusal. */
+  public PaymentResult.Retry answer(Optional<String> unclearCode) {
+    String more = unclearCode.filter(_ -> this == REFUSED).map(BEFORE_CODE::concat).orElse("");
+    return new PaymentResult.Retry(
+        PaymentResult.Delay.BANK_DOWN, detail + more, RETRY_AFTER_MILLIS);
   }
 
   public PaymentResult.Retry answer() {
-    return new PaymentResult.Retry(PaymentResult.Delay.BANK_DOWN, detail, RETRY_AFTER_MILLIS);
+    return answer(Optional.empty());
   }
 }

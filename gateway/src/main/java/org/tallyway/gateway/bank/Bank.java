@@ -127,6 +127,21 @@ public interface Bank {
   }
 
   /**
+   * The code under which it was last refused, if that may be about the payer or the payee, and the
+   * bank has paid others since. The log lists such a payment for a person if that lasts.
+   */
+  default Optional<String> unclearCodeOf(Decision decision) {
+    return Optional.empty();
+  }
+
+  /**
+   * How long a list this decision may go in. It shares one only with those that get this answer.
+   */
+  default int longestListWith(Decision decision) {
+    return Capacity.LONGEST_LIST;
+  }
+
+  /**
    * What the payer must mend at this bank, in sentences that name it. They go to {@code status} and
    * raise a gauge. Any thread may ask.
    */

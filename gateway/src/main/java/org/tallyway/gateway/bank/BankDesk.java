@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.tallyway.client.gateway.OwnWait;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.protocol.crypto.Sha256;
@@ -47,6 +47,8 @@ public final class BankDesk {
   }
 
   private sealed interface Outgoing {
+    Transfer transfer();
+
     /** Tells its sender that it has not left, and will not. */
     void giveUp();
   }
@@ -98,7 +100,12 @@ public final class BankDesk {
     this.loop = loop;
     this.bank = bank;
 
-    handOvers = new Outbound<>(loop, new KnownTerms(), this::send);
+    handOvers =
+        new Outbound<>(
+            loop,
+            new KnownTerms(),
+            each -> bank.longestListWith(each.transfer().decision()),
+            this::send);
     bankHealth = new BankHealth(loop, bank, this::conditionChanged);
     enquiries = enquiryConveyor(false);
     fences = enquiryConveyor(true);
@@ -184,9 +191,10 @@ public final class BankDesk {
     return lacking.isPresent() || bankHealth.isDown() || bank.holdsBack(asCarried(decision));
   }
 
-  /** See {@link Bank#ownWaitOf}. */
-  public Optional<OwnWait> ownWaitOf(Decision decision) {
-    return bank.ownWaitOf(asCarried(decision));
+  /** The answer for a decision that is held back, if {@link Bank#ownWaitOf} gives a reason. */
+  public Optional<PaymentResult.Retry> ownWaitOf(Decision decision) {
+    Decision carried = asCarried(decision);
+    return bank.ownWaitOf(carried).map(why -> why.answer(bank.unclearCodeOf(carried)));
   }
 
   /** See {@link Bank#payerFaults}. */

@@ -9,9 +9,9 @@ import java.util.regex.Pattern;
  * count. Codes in capitals are ISO 20022's, and the others are Stripe's. A code belongs to the
  * first constant that has it, in any letter case.
  *
- * <p>A refusal rejects a payment for good only if it is known to be about that payee: from its code
- * alone ({@link #isThePayees}), or from its code and other payees being paid ({@link
- * #isEitherSides}). Those codes are listed one by one, so that a new one rejects nothing.
+ * <p>A refusal rejects a payment for good only if its code is about the payee ({@link
+ * #isThePayees}), or is declared to be. Those codes are listed one by one, so that a new one
+ * rejects nothing.
  */
 public enum Fault {
   /** The paying account is empty, at an agreed limit, or cannot be debited. */
@@ -86,11 +86,15 @@ public enum Fault {
    * @param payeeCodes those that the bank's settings declare to be about the payee
    */
   public static Fault ofOwn(String code, Set<String> payeeCodes) {
-    Fault fault = of(code);
-    if (payeeCodes.stream().anyMatch(code.strip()::equalsIgnoreCase) && fault.mayBeDeclared()) {
-      return PAYEE;
-    }
+    Fault fault = of(code, payeeCodes);
     return fault == UNKNOWN ? UNDECLARED : fault;
+  }
+
+  /** As {@link #of(String)}, at a bank whose settings declare some codes to be about the payee. */
+  public static Fault of(String code, Set<String> payeeCodes) {
+    Fault fault = of(code);
+    boolean declared = payeeCodes.stream().anyMatch(code.strip()::equalsIgnoreCase);
+    return declared && fault.mayBeDeclared() && !fault.isThePayees() ? PAYEE : fault;
   }
 
   /** Whether settings may declare its codes to be about the payee. */
@@ -103,7 +107,7 @@ public enum Fault {
     return this == PAYEES_ACCOUNT || this == PAYEE;
   }
 
-  /** Whether it is about the payee only if the bank takes the payer's other transfers. */
+  /** Whether it may be about either. Only a file's other transfers, sent with it, can tell. */
   public boolean isEitherSides() {
     return this == EITHER_ACCOUNT || this == EITHER_SIDE || this == UNKNOWN_PAYEE;
   }

@@ -13,7 +13,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.log.DecisionJson;
@@ -41,6 +43,10 @@ public final class HttpBank implements Bank {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private static final int TOO_MANY_REQUESTS = 429;
+
+  /** A time-out, a clash with a copy, and nginx's word for a caller that has left. */
+  private static final Set<Integer> MAY_BE_UNDER_WAY = Set.of(408, 409, 499);
+
   private static final HttpResult NO_TURN = new HttpResult.NotSent("the rate limit is reached");
 
   /** With a 503, the bank's own word that it did not take the request. A proxy never says it. */
@@ -56,6 +62,7 @@ public final class HttpBank implements Bank {
    * @param neverResent whether nothing on the way ever sends a request twice. Only then does a
    *     request that was turned away prove that its transfers were not executed.
    * @param payeeCodes the bank's own codes for a rejection that is about the payee
+   * @param notTakenOn4xx whether it acts on nothing in a request that it answers with a 4xx
    */
   public record Terms(
       String name,
@@ -66,7 +73,22 @@ public final class HttpBank implements Bank {
       boolean fences,
       boolean keyedRequests,
       boolean neverResent,
-      Set<String> payeeCodes) {
+      Set<String> payeeCodes,
+      boolean notTakenOn4xx) {
+    /** Of a bank that promises nothing by a 4xx. */
+    public Terms(
+        String name,
+        String rail,
+        URI url,
+        Supplier<String> token,
+        Set<Kind> kinds,
+        boolean fences,
+        boolean keyedRequests,
+        boolean neverResent,
+        Set<String> payeeCodes) {
+      this(name, rail, url, token, kinds, fences, keyedRequests, neverResent, payeeCodes, false);
+    }
+
     /** Of a bank that has promised neither. */
     public Terms(
         String name,
@@ -76,6 +98,11 @@ public final class HttpBank implements Bank {
         Set<Kind> kinds,
         boolean fences) {
       this(name, rail, url, token, kinds, fences, false, false, Set.of());
+    }
+
+    /** Whether the transfers of a list that is refused whole can be sent again without a person. */
+    public boolean freesRefusedLists() {
+      return fences || (neverResent && notTakenOn4xx);
     }
   }
 
@@ -167,6 +194,16 @@ public final class HttpBank implements Bank {
   }
 
   @Override
+  public Optional<String> unclearCodeOf(Decision decision) {
+    return refusals.unclearCodeOf(decision);
+  }
+
+  @Override
+  public int longestListWith(Decision decision) {
+    return refusals.longestListWith(decision, http.loop().nanoTime());
+  }
+
+  @Override
   public List<Attempt> toFollowUp() {
     return refusals.toFollowUp(http.loop().nanoTime());
   }
@@ -246,14 +283,8 @@ public final class HttpBank implements Bank {
               troubles.note("sent an unreadable answer (" + why + ")", http.loop().nanoTime());
             }
           }
-          if (result instanceof HttpResult.Answered(Response response) && deniesTheKey(response)) {
-            // This protocol does not promise that such a request did nothing.
-            var _ =
-                refusals.ofTransfer(
-                    transfers.getFirst().decision(),
-                    Fault.PAYER,
-                    "HTTP " + response.status(),
-                    http.loop().nanoTime());
+          if (IntStream.range(0, count).noneMatch(answers::hasHeard)) {
+            heedFailure(transfers, result);
           }
           BankAnswer rest = neverTaken(result) ? BankAnswer.NOT_EXECUTED : BankAnswer.UNKNOWN;
           for (int i = 0; i < count; i++) {
@@ -265,6 +296,40 @@ public final class HttpBank implements Bank {
             }
           }
         });
+  }
+
+  /** Takes a request that brought no result. One that the bank only put off is no row's fault. */
+  private void heedFailure(List<Transfer> transfers, HttpResult result) {
+    if (result instanceof HttpResult.NotSent || isAnswer(result, HttpBank::putsOff)) {
+      return;
+    }
+    long now = http.loop().nanoTime();
+    List<Decision> list = transfers.stream().map(Transfer::decision).toList();
+    boolean refused = isAnswer(result, HttpBank::refuses);
+    String how =
+        transfers.getFirst().attempt().reference()
+            + ": it "
+            + troubleOf(result).orElse("sent an unreadable answer");
+    if (isAnswer(result, HttpBank::deniesTheKey)) {
+      var _ = refusals.ofTransfer(list.getFirst(), Fault.PAYER, how, now);
+    }
+    if (terms.fences() || neverTaken(result)) {
+      refusals.ofRequest(list, refused, how, now);
+    } else if (refused) {
+      refusals.ofUnprovenRequest(list.getFirst(), now);
+    }
+  }
+
+  private static boolean isAnswer(HttpResult result, Predicate<Response> kind) {
+    return result instanceof HttpResult.Answered(Response response) && kind.test(response);
+  }
+
+  private static boolean putsOff(Response response) {
+    return saysNotTaken(response) || response.status() == TOO_MANY_REQUESTS;
+  }
+
+  private static boolean refuses(Response response) {
+    return response.status() / 100 == 4 && !MAY_BE_UNDER_WAY.contains(response.status());
   }
 
   /** Enquiries get half of the turns at most, or one lasting doubt could leave transfers none. */
@@ -364,7 +429,8 @@ public final class HttpBank implements Bank {
       case HttpResult.NotSent _ -> true;
       case HttpResult.Unknown _ -> false;
       case HttpResult.Answered(Response response) ->
-          terms.neverResent() && (saysNotTaken(response) || response.status() == TOO_MANY_REQUESTS);
+          terms.neverResent()
+              && (putsOff(response) || (terms.notTakenOn4xx() && refuses(response)));
     };
   }
 
@@ -430,7 +496,8 @@ public final class HttpBank implements Bank {
       return explained(
           transfer.attempt(),
           said,
-          refusals.ofTransfer(transfer.decision(), fault, said.about(transfer.attempt()), now));
+          refusals.ofTransfer(
+              transfer.decision(), fault, said.code(), said.about(transfer.attempt()), now));
     }
     if (said.answer() == BankAnswer.EXECUTED) {
       refusals.accepted(transfer.decision(), sentAt, now);
@@ -451,7 +518,8 @@ public final class HttpBank implements Bank {
     return explained(
         attempt,
         said,
-        refusals.ofAttempt(attempt, fault, said.about(attempt), http.loop().nanoTime()));
+        refusals.ofAttempt(
+            attempt, fault, said.code(), said.about(attempt), http.loop().nanoTime()));
   }
 
   private BankAnswer explained(Attempt attempt, Said said, BankAnswer answer) {

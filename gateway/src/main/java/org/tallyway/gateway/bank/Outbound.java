@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.Loop;
@@ -106,6 +107,7 @@ final class Outbound<T> {
 
   private final Loop loop;
   private final Terms terms;
+  private final ToIntFunction<T> longestList;
   private final Conveyor.Carrier<T> carrier;
   private final OpenRequests openRequests;
   private final Lane instant;
@@ -114,7 +116,11 @@ final class Outbound<T> {
   private Loop.@Nullable Timer timer;
   private long timerDue;
 
-  Outbound(Loop loop, Terms terms, Conveyor.Carrier<T> carrier) {
+  /**
+   * @param longestList see {@link Bank#longestListWith}
+   */
+  Outbound(Loop loop, Terms terms, ToIntFunction<T> longestList, Conveyor.Carrier<T> carrier) {
+    this.longestList = longestList;
     this.loop = loop;
     this.terms = terms;
     this.carrier = carrier;
@@ -214,12 +220,14 @@ final class Outbound<T> {
     }
   }
 
-  private void send(Lane lane, int count) {
+  private void send(Lane lane, int most) {
+    int longest = longestList.applyAsInt(lane.queue.element());
+    int count = Math.min(most, longest);
     var list = new ArrayList<T>(count);
-    while (list.size() < count) {
+    do {
       list.add(lane.queue.remove());
-    }
-    lane.booked -= count;
+    } while (list.size() < count && longestList.applyAsInt(lane.queue.element()) == longest);
+    lane.booked -= list.size();
     lane.requests++;
     lane.leftAt = loop.nanoTime();
     OpenRequests.Flight flight = openRequests.leave();

@@ -4,17 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.gateway.bank.Undecided.Interest;
 import org.tallyway.gateway.bank.Undecided.Sent;
@@ -23,15 +20,16 @@ import org.tallyway.protocol.decision.Kind;
 
 /**
  * Decides what follows when a bank refuses a transfer: it is rejected for good, or it waits, with
- * as few others as the {@link Fault} allows. Only a transfer can show that a fault is mended, so
- * each wait ends by itself. All of a process's loops share one for a bank.
+ * as few others as the {@link Fault} allows. Only the code can reject it. What the bank does with
+ * other transfers decides no more than when it is tried again. Only a transfer can show that a
+ * fault is mended, so each wait ends by itself. All of a process's loops share one for a bank.
  */
 public final class Refusals {
   private static final Duration FIRST_WAIT = Duration.ofSeconds(3);
   private static final Duration LONGEST_WAIT_OF_MANY = Duration.ofSeconds(12);
   private static final Duration LONGEST_WAIT_OF_ONE = Duration.ofSeconds(30);
 
-  /** A refusal with no known code is seldom one that passes. */
+  /** A refusal seldom passes if it has no known code, or comes while others are paid. */
   private static final Duration LONGEST_WAIT_UNEXPLAINED = Duration.ofMinutes(5);
 
   /** With this many payees refused in a row, the account at fault is probably the payer's. */
@@ -40,22 +38,12 @@ public final class Refusals {
   /** Each time that so many more are left in doubt by unknown codes, the bank is paused. */
   private static final int PAYEES_TO_PAUSE = 10;
 
-  /** One execution is evidence against no more payees than this. */
-  private static final int MOST_REJECTED_IN_A_ROW = 10;
-
-  /**
-   * A payment stands out once it has outlasted this many executions, and {@link
-   * #ROUNDS_FOR_EACH_OF_A_PAID_ONE} more for each that any paid one outlasted. A fault of the payer
-   * that comes and goes would have held those up about as long.
-   */
-  private static final int ROUNDS_TO_STAND_OUT = 10;
-
-  private static final int ROUNDS_FOR_EACH_OF_A_PAID_ONE = 4;
-
   private static final int MOST_ATTEMPTS_REMEMBERED = 20_000;
 
   /** Refusals that are further apart than this do not count as in a row. */
   private static final Duration LIFE_OF_STREAK = Duration.ofHours(1);
+
+  private static final int CODES_NAMED = 5;
 
   private static final String ALL = "";
 
@@ -84,18 +72,8 @@ public final class Refusals {
     /** Whether a transfer that may be from this purse has been executed since the last refusal. */
     boolean interrupted;
 
-    int rejected;
-
-    /**
-     * The refusals that may mean that a fault of the payer, which seemed to have ended, is back.
-     */
-    final Set<Fault> signsOfRelapse = EnumSet.noneOf(Fault.class);
-
-    /** The most {@link Drawn#rounds} of any payment that was executed in the end. */
-    int mostRoundsOfThePaid;
-
-    /** Since when the payer's own account has seemed to be blocked. */
-    OptionalLong suspectedSince = OptionalLong.empty();
+    /** Repeats included. */
+    int refusals;
   }
 
   private final String bank;
@@ -112,48 +90,36 @@ public final class Refusals {
   private final BackOffs<String> undeclared =
       new BackOffs<>(LONGEST_WAIT_UNEXPLAINED, LONGEST_WAIT_UNEXPLAINED);
 
+  /** Whether a request has been turned away lately, and nothing can show that it did nothing. */
+  private final BackOffs<String> unproven =
+      new BackOffs<>(LONGEST_WAIT_UNEXPLAINED, LONGEST_WAIT_UNEXPLAINED);
+
+  /** When each purse's waiting payments were woken. Those that never pass must not be for ever. */
+  private final BackOffs<Purse> wakings = new BackOffs<>(Bank.PATIENCE, LONGEST_WAIT_UNEXPLAINED);
+
+  private final FailedRequests failedRequests = new FailedRequests();
+
   private final Undecided undecided = new Undecided();
 
   /** Several enquiries may find one refusal, which must count once. */
   private final LinkedHashMap<Attempt, BankAnswer> judged = new LinkedHashMap<>();
 
-  /** What each payment has been refused for. One that is missing may have drawn anything. */
-  private final LinkedHashMap<String, Drawn> drawn = new LinkedHashMap<>();
+  /** For each payment whose last refusal may be either side's fault, its code. */
+  private final LinkedHashMap<String, String> unclearCodes = new LinkedHashMap<>();
 
   private final Set<String> deniedRights = new TreeSet<>();
 
   private final Map<Purse, Streak> streaks = new HashMap<>();
 
-  /** When the latest transfer was sent that the bank has executed while some payment waited. */
+  /** When the latest transfer was sent that was executed at its first try while others waited. */
   private final Map<Purse, Long> lastGoodSending = new HashMap<>();
 
   /** Keeps an ordinary payment off the lock. */
   private volatile boolean calm = true;
 
-  private volatile String rail = "";
-  private OptionalLong railChangedAt = OptionalLong.empty();
-
-  /** Until then, the key may be of an account that knows none of the payees. */
-  private volatile boolean hasPaidByRail;
-
   public Refusals(String bank) {
     this.bank = bank;
     troubles = new TroubleLog(bank);
-  }
-
-  /** For an adapter whose {@link Bank#rail} can change. Call it before sending. */
-  public void sendsBy(String present, long now) {
-    if (!present.equals(rail)) {
-      changeRail(present, now);
-    }
-  }
-
-  private synchronized void changeRail(String present, long now) {
-    if (!rail.isEmpty() && !present.equals(rail)) {
-      hasPaidByRail = false;
-      railChangedAt = OptionalLong.of(now);
-    }
-    rail = present;
   }
 
   /**
@@ -162,7 +128,13 @@ public final class Refusals {
    * @param said the reference and the bank's code and words, for the log
    * @return what is known of the attempt, if the refusal is the bank's last word on it
    */
-  public synchronized BankAnswer ofTransfer(Decision refused, Fault fault, String said, long now) {
+  public BankAnswer ofTransfer(Decision refused, Fault fault, String said, long now) {
+    return ofTransfer(refused, fault, "", said, now);
+  }
+
+  /** The same, with the bank's code for a person to see. */
+  public synchronized BankAnswer ofTransfer(
+      Decision refused, Fault fault, String code, String said, long now) {
     if (isOfThePayment(fault)) {
       payments.forget(refused.id());
       return ofThePayment(fault);
@@ -170,19 +142,39 @@ public final class Refusals {
     if (fault == Fault.UNDECLARED) {
       return doubt(refused.id(), refused.account(), Purse.of(refused), said, now);
     }
-    if (isThePayees(refused.id(), Purse.of(refused), fault, now)
-        && admitsRejection(refused.id(), Purse.of(refused), fault, now)) {
-      payments.forget(refused.id());
-      return BankAnswer.REJECTED;
-    }
     calm = false;
     troubles.note("refused a transfer (" + said + "), which waits", now);
     if (fault == Fault.FUNDS) {
       waitForFunds(refused, now);
     } else {
-      waitForRepair(refused.id(), refused.account(), Purse.of(refused), fault, now);
+      waitForRepair(refused.id(), refused.account(), Purse.of(refused), fault, code, now);
     }
     return BankAnswer.NOT_EXECUTED;
+  }
+
+  /**
+   * Takes a request that failed as a whole, so that none of its payments goes round without a
+   * pause.
+   *
+   * @param refused whether it was turned away for what it said
+   * @param how completes a sentence that begins with the bank's name
+   */
+  void ofRequest(List<Decision> list, boolean refused, String how, long now) {
+    if (failedRequests.blamesAlone(list, refused, now)) {
+      var _ = ofTransfer(list.getFirst(), refused ? Fault.UNKNOWN : Fault.FORM, how, now);
+    }
+  }
+
+  /** Takes a request that was turned away by a bank that cannot show that it did nothing. */
+  synchronized void ofUnprovenRequest(Decision first, long now) {
+    calm = false;
+    unproven.failedForLong(ALL, now, LONGEST_WAIT_UNEXPLAINED);
+    pauseAfterMany(first.id(), first.account(), Purse.of(first), now);
+  }
+
+  /** See {@link Bank#longestListWith}. */
+  int longestListWith(Decision decision, long now) {
+    return failedRequests.longestListWith(decision, now);
   }
 
   /**
@@ -199,8 +191,7 @@ public final class Refusals {
       endPause(now);
       if (again) {
         undecided.follow(sent, Interest.SENT_AGAIN);
-      } else if (!payments.isEmpty(now)
-          && (streaks.containsKey(Purse.of(decision)) || !hasPaidByRail)) {
+      } else if (!payments.isEmpty(now) && streaks.containsKey(Purse.of(decision))) {
         undecided.follow(sent, Interest.SENT_AFTER_A_REFUSAL);
       }
     }
@@ -212,14 +203,20 @@ public final class Refusals {
   }
 
   /** Takes a refusal that an enquiry has found. The same rule holds as if it had come at once. */
-  public synchronized BankAnswer ofAttempt(Attempt attempt, Fault fault, String said, long now) {
+  public BankAnswer ofAttempt(Attempt attempt, Fault fault, String said, long now) {
+    return ofAttempt(attempt, fault, "", said, now);
+  }
+
+  /** The same, with the bank's code for a person to see. */
+  public synchronized BankAnswer ofAttempt(
+      Attempt attempt, Fault fault, String code, String said, long now) {
     BankAnswer answer = judged.get(attempt);
     if (answer == null) {
       answer =
           undecided
               .remove(attempt)
-              .map(sent -> ofOwn(sent, fault, said, now))
-              .orElseGet(() -> ofReference(attempt.reference(), fault, said, now));
+              .map(sent -> ofOwn(sent, fault, code, said, now))
+              .orElseGet(() -> ofReference(attempt.reference(), fault, code, said, now));
       judged.put(attempt, answer);
       if (judged.size() > MOST_ATTEMPTS_REMEMBERED) {
         judged.pollFirstEntry();
@@ -228,42 +225,35 @@ public final class Refusals {
     return answer;
   }
 
-  private BankAnswer ofOwn(Sent sent, Fault fault, String said, long now) {
+  private BankAnswer ofOwn(Sent sent, Fault fault, String code, String said, long now) {
     recallRefusalOf(sent, now);
-    return ofTransfer(sent.decision(), fault, said, now);
+    return ofTransfer(sent.decision(), fault, code, said, now);
   }
 
   private void recallRefusalOf(Sent sent, long now) {
     sent.refusedSince().ifPresent(since -> payments.recall(sent.decision().id(), since, now));
   }
 
-  /**
-   * Takes an execution that an enquiry has found. One from before a suspicion does not clear it.
-   * Nor does another gateway's, which may be of any age and currency.
-   */
+  /** Takes an execution that an enquiry has found. Another gateway's may be of any currency. */
   public synchronized void executed(Attempt attempt, long now) {
     Sent sent = undecided.remove(attempt).orElse(null);
     if (sent == null) {
-      // It was looked up with the present key.
-      hasPaidByRail = true;
       Streak ofOthers = streaks.get(Purse.UNKNOWN);
       if (ofOthers != null) {
         ofOthers.interrupted = true;
       }
       return;
     }
-    Streak streak = streaks.get(Purse.of(sent.decision()));
-    if (streak == null || sent.at() - streak.suspectedSince.orElse(sent.at()) >= 0) {
-      recallRefusalOf(sent, now);
-      mended(sent.decision(), sent.at(), now);
-    }
+    recallRefusalOf(sent, now);
+    mended(sent.decision(), sent.at(), now);
   }
 
   /**
    * Another gateway sent it, so its reference must stand for its payee, and nothing for its amount.
    * Whose account is at fault is left for its sender to find.
    */
-  private BankAnswer ofReference(String reference, Fault fault, String said, long now) {
+  private BankAnswer ofReference(
+      String reference, Fault fault, String code, String said, long now) {
     if (isOfThePayment(fault)) {
       payments.forget(reference);
       return ofThePayment(fault);
@@ -276,7 +266,7 @@ public final class Refusals {
       unfunded.failed(reference, now);
     } else {
       calm = false;
-      waitForRepair(reference, reference, Purse.UNKNOWN, fault, now);
+      waitForRepair(reference, reference, Purse.UNKNOWN, fault, code, now);
     }
     return BankAnswer.NOT_EXECUTED;
   }
@@ -287,10 +277,14 @@ public final class Refusals {
     troubles.note(
         "rejected a transfer with no known code (" + said + "), which stays in doubt", now);
     undeclared.failed(ALL, now);
+    pauseAfterMany(payment, payee, purse, now);
+    return BankAnswer.DISPUTED;
+  }
+
+  private void pauseAfterMany(String payment, String payee, Purse purse, long now) {
     if (countsAnotherPayee(payment, payee, purse, now) && reachesPause(purse)) {
       whole.failed(ALL, now);
     }
-    return BankAnswer.DISPUTED;
   }
 
   private static boolean isOfThePayment(Fault fault) {
@@ -303,7 +297,7 @@ public final class Refusals {
 
   /** The bank has executed a transfer, so the payer was in order at some time since it was sent. */
   public void accepted(Decision decision, long sentAt, long now) {
-    if (!calm || !hasPaidByRail) {
+    if (!calm) {
       mended(decision, sentAt, now);
     }
   }
@@ -340,6 +334,12 @@ public final class Refusals {
     return Optional.of(OwnWait.REFUSED).filter(_ -> payments.isWaiting(decision.id(), now));
   }
 
+  /** See {@link Bank#unclearCodeOf}. */
+  public synchronized Optional<String> unclearCodeOf(Decision decision) {
+    return Optional.ofNullable(unclearCodes.get(decision.id()))
+        .filter(_ -> isPassedOver(decision.id(), Purse.of(decision)));
+  }
+
   /** After a pause one transfer goes at a time, so that few are claimed only to be given back. */
   public Capacity narrow(Capacity usual, long now) {
     return !calm && whole.remembers(ALL, now) ? new Capacity(1, 1) : usual;
@@ -355,7 +355,12 @@ public final class Refusals {
           "refuses the payer's key or account, so its payments wait. The gateways' logs have its words.");
     } else if (!payments.failing(now).isEmpty()) {
       faults.add(
-          "has refused transfers and named no fault of theirs, so they wait. The gateways' logs have each one's reference and the bank's words. Mend the cause, or cancel them.");
+          "has refused transfers and named no fault of theirs, so they wait. The gateways' logs have each one's reference and the bank's words. Mend the cause, or cancel them."
+              + unclearCodesOf(payments.failing(now)));
+    }
+    if (!unproven.failing(now).isEmpty()) {
+      faults.add(
+          "has turned requests away with an HTTP status that does not show that it paid none of them, so their transfers are in doubt. The gateways' logs have the status. Ask the bank, and settle the doubts. If it acts on nothing that it turns away, set never_resent and not_taken_on_4xx.");
     }
     if (!undeclared.failing(now).isEmpty()) {
       faults.add(
@@ -378,55 +383,25 @@ public final class Refusals {
     return faults.stream().map(fault -> bank + " " + fault).toList();
   }
 
-  /** The wait since its first refusal has shown whether others are refused too. */
-  private boolean isThePayees(String payment, Purse purse, Fault fault, long now) {
-    boolean othersArePaid =
-        fault == Fault.UNKNOWN_PAYEE ? hasPaidByRail : hasPaidSinceRefusing(payment, purse, fault);
-    if (!fault.isEitherSides() || !othersArePaid) {
-      return false;
-    }
-    Streak streak = streaks.get(purse);
-    boolean suspected = streak != null && streak.suspectedSince.isPresent();
-    return !suspected && payments.remembers(payment, now) && !payments.isWaiting(payment, now);
+  private String unclearCodesOf(List<String> waiting) {
+    List<String> codes =
+        waiting.stream()
+            .flatMap(payment -> Stream.ofNullable(unclearCodes.get(payment)))
+            .distinct()
+            .sorted()
+            .limit(CODES_NAMED)
+            .toList();
+    return codes.isEmpty()
+        ? ""
+        : " These codes may be about the payer or the payee: %s. List any that this bank uses only for payees in the option payee_codes."
+            .formatted(String.join(", ", codes));
   }
 
-  /** Counts one more rejection, or else suspects the payer's account anew. */
-  private boolean admitsRejection(String payment, Purse purse, Fault fault, long now) {
-    Streak streak = streaks.get(purse);
-    if (streak == null
-        || (!mayBeARelapse(streak, drawn.get(payment), fault)
-            && ++streak.rejected <= MOST_REJECTED_IN_A_ROW)) {
-      return true;
-    }
-    streak.signsOfRelapse.clear();
-    streak.suspectedSince = OptionalLong.of(now);
-    return false;
-  }
-
-  /** A block that held this payment up before may be back under any code. */
-  private static boolean mayBeARelapse(Streak streak, @Nullable Drawn its, Fault fault) {
-    if (its == null) {
-      return !streak.signsOfRelapse.isEmpty();
-    }
-    int usualRounds =
-        ROUNDS_TO_STAND_OUT + ROUNDS_FOR_EACH_OF_A_PAID_ONE * streak.mostRoundsOfThePaid;
-    return its.rounds() < usualRounds
-        && (streak.signsOfRelapse.contains(fault)
-            || !Collections.disjoint(streak.signsOfRelapse, its.faults()));
-  }
-
-  private boolean hasPaidSinceRefusing(String payment, Purse purse, Fault fault) {
-    OptionalLong sentAt = lastGoodSendingFrom(purse);
-    Drawn its = drawn.get(payment);
-    return its != null
-        && its.hadDrawn(fault, sentAt)
-        && payments.failingSince(payment).stream()
-            .anyMatch(refusedAt -> sentAt.getAsLong() - refusedAt >= 0);
-  }
-
-  private OptionalLong lastGoodSendingFrom(Purse purse) {
+  /** Whether the bank has executed, at its first try, a transfer that left after this refusal. */
+  private boolean isPassedOver(String payment, Purse purse) {
     Long sentAt = lastGoodSending.get(purse);
-    return sentAt == null ? OptionalLong.empty() : OptionalLong.of(sentAt);
+    return sentAt != null
+        && payments.failingSince(payment).stream().anyMatch(since -> sentAt - since >= 0);
   }
 
   private void waitForFunds(Decision refused, long now) {
@@ -442,14 +417,19 @@ public final class Refusals {
    * However many are refused, the next may be sound. So only a code that names the payer pauses the
    * bank, unless that very payment drew it while others were taken.
    */
-  private void waitForRepair(String payment, String payee, Purse purse, Fault fault, long now) {
+  private void waitForRepair(
+      String payment, String payee, Purse purse, Fault fault, String code, long now) {
     var _ = countsAnotherPayee(payment, payee, purse, now);
-    drawn.computeIfAbsent(payment, _ -> new Drawn()).add(fault, lastGoodSendingFrom(purse), now);
-    if (drawn.size() > MOST_ATTEMPTS_REMEMBERED) {
-      drawn.pollFirstEntry();
+    unclearCodes.remove(payment);
+    if (fault.isEitherSides() && !code.isBlank()) {
+      unclearCodes.put(payment, code.strip());
+      if (unclearCodes.size() > MOST_ATTEMPTS_REMEMBERED) {
+        unclearCodes.pollFirstEntry();
+      }
     }
-    payments.failed(
-        payment, now, fault == Fault.UNKNOWN ? LONGEST_WAIT_UNEXPLAINED : LONGEST_WAIT_OF_ONE);
+    boolean lasts =
+        fault == Fault.UNKNOWN || (fault.isEitherSides() && isPassedOver(payment, purse));
+    payments.failed(payment, now, lasts ? LONGEST_WAIT_UNEXPLAINED : LONGEST_WAIT_OF_ONE);
     if (fault == Fault.PAYER && payeesInARow(purse) > 0) {
       whole.failed(ALL, now);
     }
@@ -468,19 +448,16 @@ public final class Refusals {
     Streak streak = streaks.computeIfAbsent(purse, _ -> new Streak());
     streak.refusedAt = now;
     streak.interrupted = false;
+    streak.refusals++;
     boolean another = !payments.remembers(payment, now) && !payee.equals(streak.lastPayee);
     if (another) {
       streak.lastPayee = payee;
-      if (++streak.payees == PAYEES_TO_DOUBT) {
-        streak.suspectedSince = OptionalLong.of(now);
-      }
+      streak.payees++;
     }
     return another;
   }
 
-  /**
-   * That nothing waits ends no streak, since each payment may be rejected before the next comes.
-   */
+  /** That nothing waits ends no streak, since a payment that is left in doubt does not wait. */
   private void endStreaks(long now) {
     if (payments.isEmpty(now)) {
       streaks
@@ -505,46 +482,30 @@ public final class Refusals {
   }
 
   private synchronized void mended(Decision accepted, long sentAt, long now) {
-    if (sentAt - railChangedAt.orElse(sentAt) >= 0) {
-      hasPaidByRail = true;
-    }
-    lastGoodSending.merge(
-        Purse.of(accepted), sentAt, (one, other) -> one - other > 0 ? one : other);
+    Purse from = Purse.of(accepted);
     endPause(now);
     boolean wasRefused = payments.remembers(accepted.id(), now);
-    Drawn itsOwn = drawn.remove(accepted.id());
+    if (!wasRefused) {
+      lastGoodSending.merge(from, sentAt, (one, other) -> one - other > 0 ? one : other);
+    }
+    unclearCodes.remove(accepted.id());
     payments.forget(accepted.id());
     if (reachesShortage(accepted)) {
-      purses.forget(Purse.of(accepted));
+      purses.forget(from);
     }
-    Streak streak = streaks.get(Purse.of(accepted));
+    Streak streak = streaks.get(from);
     if (streak != null) {
-      if (streak.payees >= PAYEES_TO_PAUSE) {
-        // So many probably had one cause, which is now gone.
+      // The refusals may have had one cause, which is now gone.
+      boolean mayBeOver = wasRefused || streak.refusals >= PAYEES_TO_DOUBT;
+      if (streak.payees >= PAYEES_TO_PAUSE || (mayBeOver && !wakings.isWaiting(from, now))) {
+        wakings.failed(from, now);
         payments.endWaits(now);
-        streak.signsOfRelapse.addAll(EnumSet.allOf(Fault.class));
-      } else if (streak.payees >= PAYEES_TO_DOUBT) {
-        // A block may have lifted only for this one. No block makes the payees unknown.
-        streak.signsOfRelapse.addAll(EnumSet.of(Fault.EITHER_ACCOUNT, Fault.EITHER_SIDE));
       }
-      // Its refusal was not its payee's, so like ones of the others that wait may not be either.
-      if (wasRefused) {
-        streak.signsOfRelapse.addAll(itsOwn == null ? EnumSet.allOf(Fault.class) : itsOwn.faults());
-      }
-      if (itsOwn != null) {
-        streak.mostRoundsOfThePaid = Math.max(streak.mostRoundsOfThePaid, itsOwn.rounds());
-      }
-      streak.rejected = 0;
+      streak.refusals = 0;
       streak.payees = 0;
       streak.lastPayee = "";
-      // A transfer that is answered any sooner may have been taken before the block.
-      if (now - streak.suspectedSince.orElse(now) > Bank.PATIENCE.toNanos()) {
-        streak.suspectedSince = OptionalLong.empty();
-        // A refusal says most about its payee while the payer is known to be sound.
-        payments.endWaits(now);
-      }
     }
-    streaks.forEach((purse, its) -> its.interrupted |= purse.mayBe(Purse.of(accepted)));
+    streaks.forEach((purse, its) -> its.interrupted |= purse.mayBe(from));
     endStreaks(now);
     calm = payments.isEmpty(now) && purses.isEmpty(now) && streaks.isEmpty();
   }

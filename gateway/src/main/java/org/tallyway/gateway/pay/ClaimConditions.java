@@ -3,7 +3,6 @@ package org.tallyway.gateway.pay;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.bank.Carriage;
 import org.tallyway.gateway.board.BoardView;
@@ -269,8 +268,7 @@ final class ClaimConditions {
       return new RecordOnly();
     }
     if (!onlyRecorded && (!bank.desk().knowsRail() || bank.desk().holdsBack(decision))) {
-      return new AnswerIfUnspent(
-          bank.desk().ownWaitOf(decision).map(OwnWait::answer).orElse(Answers.BANK_DOWN));
+      return new AnswerIfUnspent(bank.desk().ownWaitOf(decision).orElse(Answers.BANK_DOWN));
     }
 
     if (!enrolments.isAnswered(bank, shard)) {

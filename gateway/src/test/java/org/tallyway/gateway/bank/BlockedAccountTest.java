@@ -1,11 +1,11 @@
 package org.tallyway.gateway.bank;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,23 +57,6 @@ class BlockedAccountTest {
   }
 
   @Test
-  void paymentsThatAreSentAfterwardsAndTakenShowThatTheAccountsAreThePayees() {
-    refuseAllAt(0);
-    refusals.accepted(decision("later", Kind.PAY), nanos(40), nanos(40));
-
-    assertThat(refuseAllAt(41)).as("the block may be back").containsOnly(BankAnswer.NOT_EXECUTED);
-
-    var waiting = new ArrayList<>(payday);
-    for (int round = 1; round <= 6; round++) {
-      long now = nanos(41 + 31 * round);
-      refusals.accepted(decision("later" + round, Kind.PAY), now, now);
-      waiting.removeIf(
-          each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", now) == BankAnswer.REJECTED);
-      assertThat(waiting).hasSize(60 - 10 * round);
-    }
-  }
-
-  @Test
   void aRefusedPaymentThatIsExecutedAfterPendingShowsThatTheBlockComesAndGoes() {
     refuseAllAt(0);
     for (int block = 1; block <= 5; block++) {
@@ -100,18 +83,6 @@ class BlockedAccountTest {
   }
 
   @Test
-  void passingRefusalsOfOthersDoNotSpareABlockedPayee() {
-    Decision blocked = payday.getFirst();
-    Decision other = payday.get(1);
-    var _ = refusals.ofTransfer(blocked, Fault.of("AC06"), "AC06", 0);
-    var _ = refusals.ofTransfer(other, Fault.of("MS03"), "MS03", 0);
-    refusals.accepted(other, nanos(4), nanos(4));
-
-    assertThat(refusals.ofTransfer(blocked, Fault.of("AC06"), "AC06", nanos(5)))
-        .isEqualTo(BankAnswer.REJECTED);
-  }
-
-  @Test
   void aPassingRefusalDoesNotHideThatAPaidWageWasBlocked() {
     Decision waiting = payday.getFirst();
     Decision paid = payday.get(1);
@@ -123,22 +94,6 @@ class BlockedAccountTest {
 
     assertThat(refusals.ofTransfer(waiting, Fault.of("AC06"), "AC06", nanos(25)))
         .isEqualTo(BankAnswer.NOT_EXECUTED);
-  }
-
-  @Test
-  void passingRefusalsWithItsOwnCodeDoNotSpareAPayee() {
-    Decision bad = payday.getFirst();
-    var answers = new ArrayList<BankAnswer>();
-    for (int round = 0; round < 20; round++) {
-      int at = 40 * round;
-      answers.add(refusals.ofTransfer(bad, Fault.of("MS03"), "MS03", nanos(at)));
-      Decision other = decision("other" + round, Kind.PAY);
-      var _ = refusals.ofTransfer(other, Fault.of("MS03"), "MS03", nanos(at + 26));
-      refusals.accepted(other, nanos(at + 30), nanos(at + 30));
-    }
-
-    assertThat(answers).contains(BankAnswer.REJECTED);
-    assertThat(answers.subList(0, 10)).containsOnly(BankAnswer.NOT_EXECUTED);
   }
 
   @Test
@@ -206,18 +161,6 @@ class BlockedAccountTest {
   }
 
   @Test
-  void aPayeeWhoseCodeChangesIsRejectedOneExecutionLater() {
-    Decision bad = payday.getFirst();
-    var _ = refusals.ofTransfer(bad, Fault.of("AC06"), "AC06", 0);
-    refusals.accepted(payday.get(1), nanos(4), nanos(4));
-    var _ = refusals.ofTransfer(bad, Fault.of("MS03"), "MS03", nanos(5));
-    refusals.accepted(payday.get(2), nanos(12), nanos(12));
-
-    assertThat(refusals.ofTransfer(bad, Fault.of("MS03"), "MS03", nanos(13)))
-        .isEqualTo(BankAnswer.REJECTED);
-  }
-
-  @Test
   void aSecondBlockRejectsNoneOfAShortBacklog() {
     List<Decision> few = payday.subList(0, 9);
     few.forEach(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", 0));
@@ -234,14 +177,29 @@ class BlockedAccountTest {
     assertThat(answersAfterLifts(waiting, 1)).containsOnly(BankAnswer.NOT_EXECUTED);
   }
 
-  /** Expected to fail: the bank answers just as it would if the payees' accounts were blocked. */
+  /** The bank answers just as it would if the payees' accounts were blocked. */
   @ParameterizedTest
   @CsvSource({"2, 1", "9, 2", "60, 2"})
   void liftsThatOnlyNewerPaymentsGetThroughRejectNoWage(int waiting, int lifts) {
-    List<BankAnswer> answers = answersAfterLifts(waiting, lifts);
+    assertThat(answersAfterLifts(waiting, lifts)).containsOnly(BankAnswer.NOT_EXECUTED);
+  }
 
-    assertThatThrownBy(() -> assertThat(answers).containsOnly(BankAnswer.NOT_EXECUTED))
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void noRunOfExecutionsAndRefusalsMakesSuchACodeFinal() {
+    List<String> codes = List.of("AC06", "AG01", "MS03", "ED05", "resource_missing");
+    var random = new Random(1);
+    long now = 0;
+    for (int step = 0; step < 20_000; step++) {
+      now += nanos(random.nextInt(20));
+      Decision some = payday.get(random.nextInt(1 + step / 400));
+      String code = codes.get(random.nextInt(codes.size()));
+      if (random.nextInt(3) == 0) {
+        refusals.accepted(random.nextInt(4) == 0 ? some : decision("n" + step, Kind.PAY), now, now);
+      } else {
+        assertThat(refusals.ofTransfer(some, Fault.of(code), code, now))
+            .isEqualTo(BankAnswer.NOT_EXECUTED);
+      }
+    }
   }
 
   private List<BankAnswer> answersAfterLifts(int waiting, int lifts) {

@@ -26,6 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.gateway.OwnWait;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankNews;
@@ -93,6 +95,13 @@ class WhoseFaultTest {
   private boolean answersLater;
   private boolean neverResent = true;
   private boolean fences = true;
+  private boolean notTakenOn4xx;
+
+  /** Whether an {@code http} bank has {@code never_resent} by itself. */
+  private boolean trustsTheWay;
+
+  /** If set, the status that any request with the eighth payee gets. */
+  private int spoiler;
 
   /** Whether the bank has acted on a transfer's request before a failure answers a copy of it. */
   private boolean failsCopies;
@@ -115,54 +124,121 @@ class WhoseFaultTest {
     assertThat(executed).hasSize(12).doesNotHaveDuplicates();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"HTTP", "HTTP_KEYS"})
-  void oneBlockedPayeeIsRejectedThoughPendingCameFirst(Adapter adapter) {
-    start(adapter);
-    answersLater = true;
-    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
-    List<Receipt> blocked = issue(1);
-    for (int i = 0; i < 12; i++) {
-      keepPresenting(List.of(blocked.getFirst(), issue(5, "EUR")), 5);
-    }
-
-    assertThat(present(blocked)).containsExactly(REJECTED);
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"HTTP", "HTTP_KEYS"})
-  void oneUnknownPayeeIsRejectedThoughPendingCameFirstAndNobodyElseIsPaid(Adapter adapter) {
-    start(adapter);
-    assertThat(present(issue(1))).containsExactly("executed");
-    answersLater = true;
-    rule = _ -> rejection("resource_missing");
-
-    assertThat(keepPresenting(issue(1), 60)).containsExactly(REJECTED);
-  }
-
+  /** The seconds are those for which each transfer is pending first. */
   @ParameterizedTest
   @CsvSource({
-    "HTTP, 1, AC06",
-    "HTTP, 100, AC06",
-    "HTTP_KEYS, 1, AC06",
-    "HTTP, 1, resource_missing"
+    "HTTP, 0, 1, AC06",
+    "HTTP, 0, 25, AC06",
+    "HTTP, 1, 4, AC06",
+    "HTTP, 100, 4, AC06",
+    "HTTP, 1, 4, resource_missing",
+    "HTTP_KEYS, 0, 6, MS03",
+    "HTTP_KEYS, 1, 1, resource_missing",
+    "HTTP_KEYS, 1, 4, AC06",
+    "BARE_REFUSALS, 0, 1, resource_missing",
+    "BARE_REFUSALS, 0, 6, account_invalid"
   })
-  void blockedPayeesThatComeTogetherAreRejectedThoughPendingCameFirst(
-      Adapter adapter, int seconds, String code) {
+  void aCodeThatFitsEitherSideRejectsOnlyOnceItIsDeclared(
+      Adapter adapter, int seconds, int payees, String code) {
     start(adapter);
-    answersLater = true;
+    answersLater = seconds > 0;
     pendingFor = Duration.ofSeconds(seconds);
     rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection(code) : EXECUTED;
-    List<Receipt> blocked = issue(4);
+    List<Receipt> blocked = issue(payees);
 
-    presentAmongOthers(blocked, "EUR", 120 + 7 * seconds);
+    presentAmongOthers(blocked, "EUR", 120 + 3 * seconds);
+    assertThat(outcomes(blocked)).doesNotContain(PaymentOutcome.REJECTED);
 
+    payeeCodes = Set.of(code);
+    start(adapter);
+    presentAmongOthers(blocked, "EUR", 70 + 4 * seconds);
     assertThat(outcomes(blocked)).containsOnly(PaymentOutcome.REJECTED);
+    assertThat(payerFaults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itsCodeIsNamedAndGoesToTheLogOnceAnotherIsPaidInItsCurrency(Adapter adapter) {
+    start(adapter);
+    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
+    List<Receipt> blocked = issue(1);
+    present(blocked);
+    assertThat(present(List.of(issue(5, "USD")))).containsExactly("executed");
+    assertThat(codeForTheLog(blocked)).isEmpty();
+    assertThat(payerFaults()).singleElement().asString().contains("AC06", "payee_codes");
+
+    assertThat(present(List.of(issue(5, "EUR")))).containsExactly("executed");
+
+    assertThat(codeForTheLog(blocked)).contains("AC06");
+  }
+
+  private Optional<String> codeForTheLog(List<Receipt> one) {
+    var retry = (PaymentResult.Retry) side.clock.await(side.send(0, one)).getFirst();
+    assertThat(OwnWait.in(retry)).contains(OwnWait.REFUSED);
+    return OwnWait.unclearCodeIn(retry);
+  }
+
+  @Test
+  void payeesThatAreRefusedWhileOthersArePaidAreTriedEverMoreRarely() {
+    start(Adapter.HTTP);
+    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
+
+    presentAmongOthers(issue(5), "EUR", 600);
+
+    assertThat(fates.size() - executed.size()).isBetween(5 * 4, 5 * 12);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 400", "true, 403", "true, 500", "false, 403", "false, 422"})
+  void aRowThatSpoilsEveryListEndsAloneAndIsNamedWhileTheOthersArePaid(boolean fenced, int status) {
+    fences = fenced;
+    notTakenOn4xx = !fenced;
+    start(Adapter.HTTP);
+    spoiler = status;
+    List<Receipt> payday = issue(250);
+
+    keepPresenting(payday, 60);
+
+    assertThat(executed).hasSize(249).doesNotHaveDuplicates();
+    assertThat(requests).filteredOn(WhoseFaultTest::hasSpoiler).hasSizeLessThan(12);
+    assertThat(payerFaults()).singleElement().asString().startsWith(BANK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, 400", "false, false, 400", "false, false, 403", "false, true, 409"})
+  void aListThatIsPaidAndThenRefusedIsNotPaidAgain(boolean fenced, boolean promised, int status) {
+    fences = fenced;
+    notTakenOn4xx = promised;
+    trustsTheWay = true;
+    start(Adapter.HTTP);
+    failsCopies = true;
+    failures.putAll(Map.of("POST /transfers", status, "POST /enquiries", 503));
+    List<Receipt> payday = issue(20);
+    present(payday);
+    failures.remove("POST /transfers");
+
+    keepPresenting(payday, 40);
+
+    assertThat(executed).hasSize(20).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRefusalThatNothingCanProveIsNamed() {
+    fences = false;
+    start(Adapter.HTTP);
+    failures.put("POST /transfers", 400);
+
+    assertThat(keepPresenting(issue(1), 60)).containsOnly("in_doubt");
+    assertThat(payerFaults()).singleElement().asString().contains(BANK, "not_taken_on_4xx");
+  }
+
+  private static boolean hasSpoiler(Request request) {
+    return new String(request.body(), UTF_8).contains("\"A8\"");
   }
 
   @ParameterizedTest
   @CsvSource({"HTTP, 1", "HTTP, 4", "HTTP_KEYS, 1"})
-  void butNotBecauseAnotherCurrencyIsPaid(Adapter adapter, int payees) {
+  void norDoesOneRejectBecauseAnotherCurrencyIsPaid(Adapter adapter, int payees) {
     start(adapter);
     answersLater = true;
     pendingFor = Duration.ofSeconds(1);
@@ -328,33 +404,6 @@ class WhoseFaultTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void aBlockedAccountIsThePayeesOnceAnotherIsPaidInItsCurrency(Adapter adapter) {
-    start(adapter);
-    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
-    List<Receipt> blocked = issue(1);
-    present(blocked);
-    assertThat(present(List.of(issue(5, "USD")))).containsExactly("executed");
-    assertThat(keepPresenting(blocked, 5)).containsExactly(WAITS);
-    assertThat(payerFaults()).hasSize(1);
-
-    assertThat(present(List.of(issue(5, "EUR")))).containsExactly("executed");
-
-    assertThat(keepPresenting(blocked, 5)).containsExactly(REJECTED);
-    assertThat(payerFaults()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void anUnknownPayeeIsRejectedIfOthersAreNotRefused(Adapter adapter) {
-    start(adapter);
-    assertThat(present(issue(1))).containsExactly("executed");
-    rule = _ -> rejection("resource_missing");
-    assertThat(keepPresenting(issue(1), 5)).containsExactly(REJECTED);
-    assertThat(payerFaults()).isEmpty();
-  }
-
-  @ParameterizedTest
   @CsvSource({
     "HTTP, am05, in_doubt",
     "HTTP_KEYS, ' Dupl', in_doubt",
@@ -490,17 +539,6 @@ class WhoseFaultTest {
     return payday.size() - executed.size();
   }
 
-  @Test
-  void manyBlockedPayeesAreStillAllRejectedWhileOthersArePaid() {
-    start(Adapter.HTTP);
-    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
-    List<Receipt> blocked = issue(25);
-
-    presentAmongOthers(blocked, "EUR", 240);
-
-    assertThat(outcomes(blocked)).containsOnly(PaymentOutcome.REJECTED);
-  }
-
   private List<String> trickleThatIsRefusedWith(String code) {
     rule = _ -> rejection(code);
     var results = new ArrayList<String>();
@@ -509,40 +547,6 @@ class WhoseFaultTest {
     }
     assertThat(payerFaults()).hasSize(1);
     return results;
-  }
-
-  @ParameterizedTest
-  @CsvSource({"HTTP, false, 2", "HTTP_KEYS, false, 2", "HTTP, true, 6"})
-  void payeesAreRefusedInARowHoweverSlowlyTheyComeUnlessOthersArePaid(
-      Adapter adapter, boolean others, int rejected) {
-    start(adapter);
-    assertThat(present(issue(1))).containsExactly("executed");
-    rule =
-        transfer ->
-            transfer.number("amount_minor") == 1000 ? rejection("resource_missing") : EXECUTED;
-    var results = new ArrayList<String>();
-    for (int i = 0; i < 6; i++) {
-      results.addAll(keepPresenting(issue(1), 5));
-      if (others) {
-        assertThat(present(List.of(issue(5, "EUR")))).containsExactly("executed");
-      }
-    }
-    assertThat(results).filteredOn(REJECTED::equals).hasSize(rejected);
-    assertThat(payerFaults()).hasSize(others ? 0 : 1);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void blockedPayeesAreAllRejectedWhileOthersArePaidBetweenThem(Adapter adapter) {
-    start(adapter);
-    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
-    for (int i = 0; i < 6; i++) {
-      List<Receipt> blocked = issue(1);
-      present(blocked);
-      assertThat(present(List.of(issue(5, "EUR")))).containsExactly("executed");
-      assertThat(keepPresenting(blocked, 5)).containsExactly(REJECTED);
-    }
-    assertThat(payerFaults()).isEmpty();
   }
 
   @ParameterizedTest
@@ -647,7 +651,8 @@ class WhoseFaultTest {
       implements Provider {
     @Override
     public Terms terms() {
-      return new Terms(rail.get(), real.terms().kinds(), real.terms().keyLife());
+      return new Terms(
+          rail.get(), real.terms().kinds(), real.terms().keyLife(), real.terms().payeeCodes());
     }
 
     @Override
@@ -690,7 +695,17 @@ class WhoseFaultTest {
     if (adapter == Adapter.HTTP) {
       return new HttpBank(
           http,
-          new HttpBank.Terms(BANK, "rail", URL, () -> "", kinds, fences, false, false, payeeCodes));
+          new HttpBank.Terms(
+              BANK,
+              "rail",
+              URL,
+              () -> "",
+              kinds,
+              fences,
+              false,
+              trustsTheWay || notTakenOn4xx,
+              payeeCodes,
+              notTakenOn4xx));
     }
     var provider =
         new HttpProvider(
@@ -716,6 +731,9 @@ class WhoseFaultTest {
 
   private HttpResult answer(Request request) {
     requests.add(request);
+    if (spoiler > 0 && hasSpoiler(request)) {
+      return new HttpResult.Answered(Response.of(spoiler, "text/html", "No.".getBytes(UTF_8)));
+    }
     String route =
         request.method() + " " + request.path().replaceAll("/v1/banks/" + BANK + "|\\?.*", "");
     String body =

@@ -277,7 +277,8 @@ final class Page implements Wire {
     note.remarks()
         .reason()
         .filter(reason -> fits(at, reason))
-        .ifPresent(reason -> remarks.put(at, Remarks.waiting(reason)));
+        .map(reason -> Remarks.ofBank(note.remarks().bankCode(), 0).with(Optional.of(reason)))
+        .ifPresent(listing -> remarks.put(at, listing));
     if (utcMs != UNDATED && (stage(at) == Stage.IN_DOUBT || stage(at) == Stage.STOPPED)) {
       markedUtcMs.putIfAbsent(at, utcMs);
     }

@@ -257,6 +257,17 @@ final class Courier {
         .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
   }
 
+  /** Sends a lane news of its payouts, and parks first what that lists. Call it on the loop. */
+  void report(Loop loop, int lane, List<Note> news) {
+    if (news.stream().noneMatch(Parking::listsAsUnsent)) {
+      notes.send(lane, news);
+    } else {
+      new Parking(gateways, loop, lane)
+          .parkFirst(news)
+          .thenAccept(sound -> notes.send(lane, sound));
+    }
+  }
+
   /** Whether the last word from a gateway was a refusal of this node itself. Any thread. */
   boolean isRefused() {
     return refused;
@@ -347,22 +358,12 @@ final class Courier {
     }
 
     private void flush() {
-      unsent.forEach(this::report);
+      unsent.forEach((lane, news) -> report(loop, lane, news));
       unsent.clear();
 
       if (!spent.isEmpty()) {
         askWhatCameBack(List.copyOf(spent));
         spent.clear();
-      }
-    }
-
-    private void report(int lane, List<Note> news) {
-      if (news.stream().noneMatch(Parking::listsAsUnsent)) {
-        notes.send(lane, news);
-      } else {
-        new Parking(gateways, loop, lane)
-            .parkFirst(news)
-            .thenAccept(sound -> notes.send(lane, sound));
       }
     }
 

@@ -87,7 +87,20 @@ public final class FileExchange {
       Duration gatherPeriod,
       Register register,
       RandomGenerator random) {
-    this(share, debtor, gatherPeriod, register, random, Inbox::read);
+    this(share, debtor, gatherPeriod, register, random, Set.of());
+  }
+
+  /**
+   * @param payeeCodes those that the bank's settings declare to be about the payee
+   */
+  public FileExchange(
+      Share share,
+      Debtor debtor,
+      Duration gatherPeriod,
+      Register register,
+      RandomGenerator random,
+      Set<String> payeeCodes) {
+    this(share, debtor, gatherPeriod, register, random, file -> Inbox.read(file, payeeCodes));
   }
 
   FileExchange(

@@ -83,10 +83,14 @@ final class Inbox {
   }
 
   static StatusReport read(Path file) throws IOException {
+    return read(file, Set.of());
+  }
+
+  static StatusReport read(Path file, Set<String> payeeCodes) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       byte[] xml = in.readNBytes(MAX_REPORT_BYTES + 1);
       require(xml.length <= MAX_REPORT_BYTES, "it is over 8 MiB");
-      return StatusReport.read(xml);
+      return StatusReport.read(xml, payeeCodes);
     }
   }
 

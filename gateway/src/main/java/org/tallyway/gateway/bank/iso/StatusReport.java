@@ -86,9 +86,9 @@ final class StatusReport {
   private static final Set<String> PENDING = union(NAME_CHECKS, "ACTC", "PATC", "PDNG", "RCVD");
 
   /** What is said of one transfer. */
-  private static final class Item {
+  private final class Item {
     private final List<String> names = new ArrayList<>();
-    private final Reasons reasons = new Reasons(Fault::of);
+    private final Reasons reasons = new Reasons(code -> Fault.of(code, payeeCodes));
     private String status = "";
 
     /** Tells it from the items about other transfers. */
@@ -125,15 +125,22 @@ final class StatusReport {
   private int itemsOfEitherSide;
 
   private final Hash digest;
+  private final Set<String> payeeCodes;
   private boolean payerSeemsBlocked;
 
-  private StatusReport(Hash digest) {
+  private StatusReport(Hash digest, Set<String> payeeCodes) {
+    this.payeeCodes = payeeCodes;
     this.digest = digest;
   }
 
   /** Throws an {@link InvalidException} unless it is a whole report. */
   static StatusReport read(byte[] xml) {
-    var report = new StatusReport(Sha256.of(xml));
+    return read(xml, Set.of());
+  }
+
+  /** The same, at a bank that gives these codes for one transfer only if its payee is at fault. */
+  static StatusReport read(byte[] xml, Set<String> payeeCodes) {
+    var report = new StatusReport(Sha256.of(xml), payeeCodes);
     XmlWalk.read(new ByteArrayInputStream(xml), "", report::take);
     require(!report.messageId.isEmpty(), "it is no pain.002 with an OrgnlMsgId");
     report.weighReasons();

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -63,6 +62,11 @@ public final class KeyedBank implements Bank, Resends {
   /** One of the pacer's ways to wait for a turn. */
   private interface Line {
     void take(Loop loop, Priority priority, Consumer<Boolean> mayLeave);
+  }
+
+  /** One of the ways in which {@link Refusals} takes a refusal. */
+  private interface Judge {
+    BankAnswer of(Fault fault, String code, String said);
   }
 
   private record Failure(Word word, long at) {}
@@ -178,6 +182,11 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   @Override
+  public Optional<String> unclearCodeOf(Decision decision) {
+    return refusals.unclearCodeOf(decision);
+  }
+
+  @Override
   public List<Attempt> toFollowUp() {
     return refusals.toFollowUp(loop.nanoTime());
   }
@@ -245,7 +254,6 @@ public final class KeyedBank implements Bank, Resends {
   @Override
   public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
     long sentAt = loop.nanoTime();
-    refusals.sendsBy(rail(), sentAt);
     ClockReading handedAt = ClockReading.on(loop);
     each(
         transfers,
@@ -458,7 +466,8 @@ public final class KeyedBank implements Bank, Resends {
         answerTo(
             transfer.attempt(),
             word,
-            (fault, said) -> refusals.ofTransfer(decision, fault, said, loop.nanoTime()));
+            (fault, code, said) ->
+                refusals.ofTransfer(decision, fault, code, said, loop.nanoTime()));
     BankAnswer answer = mayBeOfACopy(word) ? BankAnswer.UNKNOWN : ofOneCopy;
     if (!word.equals(NO_TURN)) {
       lastFailure = answer == BankAnswer.UNKNOWN ? new Failure(word, loop.nanoTime()) : null;
@@ -496,11 +505,11 @@ public final class KeyedBank implements Bank, Resends {
         answerTo(
             attempt,
             word,
-            (fault, said) -> refusals.ofAttempt(unshared(attempt), fault, said, loop.nanoTime())));
+            (fault, code, said) ->
+                refusals.ofAttempt(unshared(attempt), fault, code, said, loop.nanoTime())));
   }
 
-  private BankAnswer answerTo(
-      Attempt attempt, Word word, BiFunction<Fault, String, BankAnswer> judge) {
+  private BankAnswer answerTo(Attempt attempt, Word word, Judge judge) {
     return switch (word) {
       case Word.Executed _, Word.Returned _ -> BankAnswer.EXECUTED;
       case Word.Pending _ -> BankAnswer.PENDING;
@@ -508,24 +517,19 @@ public final class KeyedBank implements Bank, Resends {
       case Word.Rejected(String code, String words, var _) ->
           refusal(attempt, Fault.ofOwn(code, provider.terms().payeeCodes()), code, words, judge);
       case Word.Refused(String code, String words, var _) ->
-          refusal(attempt, Fault.of(code), code, words, judge);
-      case Word.NoFunds _ -> judge.apply(Fault.FUNDS, "the funding account is short");
-      case Word.Denied denied -> judge.apply(Fault.PAYER, "it " + denied.why());
-      case Word.LookUpDenied _ -> judge.apply(Fault.FORM, "the key may not " + LOOKING_UP);
+          refusal(attempt, Fault.of(code, provider.terms().payeeCodes()), code, words, judge);
+      case Word.NoFunds _ -> judge.of(Fault.FUNDS, "", "the funding account is short");
+      case Word.Denied denied -> judge.of(Fault.PAYER, "", "it " + denied.why());
+      case Word.LookUpDenied _ -> judge.of(Fault.FORM, "", "the key may not " + LOOKING_UP);
       case Word.NotTaken _, Word.Limited _ -> BankAnswer.NOT_EXECUTED;
       case Word.Unrecognised _, Word.Unknown _, Word.Locked _, Word.KeptFailure _ ->
           BankAnswer.UNKNOWN;
     };
   }
 
-  private BankAnswer refusal(
-      Attempt attempt,
-      Fault fault,
-      String code,
-      String words,
-      BiFunction<Fault, String, BankAnswer> judge) {
+  private BankAnswer refusal(Attempt attempt, Fault fault, String code, String words, Judge judge) {
     BankAnswer answer =
-        judge.apply(fault, (attempt.reference() + ": " + code + " " + words).strip());
+        judge.of(fault, code, (attempt.reference() + ": " + code + " " + words).strip());
     if (answer == BankAnswer.REJECTED) {
       standing.news.rejected(attempt.reference(), code, words);
     }

@@ -21,7 +21,7 @@ public interface Provider {
   /**
    * @param rail names the records that hold the keys; see {@link Bank#rail}
    * @param keyLife the least time for which the provider promises to keep a key
-   * @param payeeCodes the provider's own codes for a {@link Word.Rejected} that is about the payee
+   * @param payeeCodes the provider's own codes for a refusal that is about the payee
    */
   record Terms(String rail, Set<Kind> kinds, Duration keyLife, Set<String> payeeCodes) {
     public Terms(String rail, Set<Kind> kinds, Duration keyLife) {

@@ -10,6 +10,7 @@ import com.stripe.param.TransferCreateParams;
 import com.stripe.service.V1Services;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -59,8 +60,13 @@ public final class StripeProvider implements Provider {
   /**
    * @param testMode whether a transfer in Stripe's test mode, which moves no money, counts as paid
    * @param neverResent see {@link Provider#isNeverResent}
+   * @param payeeCodes those that the settings declare to be about the payee
    */
-  public record Options(boolean testMode, boolean neverResent) {}
+  public record Options(boolean testMode, boolean neverResent, Set<String> payeeCodes) {
+    public Options(boolean testMode, boolean neverResent) {
+      this(testMode, neverResent, Set.of());
+    }
+  }
 
   private interface Call<T> {
     T make(V1Services stripe) throws StripeException;
@@ -75,6 +81,7 @@ public final class StripeProvider implements Provider {
   private final Predicate<String> isInvalid;
   private final boolean testMode;
   private final boolean neverResent;
+  private final Set<String> payeeCodes;
   private final Reversals recent;
   private final Reversals all;
 
@@ -96,6 +103,8 @@ public final class StripeProvider implements Provider {
     this.isInvalid = isInvalid;
     testMode = options.testMode();
     neverResent = options.neverResent();
+    payeeCodes = new HashSet<>(options.payeeCodes());
+    payeeCodes.add(PAYEE_IS_SHORT);
     recent = new Reversals(testMode);
     all = new Reversals(testMode);
     this.http = http;
@@ -107,7 +116,7 @@ public final class StripeProvider implements Provider {
 
   @Override
   public Terms terms() {
-    return new Terms(rail.get(), Set.of(Kind.PAY), KEY_LIFE, Set.of(PAYEE_IS_SHORT));
+    return new Terms(rail.get(), Set.of(Kind.PAY), KEY_LIFE, payeeCodes);
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +36,25 @@ class PayeesCodesTest {
     site = new BankSite(home, new PaperRegister());
     gateway = site.gateway(0);
     file = site.send(gateway, 1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MS03", "AC06", "NARR"})
+  void aDeclaredCodeRejectsWhatWasInDoubt(String code) {
+    site.report(gateway, file, "", "1 RJCT " + code);
+    assertThat(ask(gateway, 1)).containsOnly(DISPUTED);
+
+    site.reader = report -> Inbox.read(report, Set.of(code));
+
+    assertThat(ask(gateway, 1)).containsOnly(BankAnswer.REJECTED);
+  }
+
+  @Test
+  void butNotIfItIsGivenForTheWholeFile() {
+    site.reader = report -> Inbox.read(report, Set.of("MS03"));
+    site.report(gateway, file, "RJCT MS03");
+
+    assertThat(ask(gateway, 1, 2)).containsOnly(UNFUNDED);
   }
 
   @ParameterizedTest

@@ -104,3 +104,5 @@ A resend also used to attend its claim, which took the payment off the list for 
 
 A key's prefix would show test mode before any request, but only by convention. The transfer's own `livemode` is Stripe's word. So the first transfer with a test key is made, is not counted, and
 no more are sent with that key. The prefix is used the other way round, where a first transfer would move real money: with `test_mode` set, a live key sends nothing.
+
+Release 0.5.0 no longer rejects on the evidence of other transfers: see [what a bank means](what-a-bank-means.md).

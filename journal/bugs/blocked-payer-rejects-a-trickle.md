@@ -39,3 +39,5 @@ reaches the age limit.
 `aBlockedAccountIsThePayeesOnceAnotherIsPaidInItsCurrency`, `butNotBecauseAnotherCurrencyIsPaid` and
 `norHasAKeyOfAnotherStripeAccount`; `BlockedAccountTest.norDoesAnotherGatewaysOldTransferThatSettlesLate`. The three tests that
 expect an unknown payee to be rejected now pay somebody first.
+
+Release 0.5.0 replaced this rule and its tests: see [what a bank means](../what-a-bank-means.md).

@@ -22,3 +22,5 @@
 **Cost.** Such a payee waits for ten executions at least. This entry first said that it takes ten brief lifts of the payer's block to reject a sound wage. That holds only while refused payments are executed too. Otherwise [it takes one or two](one-lift-rejects-a-short-backlog.md).
 
 **Tests.** In `BlockedAccountTest`: `passingRefusalsOfOthersDoNotSpareABlockedPayee` and the four after it.
+
+Release 0.5.0 replaced this rule and its tests: see [what a bank means](../what-a-bank-means.md).

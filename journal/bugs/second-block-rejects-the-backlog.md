@@ -15,3 +15,5 @@
 **Cost.** Many bad payees together are rejected ten at a time, with 25 s and an execution in between.
 
 **Tests.** `WhoseFaultTest.aBlockOfThePayerThatComesBackDoesNotRejectTheBacklog` and `manyBlockedPayeesAreStillAllRejectedWhileOthersArePaid`. A test in `BlockedAccountTest` demanded the fault, 60 rejections after one execution. It now demands ten after each further one.
+
+Release 0.5.0 replaced this rule and its tests: see [what a bank means](../what-a-bank-means.md).

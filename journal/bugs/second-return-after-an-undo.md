@@ -15,3 +15,5 @@
 | Keep in the ledger how many items an undo covered | It is sound only where lists forget nothing, and changes a command and a stored format. |
 
 **Test.** `MoneyBackTest.aBanksNewReturnCountsAfterAnUndo` is expected to fail.
+
+Release 0.5.0 fixed it: see [what a bank means](../what-a-bank-means.md).

@@ -124,10 +124,7 @@ public final class FetchCommand extends Subcommand {
   }
 
   private Exit saveAll(InTurn gateways, SendingFolder folder) throws IOException {
-    for (String messageId : folder.setLeftoversAside()) {
-      var _ = isKnownToHaveArrived(gateways, messageId);
-    }
-    if (!folder.isEmpty()) {
+    if (reviewLeftovers(gateways, folder) > 0 || !folder.isEmpty()) {
       throw new Failure(
           Exit.USAGE,
           into + " is not empty",

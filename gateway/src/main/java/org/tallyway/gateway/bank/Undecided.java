@@ -12,7 +12,7 @@ import org.tallyway.protocol.decision.Decision;
 /**
  * The transfers that this gateway has sent and whose outcomes it has not heard. Any gateway's sweep
  * may find those, but only the sender knows a transfer's currency and when it left. So the sender
- * follows the few that can show whose fault a refusal is. For one thread at a time.
+ * follows the few that can show whether a refusal lasts. For one thread at a time.
  */
 final class Undecided {
   private static final int MOST_REMEMBERED = 20_000;

@@ -72,7 +72,7 @@ before(async () => {
   ]);
   await cluster.present("cancel", [shortReceipts[2]]);
   link = withoutDigest(await cluster.link(ACCOUNT));
-  shortLink = await cluster.link("SHORT");
+  shortLink = withoutDigest(await cluster.link("SHORT"));
 });
 
 after(() => cluster.close());
@@ -866,9 +866,12 @@ test("a receipt under a newer key than the page knows is not called forged", asy
       return error instanceof NotSigned;
     }
   });
-  for (const page of [older, bare]) {
+  for (const [page, result] of [
+    [older, "This receipt is for another account"],
+    [bare, "Signed, but not yet proven"],
+  ] as const) {
     await check(page, receipt);
-    await shows(page, "#checked", "Signed, but not yet proven");
+    await shows(page, "#checked", result);
   }
   const offline = await openOffline(cluster.trustFile);
   for (const each of [receipt, underFirstKey])

@@ -62,7 +62,7 @@ final class Cluster implements AutoCloseable {
     var cluster = empty();
     Frozen.unpack(pack, cluster.file(""));
     int shift = Throwaway.freePorts() - Shape.of(cluster.trust()).port();
-    for (Path file : Frozen.find(cluster.dir(), "(trust|node)\\.json")) {
+    for (Path file : Frozen.find(cluster.dir(), "(trust|node|index)\\.json")) {
       Files.writeString(
           file,
           Pattern.compile("(?<=127\\.0\\.0\\.1:)\\d+")

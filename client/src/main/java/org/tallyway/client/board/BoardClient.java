@@ -413,7 +413,7 @@ public final class BoardClient implements BoardApi {
             call,
             call.asked().toBytes(new BoardCall.Asked<>(leastHeight, request)),
             body -> verified(call.answered().parse(body), leastHeight, check))
-        .race(loop)
+        .race(loop, BoardCalls.patienceFor(call, request))
         .thenApply(
             won -> {
               nodes.answered(

@@ -1,5 +1,6 @@
 package org.tallyway.client.board;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +37,8 @@ final class BoardQuestion<T> implements Race.Question<RpcResult, T> {
   }
 
   /** Gives the winner's position in the order, or fails with {@link BoardUnreachableException}. */
-  CompletableFuture<Race.Won<T>> race(Loop loop) {
-    return Race.runInRounds(loop, order.size(), 0, call.patience(), this)
+  CompletableFuture<Race.Won<T>> race(Loop loop, Duration patience) {
+    return Race.runInRounds(loop, order.size(), 0, patience, this)
         .thenApply(end -> end.orElseThrow(() -> new BoardUnreachableException(lastFailure)));
   }
 

@@ -59,6 +59,6 @@ class BoardQuestionTest {
         };
     return new BoardQuestion<>(
             transport, new NodeOrder(0).forCall(CALL.name()), CALL, new byte[0], _ -> true)
-        .race(loop);
+        .race(loop, CALL.patience());
   }
 }

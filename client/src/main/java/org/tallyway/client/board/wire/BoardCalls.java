@@ -45,6 +45,10 @@ public final class BoardCalls {
   private static final Duration BULK = Duration.ofSeconds(2);
   private static final Duration JUDGEMENT = Duration.ofSeconds(4);
   private static final Duration MEGABYTES = Duration.ofSeconds(20);
+
+  /** A sound node answers this many demands at once. */
+  private static final int SHORT_LIST = 16;
+
   private static final int MAX_NOTE_BYTES = 2048;
 
   /** A stretch of one of the board's lists. The lane matters only for windows. */
@@ -170,6 +174,16 @@ public final class BoardCalls {
           new Codec<>(Encoder::optional, in -> in.optional(CountsPage::decode)));
 
   private BoardCalls() {}
+
+  /**
+   * How long this request waits for one node before it also goes to the next. A sender of demands
+   * has one call out at a time, so a long wait for a dead node would hold them all up.
+   */
+  public static Duration patienceFor(BoardCall<?, ?> call, Object request) {
+    return call.equals(DEMAND) && request instanceof List<?> list && list.size() <= SHORT_LIST
+        ? ONE_BLOCK
+        : call.patience();
+  }
 
   private static <T extends Wire> Codec<List<T>> listOf(Function<Decoder, T> read) {
     return Codec.of(read).list(BoardApi.MAX_ITEMS);

@@ -35,6 +35,7 @@ import org.tallyway.archive.window.Misnumbered;
 import org.tallyway.archive.window.MisnumberedIndex;
 import org.tallyway.archive.window.OrdinalIndex;
 import org.tallyway.archive.window.Packer;
+import org.tallyway.archive.window.PageEnds;
 import org.tallyway.archive.window.SealedWindow;
 import org.tallyway.archive.window.ShownLeaves;
 import org.tallyway.archive.window.TagLeaves;
@@ -617,6 +618,11 @@ public final class Archive implements AutoCloseable {
   /** The streams that every archive of this lane has alike, so that they can mend each other. */
   public List<SegmentedFile> history() {
     return history;
+  }
+
+  /** For a watch, whose mirror may go without some entries of a window. */
+  public PageEnds pageEnds() {
+    return new PageEnds(index, windows);
   }
 
   public EntryRefill refill() {

@@ -2,7 +2,6 @@ package org.tallyway.watch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Collections;
@@ -220,17 +219,18 @@ class StarvedWatchTest {
   }
 
   /**
-   * Expected to fail: to the board, this is a new bond putting right a count that was too high,
-   * which must cost nothing.
+   * A limit, in docs/limits.md: to the board, this is a new bond putting right a count that was too
+   * high, which must cost nothing.
    */
   @Test
-  void aWithheldOrdinalThatIsReusedInTheBondsFirstWindowConvicts() {
+  void aWithheldOrdinalThatIsReusedInTheBondsFirstWindowCostsNoSecondBond() {
     rig.log.put(RawEntry.of(rig.log.entry(WITHHELD, -1)));
     auditForwardOnly();
 
     pass(3, 0);
 
-    assertThrows(AssertionError.class, () -> assertFalse(rig.board.bondStands()));
+    assertTrue(rig.board.bondStands());
+    assertEquals(List.of(), rig.board.groundless);
   }
 
   private void auditForwardOnly() {

@@ -6,6 +6,7 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -22,6 +23,7 @@ import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Vouch;
+import org.tallyway.protocol.window.WindowProof;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.metrics.Counter;
@@ -31,7 +33,8 @@ import org.tallyway.watch.mirror.Download;
 /**
  * Fills one archive with a lane's sealed windows, and vouches for those that pass. A window passes
  * when every leaf is well formed, has its body and carries its tag's next ordinal, both rebuilt
- * roots are the board's, and all of it is synced to this watch's disk.
+ * roots are the board's, and all of it is synced to this watch's disk. A gap in an account's
+ * ordinals that an earlier bond has paid for counts against no window of a later one.
  */
 final class Audit {
   private static final Logger LOG = System.getLogger(Audit.class.getName());
@@ -54,6 +57,10 @@ final class Audit {
   private final SuspectCases cases;
   private final CountProbe probe;
   private final Counter mirrored;
+
+  /** Those of the open window's pages, which are needed if it turns out to lack an entry. */
+  private final List<WindowProof> proofs = new ArrayList<>();
+
   private Optional<Signed<Vouch>> vouch = Optional.empty();
   private OptionalLong stuckSinceNanos = OptionalLong.empty();
   private long durableWindows;
@@ -135,7 +142,7 @@ final class Audit {
     archive.indexMisnumbered(excluded());
     long newest = findings.checkedWindows() - 1;
     if (newest >= 0) {
-      countsDiffer = !counts.agree(newest);
+      countsDiffer = !counts.areSealed(newest);
       probe.resume(excluded(), newest);
     }
     compareUpTo(archive.sealedWindows() - 1);
@@ -159,10 +166,15 @@ final class Audit {
     return held >= reachable
             && reachable > 0
             && countsDiffer
-            && !counts.agree(reachable - 1)
-            && (held == reachable || !counts.agree(reachable))
+            && (held == reachable ? !counts.agree(reachable - 1) : inheritsWrongRoot(reachable))
         ? reachable - 1
         : held;
+  }
+
+  /** A bond's first seal may restate any number of counts that an earlier bond has paid for. */
+  private boolean inheritsWrongRoot(long window) {
+    return !counts.agree(window)
+        && (!counts.followsItsOwnBond(window) || !counts.agree(window - 1));
   }
 
   /** How many windows are rebuilt, compared and durable. */
@@ -259,7 +271,12 @@ final class Audit {
       archive.append(chunk.entries()).forEach(found -> misnumbered(found, whole));
       mirrored.add(chunk.entries().size());
     }
+    proofs.addAll(chunk.proofs());
     if (chunk.endsWindow()) {
+      if (!whole) {
+        archive.pageEnds().keep(chunk.window(), proofs);
+      }
+      proofs.clear();
       loss.countIn(archive);
       // Seals finish in order, but their futures' callbacks need not reach the loop in order.
       steps.after(
@@ -279,12 +296,12 @@ final class Audit {
     if (loss.explains(window, leaf.tag(), found.previousCount(), leaf.ordinal() - 1)) {
       return;
     }
-    // Nothing can be proven in a window that lacks an entry, and a lost leaf leaves only its count.
+    // A window that lacks an entry costs its bond anyway, and a lost leaf leaves only its count.
     if (inWholeWindow
         && (leaf.ordinal() > found.previousCount()
             || found.previousLink() != 0
             || counts.followsItsOwnBond(window))) {
-      findings.suspect(Suspect.of(found));
+      findings.suspect(Suspect.of(found, findings.lacksAny()));
     } else {
       findings.exclude(window);
     }
@@ -304,9 +321,9 @@ final class Audit {
       throw new DamagedException(
           "The mirrored leaves do not give the root they were proven under.");
     }
-    boolean countsAgree = rebuilt.countsRoot().equals(sealed.countsRoot());
+    boolean countsAgree = counts.agree(window);
     findings.checked(countsAgree);
-    countsDiffer = !countsAgree;
+    countsDiffer = !counts.areSealed(window);
     if (loss.isLearningAt(window)) {
       probe.checked(window, countsAgree);
       if (countsAgree && !loss.slots.anyAfter(window)) {

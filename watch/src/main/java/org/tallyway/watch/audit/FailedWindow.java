@@ -76,7 +76,7 @@ final class FailedWindow implements OwnCounts {
   }
 
   @Override
-  public Optional<? extends Witness> witness(Hash tag, long count) {
+  public Optional<? extends Witness> witness(Hash tag, long count, long floor) {
     return LongStream.range(sealed.firstSlot(), sealed.firstSlot() + sealed.used())
         .filter(
             slot ->

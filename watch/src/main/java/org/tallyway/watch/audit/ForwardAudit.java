@@ -134,13 +134,19 @@ final class ForwardAudit {
       Leaf.wellFormed(entry.leaf(), slot)
           .map(this::count)
           .orElse(Optional.of(Suspect.malformed(slot)))
-          .filter(_ -> suspects.size() < ForwardFindings.MAX_SUSPECTS)
+          .filter(this::hasRoomFor)
           .ifPresent(suspects::add);
     }
     if (chunk.endsWindow()) {
       close(chunk.window());
     }
     steps.soon(this::pump);
+  }
+
+  /** Each flaw has places of its own, so that cases which may be free crowd out no others. */
+  private boolean hasRoomFor(Suspect suspect) {
+    return suspects.stream().filter(its -> its.flaw() == suspect.flaw()).count()
+        < ForwardFindings.MAX_SUSPECTS / Suspect.Flaw.values().length;
   }
 
   /** What the mirror has counted of the windows before the first. */

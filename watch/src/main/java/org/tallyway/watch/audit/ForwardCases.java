@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Judge;
@@ -35,9 +36,17 @@ record ForwardCases(Prosecutor prosecutor, FailedWindow window) {
               .sealedCount(leaf.leaf().tag(), leaf.window())
               .filter(count -> Judge.exceeds(leaf, count))
               .map(count -> prosecutor.report(new Evidence.CountTooLow(count, leaf)))
-              .orElseGet(
-                  () -> confront(SuspectCases.demandSkipped(prosecutor, window, leaf), leaf));
+              .orElseGet(() -> confront(demandSkipped(leaf), leaf));
     };
+  }
+
+  private CompletableFuture<Progress> demandSkipped(Witness.SealedLeaf skip) {
+    return SuspectCases.demandBefore(skip, skip.leaf().ordinal() - 1, prosecutor, window)
+        .thenCompose(
+            news ->
+                news.value() instanceof Progress.Answered(Answer.Count count, _)
+                    ? prosecutor.report(new Evidence.CountTooLow(Witnesses.count(count), skip))
+                    : completedFuture(news.value()));
   }
 
   private static Demand firstUseOf(Witness.SealedLeaf reuse) {

@@ -2,6 +2,7 @@ package org.tallyway.watch.audit;
 
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.protocol.counts.CountProof;
@@ -11,7 +12,7 @@ import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.WindowRecord;
 
 /**
- * The counts of a mirror.
+ * The counts of a mirror, with the {@link Concession}s that a window needs.
  *
  * @param save makes the findings durable
  * @param anotherSearches whether the lane's forward audit is searching a seal
@@ -19,6 +20,9 @@ import org.tallyway.protocol.window.WindowRecord;
 record MirrorCounts(
     Archive archive, Findings findings, Runnable save, BooleanSupplier anotherSearches)
     implements OwnCounts {
+  /** How far below an account's count its highest entry is looked for. */
+  private static final int MAX_LOST_IN_A_ROW = 4096;
+
   @Override
   public int lane() {
     return archive.lane();
@@ -31,7 +35,8 @@ record MirrorCounts(
 
   @Override
   public Optional<CountProof> proof(Hash tag, long window) {
-    return archive.countProof(tag, window);
+    Optional<CountProof> own = archive.countProof(tag, window);
+    return areSealed(window) ? own : own.map(raised(window)::prove);
   }
 
   @Override
@@ -46,7 +51,34 @@ record MirrorCounts(
 
   @Override
   public boolean agree(long window) {
+    return areSealed(window) || raised(window).root().equals(record(window).countsRoot());
+  }
+
+  /** Whether they agree with no concession. */
+  boolean areSealed(long window) {
     return archive.sealed(window).countsRoot().equals(record(window).countsRoot());
+  }
+
+  private RaisedCounts raised(long window) {
+    var raised = new RaisedCounts(archive.sealed(window).countsRoot());
+    for (Concession each : findings.concessions()) {
+      if (each.fromWindow() <= window && each.bond() == bondOf(window)) {
+        archive.countProof(each.tag(), window).ifPresent(own -> raised.raise(own, each.count()));
+      }
+    }
+    return raised;
+  }
+
+  @Override
+  public boolean concede(Witness.SealedCount count) {
+    CountProof theirs = count.proof();
+    return findings.concede(
+        new Concession(theirs.tag(), theirs.count(), bondOf(count.window()), count.window()));
+  }
+
+  @Override
+  public void acquit(long window) {
+    findings.acquit(window);
   }
 
   @Override
@@ -59,8 +91,12 @@ record MirrorCounts(
   }
 
   @Override
-  public Optional<? extends Witness> witness(Hash tag, long count) {
-    return Witnesses.entry(archive, tag, count);
+  public Optional<? extends Witness> witness(Hash tag, long count, long floor) {
+    return LongStream.iterate(count, ordinal -> ordinal > floor, ordinal -> ordinal - 1)
+        .limit(MAX_LOST_IN_A_ROW)
+        .mapToObj(ordinal -> Witnesses.entry(archive, tag, ordinal))
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
   @Override

@@ -21,11 +21,22 @@ interface OwnCounts {
   /** Whose entry a checked slot holds, if that is at hand. */
   Optional<Hash> tagAt(long slot);
 
-  /** What shows that a tag has this count. It may throw {@code NotFetched}. */
-  Optional<? extends Witness> witness(Hash tag, long count);
+  /**
+   * What shows that a tag has this count, or failing that one above {@code floor}. It may throw
+   * {@code NotFetched}.
+   */
+  Optional<? extends Witness> witness(Hash tag, long count, long floor);
 
   /** Whether the audit's own root for a checked window is the sealed one. */
   boolean agree(long window);
+
+  /** From this window on, takes a count that is too high for right. Says whether it can. */
+  default boolean concede(Witness.SealedCount count) {
+    return false;
+  }
+
+  /** Takes back the verdict on a window whose root agrees after a concession. */
+  default void acquit(long window) {}
 
   /** The window that the audit is reading. */
   long openWindow();
@@ -40,10 +51,13 @@ interface OwnCounts {
         : Optional.empty();
   }
 
-  /** The evidence, if a seal that the audit took for true leaves out a leaf that has turned up. */
-  default Optional<Evidence> uncounted(Witness.SealedLeaf leaf, long window) {
-    return sealedCount(leaf.leaf().tag(), window)
-        .filter(count -> Judge.exceeds(leaf, count))
+  /**
+   * The evidence, if the seal before a window, under its bond, leaves out a leaf that has turned
+   * up.
+   */
+  default Optional<Evidence> uncountedBefore(long window, Witness.SealedLeaf leaf) {
+    return sealedCount(leaf.leaf().tag(), window - 1)
+        .filter(count -> followsItsOwnBond(window) && Judge.exceeds(leaf, count))
         .map(count -> new Evidence.CountTooLow(count, leaf));
   }
 
@@ -54,9 +68,13 @@ interface OwnCounts {
         .map(count -> new Evidence.OrdinalMisuse(count, leaf));
   }
 
+  default long bondOf(long window) {
+    return record(window).reserved().bond();
+  }
+
   /** Whether the window before this one is under the same bond. */
   default boolean followsItsOwnBond(long window) {
-    return window > 0 && record(window - 1).reserved().bond() == record(window).reserved().bond();
+    return window > 0 && bondOf(window - 1) == bondOf(window);
   }
 
   /** Where the search had got to. */

@@ -9,7 +9,8 @@ import org.tallyway.protocol.wire.Wire;
 /**
  * A sealed leaf that breaks a rule. It is kept with the mirror until the board has judged it.
  *
- * @param otherSlot for a reused ordinal, the earlier leaf whose ordinal is as high
+ * @param otherSlot for a reused ordinal, the earlier leaf whose ordinal is as high. For a skip, its
+ *     own slot plus the number of ordinals that it skips beyond the first.
  */
 record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
   enum Flaw {
@@ -18,8 +19,8 @@ record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
     SKIPPED_ORDINAL,
 
     /**
-     * The earlier leaf is in a store, so {@code otherSlot} holds the link to it, or 0 if it is
-     * lost.
+     * The earlier leaf is in a store, or may be lost. So {@code otherSlot} holds the link to the
+     * account's highest leaf that is held, or 0.
      */
     REUSED_OLD_ORDINAL
   }
@@ -28,11 +29,14 @@ record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
     return new Suspect(Flaw.MALFORMED, slot, slot);
   }
 
-  static Suspect of(Misnumbered found) {
+  /** In a mirror that may lack entries, the link may lead to a lower ordinal than the count. */
+  static Suspect of(Misnumbered found, boolean mayLackEntries) {
     if (found.leaf().ordinal() > found.previousCount()) {
-      return new Suspect(Flaw.SKIPPED_ORDINAL, found.slot(), found.slot());
+      long further = found.leaf().ordinal() - found.previousCount() - 2;
+      return new Suspect(
+          Flaw.SKIPPED_ORDINAL, found.slot(), Math.min(found.slot() + further, Decoder.MAX_NUMBER));
     }
-    return found.previousSlot().isPresent()
+    return found.previousSlot().isPresent() && !mayLackEntries
         ? new Suspect(Flaw.REUSED_ORDINAL, found.slot(), found.previousSlot().getAsLong())
         : new Suspect(Flaw.REUSED_OLD_ORDINAL, found.slot(), found.previousLink());
   }
@@ -44,6 +48,16 @@ record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
   @Override
   public void encode(Encoder out) {
     out.choice(flaw).number(slot).number(otherSlot);
+  }
+
+  /** The other flaws may rest on an entry that has cost a bond already. */
+  boolean isSureToConvict() {
+    return flaw == Flaw.MALFORMED || flaw == Flaw.REUSED_ORDINAL;
+  }
+
+  /** For a skip, how many ordinals it leaves out. */
+  long skipped() {
+    return otherSlot - slot + 1;
   }
 
   long window() {

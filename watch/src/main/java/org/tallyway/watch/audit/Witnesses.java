@@ -7,6 +7,7 @@ import org.tallyway.client.board.Progress;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.statement.ProvenLeaves;
 import org.tallyway.protocol.window.Windows;
 
 /** Makes evidence out of what the mirror holds. */
@@ -16,9 +17,20 @@ final class Witnesses {
   /** The sealed leaf in a slot, once its window is rebuilt and under a certificate. */
   static Optional<Witness.SealedLeaf> leaf(Archive archive, long slot) {
     long window = Windows.windowOf(slot);
+    int index = Windows.indexOf(slot);
     return archive
-        .prove(prover -> prover.leaves(window, List.of(Windows.indexOf(slot))))
-        .map(proven -> new Witness.SealedLeaf(archive.lane(), window, proven.proof()));
+        .prove(
+            prover ->
+                prover
+                    .leaves(window, List.of(index))
+                    .map(ProvenLeaves::proof)
+                    .or(
+                        () ->
+                            archive
+                                .record(window)
+                                .filter(_ -> window < archive.sealedWindows())
+                                .flatMap(record -> archive.pageEnds().prove(record, index))))
+        .map(proof -> new Witness.SealedLeaf(archive.lane(), window, proof));
   }
 
   /** The same for the first leaf that raised a tag's count to this ordinal. */

@@ -3,6 +3,8 @@ package org.tallyway.watch.board;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,11 +53,16 @@ public final class Prosecutor {
   private final Loop loop;
   private final BoardApi board;
   private final Optional<BoardAccount> account;
+  private final StatusFeed feed;
   private final Supplier<Status> newest;
   private final BoardSubmitter<Report> reports;
   private final BoardSubmitter<Filing> demands;
   private final Counter convictions;
   private final Map<Hash, CompletableFuture<Progress>> cases = new ConcurrentHashMap<>();
+
+  /** The demands under way for entries that should not exist, and the bond that each is against. */
+  private final Map<CompletableFuture<Certified<Progress>>, Long> accused =
+      Collections.synchronizedMap(new LinkedHashMap<>());
 
   public Prosecutor(
       Genesis genesis,
@@ -68,12 +75,14 @@ public final class Prosecutor {
     this.board = board;
     this.loop = loop;
     this.account = account;
+    this.feed = feed;
     newest = () -> feed.latest().orElseThrow().status();
     reports = BoardSubmitter.reports(board, loop);
     demands = BoardSubmitter.demands(board, loop);
     convictions =
         metrics.counter(
             "tallyway_watch_convictions_total", "Convictions that this watch's filings led to.");
+    feed.onRise(reading -> spareNewerBond(reading.status()));
   }
 
   /** Without an account, a watch can file evidence, but no entry or range demand. */
@@ -83,7 +92,11 @@ public final class Prosecutor {
 
   /** Whether the bond of this number was forfeited or withdrawn. Ask once a status is known. */
   public boolean isGone(long bond) {
-    Status status = newest.get();
+    return isGone(bond, newest.get());
+  }
+
+  /** The same under a reply's own status, which may be a moment newer. */
+  public static boolean isGone(long bond, Status status) {
     return bond < status.bondNumber() || (bond == status.bondNumber() && status.bond() == 0);
   }
 
@@ -104,39 +117,80 @@ public final class Prosecutor {
   }
 
   /**
-   * The same for an entry that should not exist. The operator may have had an earlier bond pay for
-   * it in advance. Then these counts of its account, if lower, have the demand heard again.
+   * The same for an entry that should not exist, on behalf of the bond that claims it. It is
+   * refused once that bond is gone, since it would cost the next. The operator may have had an
+   * earlier bond pay for it in advance. Then these counts of its account, if lower, have the demand
+   * heard again.
    */
   public CompletableFuture<Certified<Progress>> demandPhantom(
-      Demand.NthEntry demand, List<Witness.SealedCount> counts) {
-    List<DemandAnswer> lower =
+      Demand.NthEntry demand, long bond, List<Witness.SealedCount> counts) {
+    List<Answer> lower =
         counts.stream()
             .filter(its -> its.proof().count() < demand.ordinal())
-            .map(
-                its ->
-                    new DemandAnswer(
-                        demand.id(), new Answer.Count(its.lane(), its.window(), its.proof())))
+            .<Answer>map(its -> new Answer.Count(its.lane(), its.window(), its.proof()))
+            .distinct()
             .toList();
-    return demandPhantom(demand, lower, lower.isEmpty() ? 0 : TRIES_TO_POSTDATE);
+    return demandPhantom(demand, bond, lower, lower.isEmpty() ? 0 : TRIES_TO_POSTDATE);
   }
 
   private CompletableFuture<Certified<Progress>> demandPhantom(
-      Demand demand, List<DemandAnswer> lower, int tries) {
-    return demand(demand)
+      Demand.NthEntry demand, long bond, List<Answer> lower, int tries) {
+    return demandAgainst(bond, demand)
         .thenCompose(
             news -> {
-              Status status = news.status();
               if (tries == 0
-                  || status.bond() == 0
-                  || !(news.value() instanceof Progress.Convicted(var proven))
-                  || proven.item().charge().bond() == status.bondNumber()) {
+                  || isGone(bond, news.status())
+                  || !(news.value() instanceof Progress.Convicted(var proven))) {
                 return CompletableFuture.completedFuture(news);
               }
-              var _ = board.answer(lower);
+              var _ =
+                  board.answer(
+                      lower.stream().map(count -> new DemandAnswer(demand.id(), count)).toList());
               var paused = new CompletableFuture<Void>();
               loop.schedule(POSTDATE_PAUSE, () -> paused.complete(null));
-              return paused.thenCompose(_ -> demandPhantom(demand, lower, tries - 1));
+              Demand.NthEntry again =
+                  proven.item().charge().bond() < bond ? demand : anew(demand, news.status());
+              return paused.thenCompose(_ -> demandPhantom(again, bond, lower, tries - 1));
             });
+  }
+
+  /** A free miss that was charged to the standing bond is final, so the demand needs a new id. */
+  private static Demand.NthEntry anew(Demand.NthEntry missed, Status status) {
+    long sealed = status.lane(missed.lane()).sealedWindows();
+    return missed.namesSeal()
+        ? missed
+        : new Demand.NthEntry(
+            missed.lane(),
+            missed.tag(),
+            missed.ordinal(),
+            sealed > missed.sealedWindows() ? sealed : 0);
+  }
+
+  /** A demand that is sent again under a newer bond would move to that bond. */
+  private CompletableFuture<Certified<Progress>> demandAgainst(long bond, Demand demand) {
+    if (isGone(bond)) {
+      return CompletableFuture.completedFuture(bondIsGone());
+    }
+    CompletableFuture<Certified<Progress>> settled = demand(demand);
+    accused.put(settled, bond);
+    return settled.whenComplete((_, _) -> accused.remove(settled));
+  }
+
+  private void spareNewerBond(Status status) {
+    List<CompletableFuture<Certified<Progress>>> late;
+    synchronized (accused) {
+      late =
+          accused.entrySet().stream()
+              .filter(each -> each.getValue() < status.bondNumber())
+              .map(Map.Entry::getKey)
+              .toList();
+    }
+    late.forEach(settled -> settled.complete(bondIsGone()));
+  }
+
+  private Certified<Progress> bondIsGone() {
+    return new Certified<>(
+        feed.latest().orElseThrow().certificate(), new Progress.Refused("its bond is gone"));
   }
 
   /** The same for a receipt's leaf. The receipt is its own credential, so it takes no turn. */

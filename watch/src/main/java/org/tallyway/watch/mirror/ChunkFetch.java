@@ -20,6 +20,7 @@ import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.window.WindowProof;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
@@ -66,6 +67,9 @@ final class ChunkFetch {
   private final int end;
   private final Consumer<ChunkFetch> onDone;
   private final List<RawEntry> entries = new ArrayList<>();
+  private final List<WindowProof> proofs = new ArrayList<>();
+  private int provenBelow = -1;
+  private int pagesInStretch;
   private int source;
   private int limit = EntryPage.MAX_ENTRIES;
   private int failures;
@@ -142,6 +146,10 @@ final class ChunkFetch {
     return entries;
   }
 
+  List<WindowProof> proofs() {
+    return proofs;
+  }
+
   private int next() {
     return first + entries.size();
   }
@@ -168,7 +176,7 @@ final class ChunkFetch {
     BiConsumer<Optional<EntryPage>, Boolean> ended =
         (page, newest) -> {
           hedge.cancel();
-          page.ifPresent(got -> take(from, got.entries()));
+          page.ifPresent(got -> take(from, got.entries(), got.proof()));
           if (newest) {
             goOn(page.map(got -> got.bodies().size()).orElse(0), wanted);
           }
@@ -199,7 +207,8 @@ final class ChunkFetch {
   }
 
   private void takeParcel(Optional<Parcel> parcel, int thisTry) {
-    parcel.ifPresent(got -> take(Windows.indexOf(got.firstSlot()), got.page().entries()));
+    parcel.ifPresent(
+        got -> take(Windows.indexOf(got.firstSlot()), got.page().entries(), got.page().proof()));
     loop.schedule(
         parcel.isPresent() ? Duration.ZERO : LONGEST_PAUSE, () -> askParties(thisTry + 1));
   }
@@ -269,6 +278,19 @@ final class ChunkFetch {
     ask();
   }
 
+  /** Only the proofs at the ends of each proven stretch are kept, however short the pages are. */
+  private void take(int from, List<RawEntry> run, WindowProof proof) {
+    if (isWanted() && next() - from < run.size()) {
+      pagesInStretch = provenBelow == next() ? pagesInStretch + 1 : 1;
+      if (pagesInStretch > 2) {
+        proofs.removeLast();
+      }
+      proofs.add(proof);
+      provenBelow = from + run.size();
+    }
+    take(from, run);
+  }
+
   /** Takes what is new in a run that starts at or before the next index. */
   private void take(int from, List<RawEntry> run) {
     int known = next() - from;
@@ -307,14 +329,15 @@ final class ChunkFetch {
               .filter(entry -> entry.leaf().slot() >= firstSlot)
               .limit(count)
               .map(RawEntry::of)
-              .toList());
+              .toList(),
+          answer.proof());
       demandNext();
     } else if (settled instanceof Progress.Convicted(var conviction)
         && conviction.item().evidence()
             instanceof Evidence.MalformedLeaf(Witness.SealedLeaf leaf)) {
       int index = Windows.indexOf(leaf.slot());
       if (index == next()) {
-        take(index, List.of(new RawEntry(leaf.leafBytes(), Optional.empty())));
+        take(index, List.of(new RawEntry(leaf.leafBytes(), Optional.empty())), leaf.proof());
       }
       demandBelow(index);
     } else if (settled instanceof Progress.Convicted && isWanted()) {

@@ -9,6 +9,7 @@ import java.util.function.ObjLongConsumer;
 import org.tallyway.archive.store.Prefetch;
 import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.window.WindowProof;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.runtime.Loop;
 import org.tallyway.watch.board.Prosecutor;
@@ -26,8 +27,12 @@ public final class Download {
   /** A loss may span many windows, and each can be given up only after its own missed demand. */
   private static final int STUCK_CHUNKS_AHEAD = 256;
 
-  /** The next entries of a window, which may be none. */
-  public record Chunk(WindowRecord window, List<RawEntry> entries, boolean endsWindow) {}
+  /**
+   * The next entries of a window, which may be none, and the proofs of the pages at their ends and
+   * beside their gaps.
+   */
+  public record Chunk(
+      WindowRecord window, List<RawEntry> entries, List<WindowProof> proofs, boolean endsWindow) {}
 
   /**
    * The one for whom the entries are fetched, from an index of a window on.
@@ -78,7 +83,7 @@ public final class Download {
     }
     ChunkFetch done = ahead.removeFirst();
     fetchAhead();
-    return Optional.of(new Chunk(done.window(), done.entries(), done.endsWindow()));
+    return Optional.of(new Chunk(done.window(), done.entries(), done.proofs(), done.endsWindow()));
   }
 
   /** Whether it waits for entries whose demands were missed. */

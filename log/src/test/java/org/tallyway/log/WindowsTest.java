@@ -54,16 +54,19 @@ class WindowsTest {
   }
 
   /**
-   * Expected to fail: only a replica can seal, and a busy machine can take this long to start one.
+   * A limit, in docs/limits.md: only a replica can seal, and a busy machine can take this long to
+   * start one.
    */
   @Test
-  void aLaneWhoseReplicasStartSlowlyKeepsTheBond() {
+  void aLaneWithNoRunningReplicaForTheWholeDeadlineMissesItsSeal() {
     rig.nodes.forEach(RigNode::crash);
     rig.run(20);
     rig.nodes.forEach(RigNode::restart);
     rig.nodes.forEach(node -> node.loop.pause());
 
-    assertThatThrownBy(() -> rig.run(15)).isInstanceOf(AssertionError.class);
+    assertThatThrownBy(() -> rig.run(15))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("board time");
   }
 
   @Test

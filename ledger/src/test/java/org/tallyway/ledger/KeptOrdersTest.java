@@ -17,7 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.control.Freeze;
+import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.Freezes;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.protocol.payment.SlotId;
@@ -219,6 +221,57 @@ class KeptOrdersTest extends WitnessedShard {
 
     assertThat(List.of(claim(1), claim(2))).containsOnly(CANCELLED);
     assertThat(claim(LATER_SLOT + 1)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void norOneWhoseAttemptIsTakenBackFromItsFile() {
+    assertThat(present(1, new Presentation.Claim("bank-0", 7))).isEqualTo(GRANTED);
+    backup = group.copy(outside);
+    assertThat(cancel(2)).isEqualTo(CANCELLED);
+    pause();
+    loseTheWatchesToo();
+    rollBackAndResume();
+    ruleNotExecuted(1);
+
+    assertThat(this.<Boolean>await(done -> gateway.takeBack(0, List.of(slot(1)), done))).isTrue();
+    var withdrawal =
+        new Departure(
+            new HeldAttempt(slot(1), 7), "bank-0", Departure.UNNAMED, Departure.CANCELLED);
+    gateway.depart(0, List.of(withdrawal), _ -> {});
+    pause();
+
+    assertThat(claim(1)).isEqualTo(CANCELLED);
+  }
+
+  @Test
+  void withNoWitnessAnAdminsOrderIsRefusedAndACancellationsRecordIsTaken() {
+    down.addAll(pinned);
+    down.addAll(MemoryBoard.NAMES);
+    clock.runFor(Duration.ofSeconds(10));
+
+    for (String caller : List.of(LedgerActs.ADMIN, LedgerActs.GATEWAY)) {
+      Act act = Act.of(outside.utcMillis(), caller, "order", "", _ -> {});
+      assertThat(this.<Boolean>await(done -> gateway.record(0, act, done)))
+          .isEqualTo(caller.equals(LedgerActs.GATEWAY));
+    }
+    assertThat(acts()).map(each -> each.act().caller()).containsExactly(LedgerActs.GATEWAY);
+  }
+
+  @Test
+  void aBackupFromAReleaseThatKeptNoOrdersIsNeverSureAndStillGetsLaterFreezesBack() {
+    backup = new MemoryGroup(outside);
+    for (byte[] entry : group.commands()) {
+      var older = new ArrayList<>(Command.split(entry));
+      older.removeIf(command -> command.type() == Command.Type.BEGIN_ORDERS);
+      backup.append(Command.join(older));
+    }
+    offer(FREEZE);
+
+    JsonValue answer = rollBackAndResume();
+
+    assertThat(answer.bool("may_lack_freezes")).isTrue();
+    assertThat(answer.bool("may_lack_cancellations")).isTrue();
+    assertThat(freezes().freezes().standing()).containsExactly(FREEZE);
   }
 
   @Test

@@ -209,15 +209,21 @@ public final class Spending {
         refusals.ended(settlement.slot());
       }
       reopenIfAccepted(slot);
-      // Its lost cancellation may have been followed by a reissue.
-      if (store.lostOrders().mayConcern(slot.id()) && LedgerRule.cancelFreed(slot)) {
-        refusals.ended(slot.id());
-      }
+      cancelIfOrdersAreLost(slot);
     }
     for (Grounds grounds : settlements.grounds()) {
       if (slot.moveTo(grounds.slot()).state() == ClaimState.REJECTED) {
         store.rejections().keep(grounds);
       }
+    }
+  }
+
+  /**
+   * Call it on a slot that may have been freed. A reissue may have followed a lost cancellation.
+   */
+  private void cancelIfOrdersAreLost(StoredSlot slot) {
+    if (store.lostOrders().mayConcern(slot.id()) && LedgerRule.cancelFreed(slot)) {
+      refusals.ended(slot.id());
     }
   }
 
@@ -316,6 +322,7 @@ public final class Spending {
       return false;
     }
     openClaims.ended(new Settlement(id, held.attempt(), Settlement.Ending.RELEASED), held);
+    cancelIfOrdersAreLost(slot);
     return true;
   }
 

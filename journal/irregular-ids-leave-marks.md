@@ -51,6 +51,8 @@ A regular id costs one pass over its characters. Its command has the same bytes 
 - **Each name has its own answer.** If a store is down, the fingerprints still clear every name that they do not match. Only the other rows get `retry`.
 - **An older command reads only `ids` from the answer,** so unchecked rows are listed there too.
 
+One thing was missed, and showed on real processes. With accents dropped, an id in its two Unicode forms became a pair of twins in one table, and neither row was paid. The log takes only the composed form, so the other now pairs with nothing.
+
 ## Old ids
 
 `MarkingPass` opens old entries by their locked keys, a thousand at a time. It goes newest first, because those are the ones that a person runs again or cancels. It rests in a pause, so that the lane can be backed up.

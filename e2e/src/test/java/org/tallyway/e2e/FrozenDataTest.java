@@ -107,6 +107,7 @@ class FrozenDataTest {
         assertRaftTailsAreApplied(cluster);
         assertEachStageCarriesOn(cluster);
         assertOpenComplaintIsClosed(cluster);
+        assertOldIdsGetTheirMarks(cluster);
       }
       assertThat(Payroll.field(cluster.run("pay", "unpaid.receipts").expect(0), "status"))
           .containsOnly("executed");
@@ -219,6 +220,18 @@ class FrozenDataTest {
     assertThat(cluster.paidIds()).doesNotHaveDuplicates();
     assertThat(cluster.run("payout", "--id", "staged-unfetched-0", "--cancel").out())
         .contains("cancelled");
+  }
+
+  /** No guess leads from these capitals to the frozen staged-mixedCase-0. */
+  private static void assertOldIdsGetTheirMarks(Cluster cluster) throws Exception {
+    for (LocalNode log : cluster.nodes(Role.LOG)) {
+      Web.until(
+          "the old decisions are marked",
+          () ->
+              Web.metrics(log.node().url()).getOrDefault("tallyway_log_unmarked_slots", 1.0) == 0);
+    }
+    assertThat(cluster.run("payout", "--id", "STAGED-MIXEDCASE-0", "--cancel").expect(1).out())
+        .contains("refused", "other capitals");
   }
 
   private static void assertOpenComplaintIsClosed(Cluster cluster) throws Exception {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -20,6 +21,9 @@ import org.tallyway.client.payout.Spelling;
 import org.tallyway.log.ids.Unmarked;
 import org.tallyway.log.payout.LookUps;
 import org.tallyway.log.state.Command;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.AccountForm;
+import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.json.Json;
@@ -263,6 +267,44 @@ class RespeltIdsTest {
   }
 
   @Test
+  void aLeaderWithAWrongKeyForABankMarksItsEntriesOnceItHasTheRightOne() {
+    asAnEarlierRelease(1);
+    log(List.of("payoutID-17"));
+    var wrong = new BankKey(Hash.random(rig.random), AccountForm.ALPHANUMERIC);
+    rig.node(0).operator.update(rig.signingKeys, Map.of(Rig.BANK, wrong));
+    upgrade();
+    rig.run(8);
+    assertThat(unmarked().below()).isPositive();
+
+    rig.node(0).operator.update(rig.signingKeys, Map.of(Rig.BANK, rig.bankKey));
+    rig.run(3);
+
+    assertThat(unmarked().hasAny()).isFalse();
+    assertThat(respelt(List.of("PAYOUTID-17"), "w")).hasSize(1);
+  }
+
+  @Test
+  void anEntryThatIsLostForGoodDoesNotEndTheMarking() {
+    asAnEarlierRelease(1);
+    log(List.of("lost", "payoutID-17"));
+    for (RigNode node : rig.nodes) {
+      node.persist();
+      node.objectTileBytes = 1;
+    }
+    damageTheFirstEntry();
+    assertThat(unmarked().below()).as("while it may be mended").isPositive();
+
+    rig.node(0).core.lane().archive().orElseThrow().giveUpEntriesBefore(Long.MAX_VALUE);
+    for (int saves = 0; saves < 3; saves++) {
+      rig.node(0).persist();
+      rig.run(2);
+    }
+
+    assertThat(unmarked()).isEqualTo(new Unmarked(0, true, false));
+    assertThat(respelt(List.of("PAYOUTID-17"), "w")).hasSize(1);
+  }
+
+  @Test
   void aDecisionOfTheFirstReleaseKeepsItsAccountSearched() {
     asAnEarlierRelease(1);
     new Caller(rig).issueUnchecked(Rig.decision("po_1Nv0FGq9RKhg"));
@@ -283,14 +325,7 @@ class RespeltIdsTest {
     }
     log(List.of("lost"));
     rig.nodes.forEach(RigNode::persist);
-    rig.nodes.forEach(RigNode::crash);
-    rig.node(0).group.allowFlaws();
-    rig.nodes.forEach(RigNode::restart);
-    rig.nodes.forEach(node -> node.files.open("entries-0000000000000000.seg").damage(40));
-    rig.watch.lacksEntries = true;
-    upgrade();
-    rig.node(0).lead();
-    rig.run(5);
+    damageTheFirstEntry();
     Decision unreadable = Rig.decision("01HZX3K9QW7RTB5NMC2VJD8FYA", 1, 100);
     Decision other = Rig.decision("01HZX3K9QW7RTB5NMC2VJD8GZB", 2, 100);
 
@@ -353,6 +388,18 @@ class RespeltIdsTest {
               default -> bytes;
             };
     rig.run(2);
+  }
+
+  /** On every replica, as they restart on the new release. */
+  private void damageTheFirstEntry() {
+    rig.nodes.forEach(RigNode::crash);
+    rig.node(0).group.allowFlaws();
+    rig.nodes.forEach(RigNode::restart);
+    rig.nodes.forEach(node -> node.files.open("entries-0000000000000000.seg").damage(40));
+    rig.watch.lacksEntries = true;
+    upgrade();
+    rig.node(0).lead();
+    rig.run(5);
   }
 
   private void upgrade() {

@@ -57,7 +57,7 @@ record TableDoubts(TableOptions.Given options, Amounts amounts) {
       throw refusal(
           "line %s has %s under amount_minor, so the column may not count cents"
               .formatted(row.line(), cell.strip()),
-          "If it is in euros or another major unit, name it amount. If it counts cents, write each as bare digits.");
+          "If it is in euros or another major unit, name it amount. If it counts cents, write each as bare digits, or give --decimal-mark if its marks only group thousands.");
     }
   }
 

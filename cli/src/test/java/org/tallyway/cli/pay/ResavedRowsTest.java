@@ -246,6 +246,14 @@ class ResavedRowsTest {
   }
 
   @Test
+  void anIdInTwoUnicodeFormsIsLeftToTheLog() throws IOException {
+    for (List<String> ids :
+        List.of(List.of("zo\u00eb", "zoe\u0308"), List.of("zoe\u0308", "zo\u00eb"))) {
+      assertThat(read(ids, logOf(), Duration.ZERO)).contains("sent zo\u00eb");
+    }
+  }
+
+  @Test
   void noLookUpHasMoreIdsThanTheLogTakes() throws IOException {
     List<String> rows =
         read(

@@ -20,6 +20,7 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.metrics.Metrics;
@@ -128,7 +129,13 @@ final class MarkingPass {
   }
 
   private static Old open(LaneStore store, StoredReceipts receipts, long slot) {
-    Optional<Decision> opened = receipts.body(slot).map(KeyedBody::decrypt);
+    Optional<Decision> opened;
+    try {
+      opened = receipts.body(slot).map(KeyedBody::decrypt);
+    } catch (InvalidException wrongKey) {
+      // Nobody asked for this entry, so it must not stop a leader that has a bank's key wrong.
+      return new Old(Reading.NOT_NOW, List.of());
+    }
     if (opened.isPresent()) {
       Decision decision = opened.get();
       return new Old(Reading.OPENED, IdMarks.leftByDecision(decision.id(), decision.worker()));

@@ -19,6 +19,9 @@ final class OldSpellings {
 
   private static final Pattern LOOSE = Pattern.compile("^[^\\p{L}1-9]+|[^\\p{L}\\p{N}]");
 
+  /** An ordinary id has a few dozen. One made of marks and long words could have 100,000. */
+  private static final int MOST_GUESSES = 4000;
+
   /**
    * The bars by which release 0.4.0 kept a table's spelling, on names that no decision can have. A
    * row that finds a shared one, and not its own, is another spelling.
@@ -47,6 +50,7 @@ final class OldSpellings {
             withAccents(id).flatMap(bare -> Stream.concat(Stream.of(bare), recased(bare))))
         .distinct()
         .filter(twin -> !twin.isEmpty() && !twin.equals(id))
+        .limit(MOST_GUESSES)
         .toList();
   }
 

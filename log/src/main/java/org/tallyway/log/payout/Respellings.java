@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tallyway.client.payout.IdMarks;
 import org.tallyway.client.payout.IdTwins;
@@ -30,21 +31,31 @@ import org.tallyway.log.payout.HeldNames.State;
 record Respellings(HeldNames names, RecentSpellings accounts, Executor workers) {
   private static final Set<State> TAKEN = EnumSet.of(State.LOGGED, State.BARRED);
 
+  private static final Set<State> LOGGED = EnumSet.of(State.LOGGED);
+
+  /** Bounds the memory of a long list, since one id can lead to thousands of names. */
+  private static final int IDS_AT_ONCE = 250;
+
   /** What would show that an id is respelt. */
   private record Signs(String id, List<String> twins, List<String> marks) {}
 
   /** For a table's rows, which must not be paid beside a decision or a bar. */
   CompletableFuture<Respelt> amongRows(List<Spelling> rows) {
-    return CompletableFuture.supplyAsync(
-            () -> rows.stream().map(Respellings::signsOf).toList(), workers)
-        .thenCompose(signs -> search(signs, TAKEN, rows));
+    return inPages(
+        rows, some -> search(some.stream().map(Respellings::signsOf).toList(), TAKEN, some));
   }
 
   /** For ids that are about to be barred, which would not stop a decision in another spelling. */
   CompletableFuture<Respelt> amongCancelled(List<String> ids) {
-    return CompletableFuture.supplyAsync(
-            () -> ids.stream().map(Respellings::signsOf).toList(), workers)
-        .thenCompose(signs -> search(signs, EnumSet.of(State.LOGGED), List.of()));
+    return inPages(
+        ids, some -> search(some.stream().map(Respellings::signsOf).toList(), LOGGED, List.of()));
+  }
+
+  private <T> CompletableFuture<Respelt> inPages(
+      List<T> items, Function<List<T>, CompletableFuture<Respelt>> search) {
+    return EveryLane.inPages(
+            items, IDS_AT_ONCE, some -> completedFuture(some).thenComposeAsync(search, workers))
+        .thenApply(Respelt::all);
   }
 
   private static Signs signsOf(Spelling row) {

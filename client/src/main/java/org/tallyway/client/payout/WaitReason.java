@@ -93,7 +93,8 @@ public enum WaitReason {
           "a remedy for a gateway's refusal: then resume it, or cancel it";
       case IN_DOUBT, LONG_AT_BANK -> "the bank's word on whether it was paid: then settle it";
       case UNKNOWN -> "the ledger's word on whether it was sent";
-      case REF_RETURNED -> "a refund to the worker: then resume it";
+      case REF_RETURNED ->
+          "a refund to the worker, unless the payment was reissued in full: then resume it";
       case OVER_REF, PAID_AND_REPLACED ->
           "a check of how it and the decisions linked to it stand now, since it was once paid or taken twice over: then resume it";
       case RETURN_DISPUTED -> "the bank's word on whether it came back";

@@ -35,3 +35,5 @@ Three smaller ways were weighed against the code, and none was built:
 
 The holds in `docs/vectors.json`, and `web/test/holds.test.ts` in a browser.
 The runs on real processes showed no bug after the fix.
+
+The statement now [gives the sum as an upper bound](../what-a-statement-says-is-held.md), which is true of a hold that was paid to another account too.

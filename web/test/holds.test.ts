@@ -55,6 +55,20 @@ test("the page, the command and their tables agree with the log on what is still
   assert.deepEqual(["EUR", "USD"].map(heldIn), [25, 0]);
 });
 
+test("neither says flatly that a hold is held once it is paid to another account", async () => {
+  const hold = { id: "moved", kind: "hold", amount_minor: 900 };
+  await cluster.present("pay", await cluster.decide("HELD2", [hold]));
+  await cluster.present(
+    "pay",
+    await cluster.decide("HELD3", [{ amount_minor: 900, ref: "moved" }]),
+  );
+  const old = await cluster.link("HELD2");
+  const words = "Still held: 9.00 EUR, less any of it that was paid to another account";
+
+  await shows(await open(old), "#totals .still-held", words);
+  assert.ok((await cluster.run("statement", "--passbook", old)).includes(words));
+});
+
 test("a selection keeps what is still held", async () => {
   const page = await open(link);
   await shows(page, "#verdict", COMPLETE);

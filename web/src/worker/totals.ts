@@ -33,7 +33,7 @@ export function totalsView(entries: Entry[], stillHeld: Held[], selection: boole
         "still-held",
         minor === null
           ? `It is not known how much ${currency} is still held.`
-          : `Still held: ${money(minor, currency)}${selection ? ", over all your decisions" : ""}`,
+          : heldWords(minor, currency, selection),
       ),
     ),
     rest.length + partsBack.length > 0 &&
@@ -45,6 +45,16 @@ export function totalsView(entries: Entry[], stillHeld: Held[], selection: boole
         ...rest.map(restRow),
       ),
   ];
+}
+
+/**
+ * A payment to another account can end a hold, and no passbook opens both accounts. So the entries
+ * prove only the most that is held.
+ */
+function heldWords(minor: bigint, currency: string, selection: boolean): string {
+  const scope = selection ? ", over all your decisions" : "";
+  const bound = minor > 0n ? ", less any of it that was paid to another account" : "";
+  return `Still held: ${money(minor, currency)}${scope}${bound}`;
 }
 
 /** Money that a recorded hold holds was never sent, and is held all the same. */

@@ -1,5 +1,6 @@
 package org.tallyway.cli.worker;
 
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.tallyway.client.statement.StatementEntry;
@@ -127,15 +129,25 @@ final class Words {
                 sum ->
                     "Total %s: %s."
                         .formatted(outcome(sum.getKey()), String.join(", ", sum.getValue())));
-    return Stream.concat(lines, stillHeld(verdict)).toList();
+    return Stream.concat(lines, stillHeld(verdict.stillHeld())).toList();
   }
 
-  private static Stream<String> stillHeld(Verdict verdict) {
-    return verdict.stillHeld().entrySet().stream()
+  /**
+   * A {@code pay} to another account can end a hold, and no passbook opens both accounts. So the
+   * entries prove only the most that is held.
+   */
+  static Stream<String> stillHeld(SortedMap<String, Optional<BigInteger>> byCurrency) {
+    return byCurrency.entrySet().stream()
         .map(
             held ->
                 held.getValue()
-                    .map(minor -> "Still held: " + Money.words(minor, held.getKey()) + ".")
+                    .map(
+                        minor ->
+                            "Still held: "
+                                + Money.words(minor, held.getKey())
+                                + (minor.signum() > 0
+                                    ? ", less any of it that was paid to another account."
+                                    : "."))
                     .orElse("It is not known how much " + held.getKey() + " is still held."));
   }
 

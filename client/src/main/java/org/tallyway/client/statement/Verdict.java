@@ -30,7 +30,8 @@ import org.tallyway.protocol.statement.WatchWord;
  * @param watched what the watches say of the list
  * @param brokenReceipts those that the holder saved with it, and that the sealed log contradicts
  * @param signedByLeavers whether a saved statement rests on keys that have left the board
- * @param stillHeld minor units by currency; empty where that rests on an unknown outcome
+ * @param stillHeld minor units by currency, before any {@code pay} to another account; empty where
+ *     that rests on an unknown outcome
  */
 public record Verdict(
     Instant asOf,

@@ -15,7 +15,8 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
  * What is left of one account's holds, by the log's rule in docs/holds.md. It takes the account's
- * decisions in any order.
+ * decisions in any order. A {@code pay} to another account is not among them, so each sum is the
+ * most that can be left.
  */
 public final class Holds {
   /**

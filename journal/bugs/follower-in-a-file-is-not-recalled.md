@@ -18,3 +18,5 @@ A recall also marks a transfer that has left, which was taken for a bug. The mar
 **Cost.** A recalled payment is `cancelled`, and needs a new id if it is due after all. The log does not know which banks take files, so at any other bank such a payment is cancelled if the bank gives it back and the log would send it again.
 
 **Test.** `FollowersInFilesTest`. Its `aReplacementThatIsClaimedJustAfterTheReviewIsRecalled` fails without the second review, and `aReplacementIsRecalledOnceItsFirstIsAcceptedAfterAll` is expected to fail.
+
+That is now fixed: [a recall takes back, and never cancels](../a-recall-takes-back.md).

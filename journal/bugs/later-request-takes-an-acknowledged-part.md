@@ -14,3 +14,5 @@ Reserving in each round of the leader would only shorten that time, and no round
 **Cost.** A list with such rows takes another look-up and reservation before its answer, for up to 4 s.
 
 **Tests.** `TurnsTest.aLaterRequestDoesNotTakeThePartOfAReleaseThatCameWithItsHold` fails without the fix. `aHoldThatCameBeforeItsPaymentKeepsItsTurn` shows what is left.
+
+That is now fixed: [a payout keeps its turn](../turns-of-early-payouts.md).

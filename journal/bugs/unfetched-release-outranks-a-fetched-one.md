@@ -15,3 +15,5 @@
 **Cost.** A new route, and a read and a command of the ledger's for each misfit that a recall has not stopped.
 
 **Tests.** `TurnsTest.aReleaseThatHasLeftCountsBeforeAnEarlierOneInAnUnfetchedFile` fails without the fix. The next test there guards against the undone one, and the one after it shows what is left. `FaultsTest.theLedgerSaysWhetherATransferHasLeftInAFile` has a real ledger.
+
+That is now fixed: [a recall takes back, and never cancels](../a-recall-takes-back.md).

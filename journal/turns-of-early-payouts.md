@@ -1,0 +1,31 @@
+# A payout keeps its turn though it came before the decision that it names
+
+**Problem.** [Parts are reserved](reserving-parts.md) with the decision that they are of. A payout that named a free id had nowhere to reserve, so a later request could take its part, and the earlier was cancelled.
+An approval could keep that gap open for hours. `TurnsTest.aHoldThatCameBeforeItsPaymentKeepsItsTurn` showed it.
+
+**Rule.** Before such a payout is answered, it is listed under the id that it waits for. Whoever reserves a part of a decision first reads that list, and has its payouts judged and reserved in their order. A payout leaves the list once it has had an answer. `RefTurns` owns this.
+
+A turn only has its payout judged, by the ordinary rule. So one that is cancelled, too large or for another account keeps nothing from anybody, and two ids can share a list without harm.
+
+## Where the list is kept
+
+These were weighed by reading.
+
+| Option | Why not |
+| --- | --- |
+| Refuse a payout that names a free id | The manual promises either order. |
+| In the waiting payout's own lane, with a question to every lane at a decision's first reservation | This was the first plan. Any one lane that is down would stop every release, and the questions grow with the lanes. It also needs a second look to close a race. |
+| In the lane that has the id now | An added lane can take the id while the payout waits. |
+| In the id's founding lane | Chosen. It never changes, and until lanes are added it is the named decision's own. |
+
+The list is read at every judgement, and not only at the first. So there is no race: a request that begins after the waiting payout's answer sees it.
+
+It is stored as reservations are, under keys that no slot has, so it needs no new command and is in the journal of ids. Each id is encrypted under its own bank's key, since a lane's disk shows no id.
+
+**A wrong guess.** Reading only the lists of a payout's sources is not enough. A claw-back may wait for a hold that then names a logged payment. A later claw-back of that payment reads the payment's list, which lacks the first. So a decision with a `ref` also serves its own list once it is logged.
+
+## Cost
+
+Nothing for a plain payout. Each judgement of followers asks one more question of each lane concerned, and an early payout costs two writes. The founding lanes answer those questions however many lanes are added. Nothing was timed.
+
+A payout gets no turn if the lane does not answer within the door's patience, or if an older release logged it. It then reserves once the named decision is executed, as before. No sum is ever exceeded either way.

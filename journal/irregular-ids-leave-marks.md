@@ -44,7 +44,8 @@ A regular id costs one pass over its characters. Its command has the same bytes 
 ## What needed care
 
 - **Marks are written blindly.** A bar is looked up first, which costs an old lane a read. So a mark can come twice, and every replica must store both, or their volumes would differ. In memory only the first gets a cell, since thousands of equal keys would make every search long.
-- **They count as bars in `IdIndex`.** A look-up stays fresh for so many entries, and marks fill volumes too.
+- **`IdIndex` counts them, and does not remember them.** A look-up stays fresh for so many entries, and marks fill volumes too. The first version also kept them among the newest ids, as it does bars.
+  The lane's fault tests were then run once with every id made irregular, and three failed: marks had crowded out the ids by which a lane seals after losing its index.
 - **Only a row that gets its slot leaves any.** Otherwise its own next try would be refused as a respelling.
 - **In the journal they come before their bar.** A bar ends its piece, and is answered once a watch has that piece.
 - **They do not follow a cession,** so `HeldNames` asks each lane's own index, and never the copy that an added lane holds.

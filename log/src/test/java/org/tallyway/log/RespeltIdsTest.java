@@ -174,6 +174,25 @@ class RespeltIdsTest {
   }
 
   @Test
+  void marksDoNotKeepALaneThatHasLostEveryIndexFromSealing() {
+    rig = new Rig(1, 1);
+    rig.decide(Rig.decision("payRun-1"));
+    rig.decide(Rig.decision("payRun-2"));
+    rig.nodes.forEach(RigNode::persist);
+    rig.decide(Rig.decision("payRun-3"));
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.forEach(node -> node.idsUnopenable = true);
+    rig.node(0).group.allowFlaws();
+    rig.nodes.forEach(RigNode::restart);
+    rig.node(0).lead();
+    rig.run(60);
+
+    assertThat(respelt(capitals(numbered("payRun-", 4)), "w"))
+        .containsExactly("PAYRUN-1", "PAYRUN-2", "PAYRUN-3");
+    rig.assertSealsMatchReceipts();
+  }
+
+  @Test
   void aRestoredLaneGetsItsMarksFromAWatch() {
     rig = new Rig(1, 1);
     var backups = new Backups(rig);

@@ -145,6 +145,10 @@ public final class IdIndex {
     }
     generations.getLast().ids().add(id.high(), id.low(), 0, 0, 0);
     newest.add(id, slot);
+    countInRun(slot);
+  }
+
+  private void countInRun(long slot) {
     if (++inRun == Math.max(generationSize, LEAST_RUN)) {
       inRun = 0;
       runStarts.remove();
@@ -164,12 +168,13 @@ public final class IdIndex {
   }
 
   /**
-   * Counts marks as bars, without asking whether it has them: no decision can claim one, and a
-   * look-up would cost an old lane a read. They must then be given to {@link StoredIds#mark}.
+   * Counts marks as bars, since they fill volumes too. They must then be given to {@link
+   * StoredIds#mark}. None is looked up or remembered: no decision can claim one, and they would
+   * crowd out the {@link RecentIds}, by which a lane that has lost its index still seals.
    */
   public void mark(List<IdKey> marks, long nextSlot) {
-    for (IdKey mark : marks) {
-      remember(mark, nextSlot);
+    for (int i = 0; i < marks.size(); i++) {
+      countInRun(nextSlot);
       bars++;
     }
   }

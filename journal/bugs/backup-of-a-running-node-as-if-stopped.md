@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `BusyBackupTest` fails without the fix.
+
+Watches [now take the lock too](../an-admin-token-for-each-role.md#backups-in-passing), and board nodes already did.

@@ -23,12 +23,13 @@ public final class LimitSettings {
   private record Change(String name, OptionalLong amount) implements Wire {
     static Change decode(Decoder in) {
       return new Change(
-          in.text(in.remaining()), in.bool() ? OptionalLong.of(in.number()) : OptionalLong.empty());
+          in.text(in.remaining()).substring(PREFIX.length()),
+          in.bool() ? OptionalLong.of(in.number()) : OptionalLong.empty());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.text(name).bool(amount.isPresent());
+      out.text(PREFIX + name).bool(amount.isPresent());
       amount.ifPresent(out::number);
     }
   }

@@ -1,0 +1,30 @@
+# Answers that an engine can store as they are
+
+## An answer older than an event
+
+A list's answer waits for its slowest bank. One said `paid` 9 s after the feed had said `returned`, with nothing to show which was newer, so an engine that stored both ended with `paid` for a wage that was owed.
+
+| Option | Fault |
+| --- | --- |
+| Read each outcome again before answering. | It adds a question to the ledger to every plain payout, and the network can still reorder the two. |
+| Stamp a result with the node's clock. | Events are dated by the lane's book, so a stamp from another clock, or taken late, can pass a newer event. |
+| A count of each payout's events. | It never ties, but the feed would have to count a payout's past for each event, and it goes back after a restore just as dates do. |
+| **The date of an event that the result reflects, or 0.** | Chosen. |
+
+Dates do tie, and can go back in a restore. Neither matters under this rule: **an event always replaces what is stored, and an answer replaces an event only with a greater date.** A greater date belongs to an event that the engine has not read yet, so the feed will confirm or correct it. On a tie the event stays, and if the answer was newer its own event follows. Events are never compared by date.
+
+A first result comes before its event, so it has 0 at no cost. A repeat reads its payout's events from the book. It too has 0 unless there are two, because the guide promises that a repeat gives the same answer, and programs compare the two.
+
+Look-ups had the field already, and one case broke the rule: an outcome that the ledger had and the book lacked was dated "now", after the ledger's answer had come. A later event could have an earlier date. It now keeps the date of its last event, as the manual always said.
+
+## A claw-back that moved no money
+
+At a bank that carries only payments, a claw-back is only recorded, yet its status was `executed`, for which the guide says that the engine is done. A further field was no cure, since `outcome` already was one. No existing status fits: `refused` invites a new id, and `pending` never ends. So `/v1/payouts` has the new status `recorded`. `outcome` and `reason` have no new value.
+
+It is for claw-backs only. A recorded hold did what it says, and every engine that holds money at a file bank would have met the new word for nothing.
+
+A gateway's own answers keep `executed` and `already_spent`, with `"outcome": "recorded"`. Those words tell racing callers who spent the receipt, `already_spent` is also said of money that came back, and the Java client of 0.4.0 throws on any other status there.
+
+## The sum of an export
+
+A paid payout has two rows, and both had its `amount_minor`, so the first sum that anyone takes was double. The amount is now in the decision's row only. Change rows have it in the new last column `change_of_minor`, since a month's export can hold a cancellation of the month before, whose amount is in no other column. Signed rows that reverse each earlier state would make every grouping add up, but would double the rows and change every cursor.

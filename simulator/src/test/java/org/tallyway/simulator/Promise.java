@@ -10,6 +10,8 @@ public enum Promise {
   WHOLE_HISTORY,
   AUDITED_BEFORE_TAKING,
   NO_HONEST_SLASH,
+  /** If a watch excludes a window of the standing bond, that bond goes. */
+  CHEAT_PAYS,
   /** The log finishes each payout that it acknowledged, or lists it, and pays nothing unasked. */
   PAYOUTS_FINISH,
   /** An engine that pays anew only when the manual invites it pays no worker twice. */

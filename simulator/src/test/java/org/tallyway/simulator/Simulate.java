@@ -74,6 +74,9 @@ public final class Simulate implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   @Nullable LoadOptions load;
 
+  @Option(names = "--cheats", description = "Run a watch against an operator that mixes misdeeds.")
+  boolean cheats;
+
   private final Map<String, Long> counts = new TreeMap<>();
   private long ran;
   private long failed;
@@ -108,6 +111,9 @@ public final class Simulate implements Callable<Integer> {
     }
     if (liar) {
       return grow ? LiarRun.runReplacing(seed, false, lines) : LiarRun.run(seed, lines);
+    }
+    if (cheats) {
+      return Cheating.run(seed, lines);
     }
     if (anew) {
       return Simulation.runPayingAnew(seed, keys, lines);

@@ -1,0 +1,45 @@
+package org.tallyway.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** If a watch excludes a window of the standing bond, that bond goes. An honest log's stays. */
+class CheatingTest {
+  private static final int FIXED_SEEDS = 24;
+
+  /** Each reaches a count that is conceded, or has failed under an earlier watch. */
+  private static final long[] RARE_SEEDS = {43, 45, 166};
+
+  @Test
+  void noMixOfMisdeedsKeepsABondAndNoHonestLogLosesOne() {
+    List<Simulation.Result> results =
+        LongStream.concat(LongStream.rangeClosed(1, FIXED_SEEDS), LongStream.of(RARE_SEEDS))
+            .parallel()
+            .mapToObj(seed -> Cheating.run(seed, _ -> {}))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(
+            result ->
+                assertThat(result.breaches())
+                    .as("scripts/simulate %d --cheats --trace", result.seed())
+                    .isEmpty());
+    assertThat(results.stream().flatMap(result -> result.counts().keySet().stream()))
+        .contains(
+            "a bond stood that was HONEST",
+            "a count was conceded",
+            "a first window took back a withheld ordinal",
+            "paid COUNT_TOO_LOW",
+            "paid ORDINAL_MISUSE",
+            "free MISSED_DEMAND",
+            "the watch loses its power");
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    assertThat(Cheating.run(2, _ -> {})).isEqualTo(Cheating.run(2, _ -> {}));
+  }
+}

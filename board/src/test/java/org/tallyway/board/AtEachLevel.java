@@ -14,5 +14,6 @@ import org.tallyway.protocol.wire.Level;
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)
 @ParameterizedClass(name = "level {0}")
-@ValueSource(ints = {Level.FIRST, Level.SECOND, Level.THIRD, Level.FOURTH, Level.FIFTH})
+@ValueSource(
+    ints = {Level.FIRST, Level.SECOND, Level.THIRD, Level.FOURTH, Level.FIFTH, Level.SIXTH})
 public @interface AtEachLevel {}

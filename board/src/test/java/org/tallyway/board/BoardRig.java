@@ -11,19 +11,30 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.board.block.Block;
+import org.tallyway.board.block.WriteKind;
+import org.tallyway.board.rules.Execution;
+import org.tallyway.board.state.BoardStore;
 import org.tallyway.board.state.Head;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.WindowWrite;
+import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.board.wire.BoardTransport;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.complaint.ComplaintItem;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Level;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
@@ -31,6 +42,7 @@ import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.testkit.MemoryDisk;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedLoop;
@@ -48,6 +60,7 @@ public final class BoardRig {
   public final Trust trust;
   public final BoardClient client;
   public final List<RigNode> nodes;
+  private boolean isFoundedAnew = true;
 
   public BoardRig(long seed, Timing timing) {
     this(seed, timing, _ -> {});
@@ -180,7 +193,47 @@ public final class BoardRig {
     return nodes.get(node).store().head();
   }
 
+  /** Gives the first lane's pledges, which it needs for its first window. */
+  public void pledge() {
+    var toDeliver = Signed.sign(new ComplaintItem.DeliveryPledge(0), cast.genesis, cast.signing);
+    clock.await(client.askAll(BoardCalls.COMPLAIN, new ComplaintItem.Pledge(toDeliver)));
+    clock.await(client.pledge(Signed.sign(new CountsPledge(0), cast.genesis, cast.signing)));
+    clock.runFor(Duration.ofMillis(500));
+  }
+
+  /** Stands in for a log that can seal, for which the board waits after a full stop. */
+  public void keepLaneReady() {
+    loop.every(Duration.ofMillis(500), () -> client.ready(0));
+  }
+
+  /** Fills every disk with the first block of a board that release 0.2.0 founded. */
+  public void continueAnOlderBoard() {
+    isFoundedAnew = false;
+    var first =
+        new Block(
+            1,
+            cast.genesis.fingerprint(),
+            50,
+            0,
+            Hash.ZERO,
+            WriteKind.EMPTY,
+            0,
+            Bytes.wrap(new byte[0]));
+    for (RigNode node : nodes) {
+      try (KeyValue files = node.open(new StateDirectories(node.dataDir()).live())) {
+        Execution.run(
+            new BoardStore(files, cast.genesis),
+            first.raisingTo(Level.SECOND).toBytes(),
+            1,
+            cast.genesis);
+      }
+    }
+  }
+
   public ReservedWindow reserve(long window) {
+    if (window == 0 && isFoundedAnew) {
+      pledge();
+    }
     Certified<List<Progress>> reply =
         await(client.write(new WindowWrite(List.of(), List.of(cast.reservation(0, window)))));
     assertThat(reply.value()).containsExactly(new Progress.Confirmed());

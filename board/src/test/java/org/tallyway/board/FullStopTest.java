@@ -3,6 +3,7 @@ package org.tallyway.board;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,13 +12,14 @@ import org.tallyway.client.board.marks.RosterMarks;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.window.CountsPledge;
+import org.tallyway.protocol.wire.Level;
 import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.config.Role;
 
 class FullStopTest {
   private static final Timing TIMING = Timing.scaled(30_000, 60_000);
 
-  private final BoardRig rig = new BoardRig(5, TIMING);
+  private BoardRig rig = new BoardRig(5, TIMING);
 
   @Test
   void boardTimeStandsUntilTheLaneWithAnOpenWindowIsBack() {
@@ -104,7 +106,7 @@ class FullStopTest {
     if (atRest) {
       pledge();
     } else {
-      rig.reserve(0);
+      giveAnOlderLogAWindow();
     }
     long beforeMs = timeMs();
 
@@ -136,6 +138,23 @@ class FullStopTest {
     assertThat(timeMs()).isEqualTo(heldMs);
     assertThat(rig.nodes)
         .allSatisfy(node -> assertThat(node.core().health().detail()).contains("are back: [0]"));
+  }
+
+  /** From the sixth level it gets no first window, so one party holds the level back till then. */
+  private void giveAnOlderLogAWindow() {
+    rig =
+        new BoardRig(
+            5,
+            TIMING,
+            fresh -> {
+              fresh.continueAnOlderBoard();
+              fresh.nodes.get(6).transport = rpc -> RigNode.without(rpc, "board.levels");
+            });
+    rig.reserve(0);
+    rig.nodes.get(6).transport = UnaryOperator.identity();
+    rig.crash(6);
+    rig.clock.runFor(Duration.ofSeconds(3));
+    assertThat(rig.committed(0).level()).isEqualTo(Level.NEWEST_OF_BOARD);
   }
 
   private void pledge() {

@@ -102,16 +102,18 @@ class MarksTest {
         new BoardRig(
             1,
             Timing.DEFAULT,
-            made ->
-                made.nodes.stream()
-                    .skip(3)
-                    .forEach(
-                        node ->
-                            node.transport =
-                                rpc ->
-                                    RigNode.without(
-                                        RigNode.without(rpc, "board.levels"),
-                                        MarkCall.METHOD.name())));
+            made -> {
+              made.continueAnOlderBoard();
+              made.nodes.stream()
+                  .skip(3)
+                  .forEach(
+                      node ->
+                          node.transport =
+                              rpc ->
+                                  RigNode.without(
+                                      RigNode.without(rpc, "board.levels"),
+                                      MarkCall.METHOD.name()));
+            });
     held.network.setReachable(
         (from, to) -> !from.startsWith("ledger") || to.compareTo("board-5") < 0);
     MarkPoll poll = pollOf(held, "ledger-0-a");

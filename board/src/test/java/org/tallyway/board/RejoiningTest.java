@@ -96,6 +96,7 @@ class RejoiningTest {
 
   @Test
   void aSecondForceKeepsTheFirstAndNamesNoNodeThatAnswers() {
+    rig.keepLaneReady();
     rig.reserve(0);
     rig.nodes.forEach(RigNode::kill);
     rig.nodes.subList(0, 4).forEach(RigNode::start);

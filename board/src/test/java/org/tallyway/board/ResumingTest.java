@@ -24,6 +24,7 @@ class ResumingTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4})
   void processesThatRestartOnTheirOwnDisksGoOn(int atOnce) {
+    rig.keepLaneReady();
     loseThree();
     int window = 0;
     for (int first = 0; first < left.size(); first += atOnce) {

@@ -31,6 +31,7 @@ class StalledNodeTest {
   @ParameterizedTest
   @MethodSource("excuses")
   void aClientThatFollowsItsStatusStillGetsWindowsSealsAndDemandsThrough(Progress excuse) {
+    rig.pledge();
     BoardClient client = clientOfStalledNode(excuse);
     var _ = new StatusFeed(client, rig.loop, StatusFeed.Pace.EVERY_BLOCK);
 

@@ -54,7 +54,7 @@ class RaftBoardTest {
 
     assertThat(rig.nodes).noneMatch(node -> RaftBoard.isIn(node.dataDir()));
 
-    assertThat(Block.parse(blocks(rig).getFirst()).version()).isEqualTo(Level.SECOND);
+    assertThat(Block.parse(blocks(rig).getFirst()).version()).isEqualTo(Level.NEWEST_OF_BOARD);
     assertThat(levels(rig)).containsOnly(Level.NEWEST_OF_BOARD);
   }
 

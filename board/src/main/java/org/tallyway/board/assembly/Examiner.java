@@ -161,6 +161,13 @@ final class Examiner {
     return branches.marksUpTo(mark).stream()
         .filter(each -> carried.filter(best -> branches.leadsTo(each, best)).isEmpty())
         .map(branches::block)
-        .allMatch(block -> upgrades.allKnow(block.version()) && member.confirms(block));
+        .allMatch(block -> mayHaveItsLevel(block) && member.confirms(block));
+  }
+
+  /** A new board starts at the newest level, whatever any party says that it knows. */
+  private boolean mayHaveItsLevel(Block block) {
+    return block.height() == 1
+        ? block.version() == Level.NEWEST_OF_BOARD
+        : upgrades.allKnow(block.version());
   }
 }

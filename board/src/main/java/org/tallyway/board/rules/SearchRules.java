@@ -36,21 +36,25 @@ record SearchRules(BoardState state, Genesis genesis) {
 
   /**
    * A crooked operator would never pledge. So a lane has as long for that as it would need to
-   * withdraw, and then gets no window. That stops an older log, and costs it no bond.
+   * withdraw, and then gets no window. That stops an older log, and costs it no bond. From the
+   * sixth level a lane with no window yet has no such time, since no older log is working it.
    */
   void checkMayReserve(int lane) {
     Searches searches = state.searches();
     require(
-        searches.pledgedFrom(lane).isPresent() || isInGrace(state.rise().map(Rise::timeMs)),
+        searches.pledgedFrom(lane).isPresent() || isInGrace(lane, state.rise().map(Rise::timeMs)),
         "the lane has not pledged to keep its past counts: upgrade the log");
     Reach reach = state.reach(lane, genesis.timing());
     require(
-        reach.complaints().isPresent() || isInGrace(searches.fifthRiseMs()),
+        reach.complaints().isPresent() || isInGrace(lane, searches.fifthRiseMs()),
         "the lane has not pledged to deliver its entries: upgrade the log");
     require(!reach.isDeliveryOverdue(), "the lane has not delivered the entries of a complaint");
   }
 
-  private boolean isInGrace(Optional<Long> riseMs) {
+  private boolean isInGrace(int lane, Optional<Long> riseMs) {
+    if (state.level() >= Level.SIXTH && state.lane(lane).reservedWindows() == 0) {
+      return false;
+    }
     return riseMs
         .filter(since -> state.timeMs() - since > genesis.timing().withdrawalMs())
         .isEmpty();

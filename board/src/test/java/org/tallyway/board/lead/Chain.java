@@ -177,12 +177,18 @@ public final class Chain {
    * Brings in the newest rules, and the first lane's pledges. A chain starts with the first rules.
    */
   public Chain upgrade() {
-    assertThat(raiseTo(Level.NEWEST_OF_BOARD).pledge(0, cast.signing)).isEmpty();
-    assertThat(pledgeToDeliver(cast.signing)).isEmpty();
+    return raiseTo(Level.NEWEST_OF_BOARD).pledgeBoth(0);
+  }
+
+  /** What a lane needs for its first window, from the sixth level. */
+  public Chain pledgeBoth(int lane) {
+    var toDeliver = Signed.sign(new ComplaintItem.DeliveryPledge(lane), cast.genesis, cast.signing);
+    assertThat(pledge(lane, cast.signing)).isEmpty();
+    assertThat(send(WriteKind.COMPLAINTS, new ComplaintItem.Pledge(toDeliver))).isEmpty();
     return this;
   }
 
-  private Chain raiseTo(int level) {
+  public Chain raiseTo(int level) {
     run(
         next(Block.MIN_GAP_MS, WriteKind.EMPTY, 0, Bundler.Bundle.EMPTY.packed())
             .raisingTo(level)
@@ -190,13 +196,13 @@ public final class Chain {
     return this;
   }
 
-  /** Brings a new chain to that level. */
+  /** Brings a new chain to that level, where its first lane can have a window. */
   public Chain at(int level) {
     if (level > Level.FIRST) {
       raiseTo(level);
     }
     assertThat(state().level()).isEqualTo(level);
-    return this;
+    return level < Level.SIXTH ? this : pledgeBoth(0);
   }
 
   public void idle(int blocks, int gapMs) {

@@ -44,7 +44,7 @@ class AmendmentRulesTest {
     assertThat(enacted.firstWindows()).containsExactly(1L, 0L, 0L);
     assertThat(Charter.of(cast.genesis).with(enacted).summary())
         .isEqualTo(chain.status().amendments());
-    assertThat(chain.reserve(cast.reservation(2, 0))).isEmpty();
+    assertThat(chain.pledgeBoth(2).reserve(cast.reservation(2, 0))).isEmpty();
     assertThat(chain.seal(cast.emptySeal(2, 0))).isEmpty();
     assertThat(new BoardStore(chain.files, cast.genesis).head()).isEqualTo(chain.store.head());
   }
@@ -61,7 +61,7 @@ class AmendmentRulesTest {
 
   @Test
   void oneWaitsForTheHeightThatItStates() {
-    chain.at(Level.NEWEST_OF_BOARD);
+    chain.raiseTo(Level.NEWEST_OF_BOARD);
     SignedAmendment later = signed(0, 10, new Change.AddLanes(3));
     chain.idle(7, Block.MIN_GAP_MS);
     assertThat(amend(later)).contains("before height 10");

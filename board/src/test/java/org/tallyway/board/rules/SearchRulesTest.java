@@ -3,6 +3,8 @@ package org.tallyway.board.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.board.Cast;
 import org.tallyway.board.block.WriteKind;
 import org.tallyway.board.lead.Chain;
@@ -122,6 +124,24 @@ class SearchRulesTest {
     assertThat(chain.pledge(0, cast.signing)).isEmpty();
     assertThat(chain.reserve(cast.reservation(0, 1))).isEmpty();
     assertThat(chain.reserve(cast.reservation(1, 0))).contains("upgrade the log");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Level.FIFTH, Level.SIXTH})
+  void aLaneWithNoWindowYetNeedsBothPledgesFromTheSixthLevel(int level) {
+    chain.reserve();
+    chain.raiseTo(level);
+
+    assertThat(chain.reserve(cast.reservation(0, 1))).as("an older log's lane").isEmpty();
+    assertThat(chain.reserve(cast.reservation(1, 0)).isEmpty()).isEqualTo(level == Level.FIFTH);
+  }
+
+  @Test
+  void eitherPledgeAloneIsNotEnoughForAFirstWindow() {
+    assertThat(chain.raiseTo(Level.SIXTH).pledge(0, cast.signing)).isEmpty();
+    assertThat(chain.reserve(cast.reservation(0, 0))).contains("pledged to deliver");
+    assertThat(chain.pledgeToDeliver(cast.signing)).isEmpty();
+    assertThat(chain.reserve(cast.reservation(0, 0))).isEmpty();
   }
 
   private void pledged() {

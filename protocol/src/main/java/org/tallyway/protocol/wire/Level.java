@@ -19,11 +19,14 @@ public final class Level {
   /** Only the board has this one. */
   public static final int FIFTH = 5;
 
+  /** Only the board has this one. */
+  public static final int SIXTH = 6;
+
   /** The highest level that this build knows for a Raft group. */
   public static final int NEWEST = SECOND;
 
   /** The highest level that this build knows for the board. */
-  public static final int NEWEST_OF_BOARD = FIFTH;
+  public static final int NEWEST_OF_BOARD = SIXTH;
 
   private Level() {}
 }

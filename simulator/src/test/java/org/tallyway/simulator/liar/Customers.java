@@ -1,6 +1,7 @@
 package org.tallyway.simulator.liar;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.board.wire.BoardTransport;
 import org.tallyway.client.demand.BoardSubmitter;
+import org.tallyway.protocol.complaint.ComplaintItem;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
@@ -22,6 +24,7 @@ import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Frontier;
+import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.Reservation;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.wire.Decoder;
@@ -37,6 +40,7 @@ import org.tallyway.simulator.cluster.Deployment;
 /** An operator that keeps reserving and sealing, and a union that keeps filing demands. */
 final class Customers {
   private static final Duration RETRY = Duration.ofMillis(100);
+  private static final Duration READY_PERIOD = Duration.ofMillis(400);
 
   private final Genesis genesis;
   private final Loop loop;
@@ -64,7 +68,11 @@ final class Customers {
   }
 
   void start() {
-    loop.execute(() -> useWindow(0));
+    Runnable done = await("pledge");
+    loop.execute(() -> pledge(done));
+    // A node that restarts waits for a lane that has pledged, so a log keeps saying that it is
+    // back.
+    loop.every(READY_PERIOD, () -> board.ready(0));
   }
 
   void stop() {
@@ -77,6 +85,31 @@ final class Customers {
         .filter(each -> each.getValue() < nanos)
         .map(Map.Entry::getKey)
         .findFirst();
+  }
+
+  /** A lane needs both pledges for its first window. The word of two nodes is an honest one's. */
+  private void pledge(Runnable done) {
+    SigningKey key = Deployment.SIGNING_KEYS.getFirst();
+    var toDeliver = Signed.sign(new ComplaintItem.DeliveryPledge(0), genesis, key);
+    var _ =
+        board
+            .askAll(BoardCalls.PLEDGE, Signed.sign(new CountsPledge(0), genesis, key))
+            .thenCombine(
+                board.askAll(BoardCalls.COMPLAIN, new ComplaintItem.Pledge(toDeliver)),
+                (first, second) -> isConfirmedByTwo(first) && isConfirmedByTwo(second))
+            .thenAccept(
+                confirmed -> {
+                  if (confirmed) {
+                    done.run();
+                    useWindow(0);
+                  } else {
+                    loop.schedule(RETRY, () -> pledge(done));
+                  }
+                });
+  }
+
+  private static boolean isConfirmedByTwo(List<Progress> replies) {
+    return Collections.frequency(replies, new Progress.Confirmed()) >= 2;
   }
 
   private void useWindow(long window) {

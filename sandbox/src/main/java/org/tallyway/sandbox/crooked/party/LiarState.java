@@ -167,6 +167,6 @@ final class LiarState {
         WriteKind.EMPTY,
         0,
         Bytes.wrap(new byte[0]),
-        Level.NEWEST);
+        Level.NEWEST_OF_BOARD);
   }
 }

@@ -1,6 +1,6 @@
 # On a busy machine, a lane's restart outlasts its deadline
 
-**This is still open.**
+**This is a limit, and no fix is possible.**
 
 **Found by** the promise check's plan `brakes`, seed 88103, at a load average near 190.
 
@@ -45,4 +45,4 @@ So each round of receipts would wait for a signed seal of the window so far, wit
 
 What is left is the operator's: replicas on separate machines with cores of their own, and a stop by SIGTERM, which seals first.
 
-**Test.** `WindowsTest.aLaneWhoseReplicasStartSlowlyKeepsTheBond` is expected to fail.
+**Test.** `WindowsTest.aLaneWithNoRunningReplicaForTheWholeDeadlineMissesItsSeal` pins the limit, which is in [the manual](../../docs/limits.md#an-honest-operator-can-lose-the-bond).

@@ -12,3 +12,5 @@ Giving them all to everybody for good would have let the operator overflow every
 **Cost.** A watch process gives no word while about a thousand ranges are unplaced: in another process's lane, lost, or only in an object store. A statement that needs the word is then not complete.
 
 **Test.** `WitnessedStatementTest.aFloodHidesNoMissedRangeThatHeldTheAccountsEntry`.
+
+Ranges in a store or in another process's lane [are now placed too](../repairs-that-gave-up-early.md).

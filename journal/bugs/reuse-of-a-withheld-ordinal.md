@@ -27,4 +27,4 @@ It holds the very same when a count that was too high is paid for and put right.
 
 **Tests.** `StarvedWatchTest.aReusedOrdinalConvictsThoughItsFirstUseHasCostABond` and `LostEntryTest.aLostOrdinalThatIsGivenToANewEntryCostsTheNextBond` fail without the fix.
 `OneBondTest.anOrdinalThatHasCostABondCostsTheOneThatCountsItAndUsesItAgain`, the test after it and `JudgeTest.noMixOfHonestDataConvicts` hold the rule both ways.
-`StarvedWatchTest.aWithheldOrdinalThatIsReusedInTheBondsFirstWindowConvicts` is expected to fail.
+`StarvedWatchTest.aWithheldOrdinalThatIsReusedInTheBondsFirstWindowCostsNoSecondBond` pins the limit. It is the one exception to [the rule that an excluded window costs its bond](../an-excluded-window-costs-its-bond.md).

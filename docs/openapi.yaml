@@ -366,6 +366,82 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ObjectStores"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/write-off:
+    get:
+      operationId: getWriteOff
+      tags: [log]
+      summary: Whether this node's lane is still searching beside entries that were written off
+      description: Only the lane's leader answers this and the other calls of a write-off, and other nodes answer 503. operating/lost-entries.md has the steps.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/WriteOffState"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: postWriteOff
+      tags: [log]
+      summary: Give up for good the entries that a survey has found
+      description: The answer is 409 unless that survey has ended with exactly that many lost entries.
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [survey, entries], properties: {survey: {type: integer}, from_window: {type: integer}, entries: {type: integer}, reason: {type: string}}}
+            example: {survey: 1, entries: 0}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/WriteOffState"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/write-off/survey:
+    post:
+      operationId: postWriteOffSurvey
+      tags: [log]
+      summary: Have every replica of this node's lane look for entries that nobody has
+      description: Name the survey with a new number, and repeat the call until `waiting` is absent. After a 409, use another number. It gives nothing up.
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [survey], properties: {survey: {type: integer}, from_window: {type: integer, description: "Also read packed history from this window on."}}}
+            example: {survey: 1}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  waiting: {type: string}
+                  lost: {type: array, items: {$ref: "#/components/schemas/SlotRun"}}
+                  written_off: {type: array, items: {$ref: "#/components/schemas/SlotRun"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/write-off/receipts:
+    get:
+      operationId: getWriteOffReceipts
+      tags: [log]
+      summary: The receipts of written-off entries whose leaves this lane can prove
+      description: Follow `next` until it is absent. A page may be empty.
+      security: [log: []]
+      parameters:
+        - {name: cursor, in: query, schema: {type: integer}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [receipts], properties: {receipts: {type: array, items: {$ref: "#/components/schemas/PublicPart"}}, next: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: postWriteOffReceipts
+      tags: [log]
+      summary: Supply the leaves of written-off entries
+      description: The answer is 409, and nothing is taken, if any is for another slot.
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [receipts], properties: {receipts: {type: array, maxItems: 1000, items: {type: string}}}}
+            example: {receipts: []}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/WriteOffState"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/pause:
     post:
       operationId: postPause
@@ -1867,6 +1943,18 @@ components:
         already_left: {$ref: "#/components/schemas/Count"}
         unconfirmed: {$ref: "#/components/schemas/Count"}
 
+    WriteOffState:
+      type: object
+      required: [lane, searching]
+      properties:
+        lane: {$ref: "#/components/schemas/Count"}
+        searching: {type: boolean, description: "Post no bond while this is true."}
+    SlotRun:
+      type: object
+      required: [first_slot, count]
+      properties:
+        first_slot: {$ref: "#/components/schemas/Count"}
+        count: {$ref: "#/components/schemas/Count"}
     WaitReason:
       description: Why a payout needs a person.
       enum: [too_old, awaiting_ref, refused, invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, in_doubt, long_at_bank, ref_returned, over_ref, paid_and_replaced, return_disputed, over_limit, unknown]

@@ -11,3 +11,5 @@
 **Cost.** Giving up waits for every peer to answer, and up to 10 minutes for a watch. There is one more call between replicas.
 
 **Test.** `GivingUpTest`. `RecordsFeedTest` had an entry given up that its watch still held, so that watch now lacks it.
+
+[The write-off](../writing-off-an-entry.md) has since replaced the setting.

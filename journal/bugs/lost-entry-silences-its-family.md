@@ -19,3 +19,5 @@ A hold counts in full if its entry or its release's is lost, so a later hold tha
 **Cost.** A listing beside a lost entry ends only when a person resumes it.
 
 **Tests.** The first four of `LostRelativeTest` cover the fix, and the other three show what is left.
+
+What was left open here is ended by [the write-off](../writing-off-an-entry.md).

@@ -14,3 +14,5 @@ Leaving the window out and packing it later would lose nothing, but the tables o
 An entry whose tile is lost too needed [another fix](lost-tile-stops-packing.md).
 
 **Test.** `PackingTest.packingPassesAnEntryThatIsGivenUpAndKeepsEveryOther`.
+
+[The write-off](../writing-off-an-entry.md) has since replaced the setting.

@@ -17,3 +17,5 @@
 **Still open,** as independent testing with recorded requests showed. The 31 that share the lost hash's tile have no proof, so no gateway pays them, and nothing lists them before the age limit. They can be cancelled and issued again.
 Two ways were worked through, and neither was built. The shown leaf would give the hash back, but a block would have to take it from outside its object, past two caches, and payouts without receipts have no leaf to show.
 Listing them at once needs a stop whose reason the log itself gives, and one replica's lack of a proof does not show that the others lack it. The test is `BesideALostEntryTest.theNeighboursOfALostHashAreProvenOnceItsLeafIsShown`.
+
+What was left open here is ended by [the write-off](../writing-off-an-entry.md).

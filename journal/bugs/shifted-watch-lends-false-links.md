@@ -16,3 +16,5 @@ For a lost newest entry it tries each lost position, and takes the only one that
 A made-up link would do only if every replica took the same, which needs a replicated command.
 
 **Tests.** `CountsRepairTest.oneRecountPutsRightAllTheLinksOfAWatchThatHasGonePastALostEntry` and the next two. `threeNeighboursWhoseNewestEntriesAreLostGetTheirCounts` is expected to fail.
+
+What was left open here is ended by [the write-off](../writing-off-an-entry.md).

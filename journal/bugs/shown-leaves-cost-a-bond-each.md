@@ -21,3 +21,5 @@ No window under a later bond is freed, and an entry whose leaf is kept back stil
 
 **Tests.** `OneBondTest.aRangeThatIsMissedJustAfterTheBondHasGonePaysForItsStretch` fails without the fix, and the two after it hold the bounds. They replace a test that demanded the old rule.
 `aSecondStretchWhoseLeavesAreShownCostsOneMoreBond` is expected to fail.
+
+What was left open here is ended by [the write-off](../writing-off-an-entry.md).

@@ -17,3 +17,5 @@ A second stored link for every entry would close that, but changes the objects' 
 **Cost.** One pass over that history for each loss, and one more read for each inclusion demand.
 
 **Test.** `BesideALostEntryTest`. Its `anEntryLongBeforeTheLostOneIsAnsweredAtOnce` is expected to fail.
+
+What was left open here is ended by [the write-off](../writing-off-an-entry.md).

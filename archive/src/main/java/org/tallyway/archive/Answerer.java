@@ -68,9 +68,19 @@ public final class Answerer {
   }
 
   private Optional<Answer> confirm(Prover prover, PublicPart part) {
-    Optional<ProvenLeaves> proven = prover.confirm(part.slot(), part.leafBytes());
+    Optional<Optional<ProvenLeaves>> read;
+    try {
+      read = NotFetched.unlessGivenUp(() -> prover.confirm(part.slot(), part.leafBytes()));
+    } catch (DamagedException damage) {
+      archive.noteUnproven(part);
+      throw damage;
+    }
+    if (read.isEmpty()) {
+      archive.noteUnproven(part);
+    }
+    Optional<ProvenLeaves> proven = read.flatMap(its -> its);
     if (proven.isPresent()) {
-      archive.noteShown(part.slot(), part.leafBytes());
+      archive.noteShown(part);
     }
     return proven.map(this::answerOf);
   }

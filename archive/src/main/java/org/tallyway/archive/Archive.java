@@ -21,6 +21,8 @@ import org.tallyway.archive.counts.OldJournal;
 import org.tallyway.archive.counts.OpenAccounts;
 import org.tallyway.archive.counts.Tally;
 import org.tallyway.archive.counts.UndoLog;
+import org.tallyway.archive.loss.Loss;
+import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.PackedWindows;
@@ -31,6 +33,8 @@ import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.window.CutChains;
 import org.tallyway.archive.window.EntryRefill;
 import org.tallyway.archive.window.LastResort;
+import org.tallyway.archive.window.LossSearch;
+import org.tallyway.archive.window.LossSurvey;
 import org.tallyway.archive.window.Misnumbered;
 import org.tallyway.archive.window.MisnumberedIndex;
 import org.tallyway.archive.window.OrdinalIndex;
@@ -50,6 +54,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
@@ -151,7 +156,7 @@ public final class Archive implements AutoCloseable {
     byOrdinal = new OrdinalIndex(index, windows, counts);
     misnumbered = new MisnumberedIndex(index, windows);
     byTag = new TagLeaves(lane, windows, counts, byOrdinal, misnumbered);
-    shown = new ShownLeaves(index);
+    shown = new ShownLeaves(index, windows.writtenOff);
     var accounts = new OpenAccounts(counts);
     ordinals = new Ordinals(accounts, this::readCounts);
     writer =
@@ -274,12 +279,30 @@ public final class Archive implements AutoCloseable {
   }
 
   /**
-   * Lets packing pass the entries that cannot be read in the windows before this one. They can then
-   * never be put back, so only a person may decide it.
+   * Takes the next lines of the lane's record of its write-offs. The packing then passes their
+   * entries, which can never be put back. The archive does not save them. Any thread.
    */
-  public Archive giveUpEntriesBefore(long window) {
-    windows.lastResort.giveUpBelow(window);
-    return this;
+  public void writeOff(List<Loss> lines) {
+    windows.writtenOff.add(lines);
+    windows.packed.forgetUnproven();
+  }
+
+  public WrittenOff writtenOff() {
+    return windows.writtenOff;
+  }
+
+  /**
+   * Begins to look for the entries that cannot be read.
+   *
+   * @param fromWindow it looks at every window that is not packed, and at packed ones from this on
+   */
+  public LossSurvey surveyLosses(long fromWindow) {
+    return new LossSurvey(windows, counts, shown, fromWindow);
+  }
+
+  /** Begins to find what follows from the write-offs so far. Only a log's archive can. */
+  public LossSearch searchBesideLosses() {
+    return new LossSearch(windows, counts, cutChains.orElseThrow());
   }
 
   public LastResort lastResort() {
@@ -485,14 +508,26 @@ public final class Archive implements AutoCloseable {
     return cutChains.flatMap(chains -> chains.entry(tag, ordinal));
   }
 
-  /** Takes a sealed leaf that a demand has shown, in case its entry is lost. */
-  void noteShown(long slot, Bytes leaf) {
+  /** Takes a proven receipt that a demand has shown, in case its entry is lost. */
+  void noteShown(PublicPart part) {
     try {
-      if (keepsSpare && shown.keepIfLost(windows.reader(Windows.windowOf(slot)), slot, leaf)) {
-        cutChains.ifPresent(chains -> Leaf.wellFormed(leaf, slot).ifPresent(chains::lost));
+      if (keepsSpare && shown.keepIfLost(windows.reader(part.window()), part)) {
+        cutChains.ifPresent(
+            chains -> Leaf.wellFormed(part.leafBytes(), part.slot()).ifPresent(chains::lost));
       }
     } catch (DamagedException inTheIndex) {
       // The demand's answer needs no index, and must not wait for one.
+    }
+  }
+
+  /** The same for one that cannot be proven, since hashes are lost. */
+  void noteUnproven(PublicPart part) {
+    try {
+      if (keepsSpare) {
+        shown.keepUnproven(part);
+      }
+    } catch (DamagedException inTheIndex) {
+      // A person can still give the write-off that receipt.
     }
   }
 

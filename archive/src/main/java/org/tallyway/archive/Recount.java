@@ -1,7 +1,10 @@
 package org.tallyway.archive;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.counts.CountsMap;
@@ -29,7 +32,7 @@ import org.tallyway.runtime.store.KeyValue;
  * lender of last resort. It also fills an index that was lost, while the lane goes on sealing.
  * After a restart it begins again. For one thread at a time.
  */
-final class Recount implements AutoCloseable {
+final class Recount implements Relinking.Lost, AutoCloseable {
   /** The links of two entries, between which some are lost. */
   private record Gap(long after, long before) {}
 
@@ -53,6 +56,10 @@ final class Recount implements AutoCloseable {
   private final Tally tally;
   private final Counting counting;
   private final List<Gap> gaps = new ArrayList<>();
+
+  /** The runs of slots that it has left out: by the slot after each, its first. */
+  private final Map<Long, Long> lostSlots = new HashMap<>();
+
   private @Nullable Relinking relinking;
   private long lastLink;
   private boolean inGap;
@@ -177,13 +184,22 @@ final class Recount implements AutoCloseable {
             gaps.add(new Gap(lastLink, link));
           }
           lastLink = link;
+        } else {
+          lostSlots.put(slot + 1, Objects.requireNonNullElse(lostSlots.remove(slot), slot));
         }
         inGap = !held;
       }
     }
   }
 
-  private LongStream lostLinks() {
+  @Override
+  public boolean areWrittenOff() {
+    return lostSlots.entrySet().stream()
+        .allMatch(run -> windows.writtenOff.hasAll(run.getValue(), run.getKey()));
+  }
+
+  @Override
+  public LongStream links() {
     return LongStream.concat(
         gaps.stream().flatMapToLong(gap -> LongStream.range(gap.after() + 1, gap.before())),
         LongStream.range(lastLink + 1, inGap ? windows.nextLink() : 0));
@@ -192,7 +208,7 @@ final class Recount implements AutoCloseable {
   /** Takes a step of a {@link Relinking}, and says whether that is over. */
   boolean relink(CountsMap borrowed) {
     Relinking pass =
-        relinking == null ? new Relinking(borrowed, counts, this::lostLinks) : relinking;
+        relinking == null ? new Relinking(borrowed, counts, this, windows.writtenOff) : relinking;
     boolean over = pass.step();
     relinking = over ? null : pass;
     return over;

@@ -7,12 +7,16 @@ import static org.tallyway.archive.TestLane.tag;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.archive.loss.Loss;
+import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.protocol.archive.RawEntry;
@@ -21,8 +25,11 @@ import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.testkit.SimulatedClock;
 
@@ -81,9 +88,10 @@ class BesideALostEntryTest {
     assertThat(answer(new Demand.NthEntry(0, VICTIM, 8, WINDOWS))).isPresent();
   }
 
-  /** Expected to fail: the search for it waits for a store once for each window between. */
-  @Test
-  void anEntryLongBeforeTheLostOneIsAnsweredAtOnce() {
+  /** No leaf is known, the store is slow, and the archive has lost what its own searches found. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEntryLongBeforeTheLostOneIsAnsweredAtOnce(boolean lostOneIsNewest) {
     lane.append(List.of(VICTIM));
     for (int window = 0; window < 300; window++) {
       lane.fill(8, 30);
@@ -91,21 +99,118 @@ class BesideALostEntryTest {
     }
     lane.append(List.of(VICTIM));
     lane.fill(200, 30);
+    lane.append(lostOneIsNewest ? List.of(tag(1)) : List.of(VICTIM));
     lane.seal();
     damage(entry(2));
     settle(Place.COLD);
-    var demand = new Demand.NthEntry(0, VICTIM, 1, 301);
+    packed.writeOffs.search(packed);
+    packed.index.write(new Batch().delete(bridgeKey(1)));
+    lane.archive.persist(new byte[0]).join();
+    lane.archive = packed.open();
 
-    Optional<Answer> soon = answer(demand).or(() -> answer(demand));
-
-    assertThatThrownBy(() -> assertThat(soon).isPresent()).isInstanceOf(AssertionError.class);
-    packed.clock.runFor(Duration.ofMinutes(1));
-    assertThat(answer(demand)).isPresent();
+    assertThat(answer(new Demand.NthEntry(0, VICTIM, 1, 301))).isPresent();
   }
 
-  /** Expected to fail: an object is never changed, and its block does not take a shown hash. */
+  private static byte[] bridgeKey(long ordinal) {
+    return new Encoder().u8('b').put(VICTIM).i64(ordinal).toArray();
+  }
+
   @Test
   void theNeighboursOfALostHashAreProvenOnceItsLeafIsShown() {
+    loseTheFirstWithItsTile();
+    settle(Place.PACKED);
+    var _ = answer(new Demand.Inclusion(TestBoard.receipt(lane.entries.getFirst().leaf())));
+    assertThat(packed.prove(prover -> prover.slot(1))).isEmpty();
+
+    packed.writeOff();
+
+    assertThat(packed.prove(prover -> prover.slot(32))).isPresent();
+    assertThat(answer(new Demand.Range(0, 1, 31))).isPresent();
+    assertThat(answer(new Demand.Inclusion(TestBoard.receipt(lane.entries.getFirst().leaf()))))
+        .isPresent();
+  }
+
+  @Test
+  void aFalseLeafProvesNothingAndHidesNothing() {
+    loseTheFirstWithItsTile();
+    settle(Place.COLD);
+    Leaf leaf = lane.entries.getFirst().leaf();
+
+    packed.writeOffs.supply(lane.archive, new Leaf(0, VICTIM, 1, leaf.commitment()));
+    packed.writeOffs.search(packed);
+
+    assertThat(packed.prove(prover -> prover.slot(1))).isEmpty();
+    assertThat(packed.prove(_ -> Optional.of(lane.archive.entries(1, 31)))).isPresent();
+    packed.writeOffs.supply(lane.archive, leaf);
+    assertThat(answer(new Demand.Range(0, 1, 31))).isPresent();
+  }
+
+  /** The lane is stopped, so the loss is in its last window, and no object would fill. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void withEveryLeafAllThatIsNotLostIsAnsweredWhateverTilesAreLost(int seed) {
+    var random = new Random(seed);
+    for (int window = random.nextInt(4); window >= 0; window--) {
+      lane.fill(1 + random.nextInt(seed % 2 == 0 ? 90 : 1500), 30);
+      lane.seal();
+    }
+    lane.archive.persist(new byte[0]).join();
+    lane.fill(1 + random.nextInt(300), 30);
+    lane.seal();
+    var entries = packed.directory.open("entries-0000000000000000.seg");
+    var tiles = packed.directory.open("tiles-0000000000000000.seg");
+    entries.damage(entries.size() - 3);
+    random.longs(5, entries.size() / 2, entries.size() - 4).distinct().forEach(entries::damage);
+    random.longs(8, tiles.size() / 2, tiles.size()).distinct().forEach(tiles::damage);
+
+    packed.writeOff();
+    WrittenOff lost = lane.archive.writtenOff();
+    lane.entries.stream()
+        .map(Entry::leaf)
+        .filter(leaf -> lost.has(leaf.slot()))
+        .forEach(leaf -> packed.writeOffs.supply(lane.archive, leaf));
+    packed.writeOffs.search(packed);
+
+    assertThat(lost.runs().stream().mapToInt(Loss.Slots::count).sum()).isBetween(1, 6);
+    assertThat(lane.archive.flaws()).isEmpty();
+    for (Entry entry : lane.entries) {
+      Leaf leaf = entry.leaf();
+      Demand demand =
+          lost.has(leaf.slot())
+              ? new Demand.Inclusion(TestBoard.receipt(leaf))
+              : new Demand.NthEntry(0, leaf.tag(), leaf.ordinal(), lane.archive.sealedWindows());
+      assertThat(answer(demand)).as("slot %s", leaf.slot()).isPresent();
+    }
+  }
+
+  @Test
+  void anEntryThatIsDamagedAfterTheWriteOffIsNotLeftOut() {
+    lane.fill(300, 30);
+    lane.seal();
+    packed.directory.open("entries-0000000000000000.seg").damage(40);
+    packed.writeOff();
+    packed.directory.open("entries-0000000000000000.seg").damage(1000);
+
+    packed.pack();
+
+    assertThat(lane.archive.packed().added().objects()).isZero();
+  }
+
+  @Test
+  void whatAnEarlierReleaseGaveUpIsFoundInItsObject() {
+    lose(Place.PACKED, 9);
+    List<Loss.Slots> runs = lane.archive.writtenOff().runs();
+    packed.writeOffs.lines.clear();
+    lane.archive = packed.open();
+
+    packed.writeOff();
+    assertThat(lane.archive.writtenOff().runs()).isEmpty();
+    packed.writeOffs.record(lane.archive, 8);
+
+    assertThat(lane.archive.writtenOff().runs()).isEqualTo(runs);
+  }
+
+  private void loseTheFirstWithItsTile() {
     lane.fill(300, 30);
     lane.seal();
     packed.directory.open("entries-0000000000000000.seg").damage(40);
@@ -114,13 +219,6 @@ class BesideALostEntryTest {
       lane.fill(60, 30);
       lane.seal();
     }
-    settle(Place.PACKED);
-
-    var _ = answer(new Demand.Inclusion(TestBoard.receipt(lane.entries.getFirst().leaf())));
-
-    assertThat(packed.prove(prover -> prover.slot(32))).isPresent();
-    var beside = packed.prove(prover -> prover.slot(1));
-    assertThatThrownBy(() -> assertThat(beside).isPresent()).isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -169,13 +267,14 @@ class BesideALostEntryTest {
 
   private void settle(Place place) {
     if (place != Place.RECENT) {
-      lane.archive.giveUpEntriesBefore(Long.MAX_VALUE);
+      packed.writeOff();
       for (int window = 0; window < 3; window++) {
         lane.fill(200, 30);
         lane.seal();
         packed.pack();
       }
-      assertThat(lane.archive.packed().saved().windows()).isGreaterThanOrEqualTo(WINDOWS);
+      assertThat(lane.archive.packed().saved().windows())
+          .isGreaterThanOrEqualTo(lane.archive.writtenOff().runs().getLast().window() + 1);
     }
     if (place == Place.COLD) {
       packed.dropLocalCopies();

@@ -231,10 +231,22 @@ class CountsRepairTest {
     assertThat(log.verifiedStatement(tag(SUBJECTS))).hasSize(2);
   }
 
-  @Test
-  void twoNeighboursWhoseNewestEntriesAreLostGetTheirCounts() {
-    List<Hash> neighbours = List.of(new Hash(0, 0, 0, 1), new Hash(0, 0, 0, 2));
-    Archive past = watchPastTheLossOf(neighbours, 300);
+  /** The write-off has recorded their links, so their chains are whole should the entries be. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 40})
+  void neighboursWhoseNewestEntriesWereWrittenOffGetTheirCountsAndTrueLinks(int count) {
+    List<Hash> neighbours = neighbours(count);
+    var writeOffs = new WriteOffs();
+    Archive past =
+        watchPastTheLossOf(
+            neighbours,
+            300,
+            () -> {
+              damageFirstEntries();
+              writeOffs.record(log.archive, Long.MAX_VALUE);
+              damageFirstEntries();
+            });
+    log.archive.writeOff(writeOffs.lines);
 
     assertThat(isServedAfterRepair(neighbours.getFirst(), past)).isTrue();
 
@@ -244,20 +256,35 @@ class CountsRepairTest {
     neighbours.forEach(tag -> assertThat(log.verifiedStatement(tag)).hasSize(2));
   }
 
-  /** Expected to fail: too many false triples would give a sum of 32 bits. */
-  @Test
-  void threeNeighboursWhoseNewestEntriesAreLostGetTheirCounts() {
-    List<Hash> neighbours =
-        List.of(new Hash(0, 0, 0, 1), new Hash(0, 0, 0, 2), new Hash(0, 0, 0, 3));
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 40})
+  void neighboursWhoseCountsWereLostBeforeTheWriteOffGetThemFromIt(int count) {
+    List<Hash> neighbours = neighbours(count);
     Archive past = watchPastTheLossOf(neighbours, 300);
+    assertThat(isServedAfterRepair(neighbours.getFirst(), past)).isFalse();
 
-    boolean served = isServedAfterRepair(neighbours.getFirst(), past);
+    new WriteOffs().record(log.archive, Long.MAX_VALUE);
 
-    assertThatThrownBy(() -> assertThat(served).isTrue()).isInstanceOf(AssertionError.class);
+    assertThat(isServedAfterRepair(neighbours.getFirst(), past)).isTrue();
+    log.append(neighbours);
+    log.seal();
+    long window = log.archive.sealedWindows() - 1;
+    for (Hash tag : neighbours) {
+      assertThat(log.archive.countProof(tag, window).orElseThrow().count()).isEqualTo(2);
+      assertThat(log.archive.entry(tag, 2)).isPresent();
+    }
+  }
+
+  private static List<Hash> neighbours(int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(i -> new Hash(0, 0, 0, i)).toList();
+  }
+
+  private Archive watchPastTheLossOf(List<Hash> tags, int laterEntries) {
+    return watchPastTheLossOf(tags, laterEntries, () -> {});
   }
 
   /** The log's first entries are lost for good, and then its counts. */
-  private Archive watchPastTheLossOf(List<Hash> tags, int laterEntries) {
+  private Archive watchPastTheLossOf(List<Hash> tags, int laterEntries, Runnable beforeCounts) {
     log.append(tags);
     MemoryAppendFile file = directory.open(ENTRIES);
     long position = 0;
@@ -279,6 +306,7 @@ class CountsRepairTest {
       var _ = watch.archive.closeWindow().join();
       log.fill(window < 2 ? laterEntries / 3 : 0, SUBJECTS);
     }
+    beforeCounts.run();
     loseCounts();
     damageFirstEntries();
     giveUpLostEntries();

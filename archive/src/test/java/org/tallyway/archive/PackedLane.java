@@ -28,6 +28,7 @@ public final class PackedLane {
   public final TestLane lane;
   final LocalFolder folder = LocalFolder.withoutSyncs(MemoryFolders.create());
   final StoredObjects objects;
+  final WriteOffs writeOffs = new WriteOffs();
   MemoryDirectory directory = new MemoryDirectory();
   MemoryKeyValue index = new MemoryKeyValue();
 
@@ -51,9 +52,16 @@ public final class PackedLane {
   }
 
   Archive open() {
-    return TestLane.salvage(
-            directory, () -> index = index.afterCrash(), () -> index = new MemoryKeyValue())
-        .keepHistoryIn(objects, Runnable::run, LEAST_TILE_BYTES);
+    Archive archive =
+        TestLane.salvage(
+                directory, () -> index = index.afterCrash(), () -> index = new MemoryKeyValue())
+            .keepHistoryIn(objects, Runnable::run, LEAST_TILE_BYTES);
+    archive.writeOff(writeOffs.lines);
+    return archive;
+  }
+
+  void writeOff() {
+    writeOffs.record(lane.archive, Long.MAX_VALUE);
   }
 
   /** The first save lets the objects be made, and the second drops the recent files. */

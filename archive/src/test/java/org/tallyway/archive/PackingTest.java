@@ -254,7 +254,8 @@ class PackingTest {
     fillAndPack();
     assertThat(PackedLane.ids(lane.archive)).isEmpty();
 
-    lane.archive = packed.open().giveUpEntriesBefore(1);
+    lane.archive = packed.open();
+    packed.writeOff();
     packed.pack();
     packed.pack();
 
@@ -286,7 +287,8 @@ class PackingTest {
     packed.directory.open("tiles-0000000000000000.seg").damage(40);
     fillAndPack();
 
-    lane.archive = packed.open().giveUpEntriesBefore(1);
+    lane.archive = packed.open();
+    packed.writeOff();
     packed.pack();
     packed.pack();
 
@@ -311,7 +313,8 @@ class PackingTest {
     fillAndPack();
     assertThat(PackedLane.ids(lane.archive).isEmpty()).isEqualTo(andLastEntry);
 
-    lane.archive = packed.open().giveUpEntriesBefore(1);
+    lane.archive = packed.open();
+    packed.writeOff();
     packed.pack();
     packed.pack();
 
@@ -335,7 +338,8 @@ class PackingTest {
     fillAndPack();
 
     var _ = lane.archive.refill().takeProven(192, records, proven, true);
-    lane.archive = packed.open().giveUpEntriesBefore(1);
+    lane.archive = packed.open();
+    packed.writeOff();
     packed.pack();
     packed.pack();
 

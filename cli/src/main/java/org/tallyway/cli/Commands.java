@@ -8,6 +8,7 @@ import org.tallyway.cli.amend.AmendCommand;
 import org.tallyway.cli.board.BoardCommand;
 import org.tallyway.cli.board.BondCommand;
 import org.tallyway.cli.board.KeyCommand;
+import org.tallyway.cli.board.WriteOffCommand;
 import org.tallyway.cli.brakes.BatchCommand;
 import org.tallyway.cli.brakes.LimitsCommand;
 import org.tallyway.cli.control.AuditEventsCommand;
@@ -124,6 +125,7 @@ final class Commands {
     add(Section.OPERATE, "stores", StoresCommand.class);
     add(Section.OPERATE, "backup", BackupCommand.class);
     add(Section.OPERATE, "restore", RestoreCommand.class);
+    add(Section.OPERATE, "write-off", WriteOffCommand.class);
   }
 
   private Commands() {}

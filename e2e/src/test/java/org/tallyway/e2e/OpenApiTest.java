@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -114,6 +115,10 @@ class OpenApiTest {
                 // BatchesAndLimitsTest has a batch.
                 return reply.status() == 404 && reply.json().text("reason").equals("no_such_batch");
               }
+              if (operation.path().startsWith("/v1/write-off")) {
+                // Only a leader answers 200, and it confirms only a survey that has ended.
+                return Set.of(200, 409, 503).contains(reply.status());
+              }
               assertThat(reply.status()).as("%s: %s", operation, reply).isIn(200, 503);
               if (operation.equals(new OpenApi.Operation("POST", "/v1/object-stores"))) {
                 // Only a leader answers 200. ObjectStoresTest makes real changes.
@@ -134,6 +139,11 @@ class OpenApiTest {
         .allMatch(operation -> !operation.id().isEmpty())
         .extracting(OpenApi.Operation::id)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aWriteOffTakesEveryStepAndFindsNothingInASoundLog() throws Exception {
+    assertThat(cluster.run("write-off").expect(0).out()).contains("No entry is lost.");
   }
 
   private static byte[] frameOf(Receipt alone) {

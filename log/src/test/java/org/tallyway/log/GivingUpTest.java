@@ -11,12 +11,14 @@ import org.tallyway.archive.Archive;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.protocol.window.Windows;
 
-/** A replica whose leave to give entries up is far too wide still packs all that anyone has. */
+/** A write-off gives up nothing that any replica or watch has. */
 class GivingUpTest {
   private static final int IN_FIRST_ENTRY = 40;
   private static final int IN_A_LATER_ENTRY = 1000;
 
   private final Rig rig = new Rig(1, 1);
+
+  private final RigWriteOff writeOff = new RigWriteOff(rig);
 
   GivingUpTest() {
     rig.clock.await(
@@ -33,7 +35,6 @@ class GivingUpTest {
     rig.node(0).lead();
     rig.run(5);
     rig.watch.lacksEntries = true;
-    rig.nodes.forEach(node -> archiveOf(node).giveUpEntriesBefore(Long.MAX_VALUE));
   }
 
   @ParameterizedTest
@@ -139,7 +140,9 @@ class GivingUpTest {
     assertThat(archive.entries(Windows.firstSlot(window) + 2, 18)).hasSize(18);
   }
 
+  /** Whatever is lost by now is written off first, if the lane can tell what that is. */
   private void pack(RigNode node) {
+    writeOff.survey().ifPresent(lost -> assertThat(writeOff.confirm(lost).status()).isEqualTo(200));
     for (int saves = 0; saves < 3; saves++) {
       node.persist();
       rig.run(2);

@@ -44,11 +44,7 @@ class LostPayoutTest {
 
   @Test
   void onceItIsGivenUpItsNeighbourIsPaidAndItIsListedAndTheFeedGoesOn() {
-    rig.node(0).core.lane().archive().orElseThrow().giveUpEntriesBefore(Long.MAX_VALUE);
-    for (int saves = 0; saves < 3; saves++) {
-      rig.node(0).persist();
-      rig.run(2);
-    }
+    RigWriteOff.of(rig);
     rig.gateway.bankDown = false;
     rig.run(3.0 * RigNode.MAX_PAYOUT_AGE.toSeconds());
     assertThat(rig.gateway.paidSlots).hasSize(1);

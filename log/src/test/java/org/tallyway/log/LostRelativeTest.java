@@ -187,11 +187,7 @@ class LostRelativeTest {
     rig.watch.lacksEntries = true;
     rig.node(0).lead();
     rig.run(3);
-    rig.node(0).core.lane().archive().orElseThrow().giveUpEntriesBefore(Long.MAX_VALUE);
-    for (int saves = 0; saves < 3; saves++) {
-      rig.node(0).persist();
-      rig.run(2);
-    }
+    RigWriteOff.of(rig);
     assertThat(log.engine().lookUp(id).receipt()).isEmpty();
   }
 }

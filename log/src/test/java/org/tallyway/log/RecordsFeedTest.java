@@ -184,11 +184,7 @@ class RecordsFeedTest {
     rig.node(0).lead();
     rig.run(5);
     rig.watch.lacksEntries = true;
-    rig.node(0).core.lane().archive().orElseThrow().giveUpEntriesBefore(Long.MAX_VALUE);
-    for (int saves = 0; saves < 3; saves++) {
-      rig.node(0).persist();
-      rig.run(5);
-    }
+    RigWriteOff.of(rig);
     LanePage page = page(0, 0, 0, false);
 
     assertThat(page.lost())

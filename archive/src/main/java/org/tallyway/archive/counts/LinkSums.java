@@ -66,6 +66,10 @@ final class LinkSums {
     return sums[lowestTile.index()];
   }
 
+  void expect(Page lowestTile, int sum) {
+    sums[lowestTile.index()] = sum;
+  }
+
   int sumOf(long[] storedRows) {
     int sum = 0;
     for (int at = 0; at < storedRows.length; at += Rows.LONGS) {

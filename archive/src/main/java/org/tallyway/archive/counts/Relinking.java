@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.tallyway.archive.loss.WrittenOff;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.crypto.Hash;
 
@@ -29,19 +29,28 @@ public final class Relinking {
 
   private static final int ROWS_IN_STEP = 1 << 16;
 
-  /** Among more lost links, a false pair all but always gives the sum too. */
-  private static final int MAX_LINKS_TO_PAIR = 1 << 17;
+  /** What a recount knows of the entries that it has left out. */
+  public interface Lost {
+    /** They include the link of each. */
+    LongStream links();
+
+    boolean areWrittenOff();
+  }
+
+  /** Stands for a link that no replica knew at the write-off. Every replica takes the same. */
+  private static final long STAND_IN = StoredEntry.linkTo(1);
 
   private final CountsMap map;
   private final CountsMap counted;
-  private final Supplier<LongStream> lostLinks;
+  private final Lost lost;
+  private final WrittenOff writtenOff;
   private int tile;
 
-  /** {@code lostLinks} include the link of every entry that {@code counted} has left out. */
-  public Relinking(CountsMap map, CountsMap counted, Supplier<LongStream> lostLinks) {
+  public Relinking(CountsMap map, CountsMap counted, Lost lost, WrittenOff writtenOff) {
     this.map = map;
     this.counted = counted;
-    this.lostLinks = lostLinks;
+    this.lost = lost;
+    this.writtenOff = writtenOff;
   }
 
   /**
@@ -53,7 +62,8 @@ public final class Relinking {
     for (long work = 0; tile < Page.LOWEST_TILES && work < ROWS_IN_STEP; tile++) {
       Optional<Held> held = map.heldUnder(new Page(1, tile));
       if (held.isPresent()) {
-        if (held.get().windows() != counted.sealedWindows() || !relink(held.get())) {
+        if (held.get().windows() != counted.sealedWindows()
+            || !relink(new Page(1, tile), held.get())) {
           return false;
         }
         work +=
@@ -65,7 +75,7 @@ public final class Relinking {
   }
 
   /** False if a seal has changed a bucket meanwhile. */
-  private boolean relink(Held held) {
+  private boolean relink(Page lowest, Held held) {
     if (held.shortfallOf(held.buckets()) == 0) {
       return true;
     }
@@ -75,15 +85,20 @@ public final class Relinking {
         .forEach((bucket, rows) -> relinked.put(bucket, recounted(bucket, rows, unknown)));
     if (unknown.size() == 1) {
       findLink(unknown.getFirst(), relinked, held);
-    } else if (unknown.size() == 2) {
-      findLinks(unknown.getFirst(), unknown.getLast(), relinked, held);
+    } else if (!unknown.isEmpty() && lost.areWrittenOff()) {
+      unknown.forEach(
+          row -> relinked.getOrDefault(row.bucket(), Rows.NONE)[row.at() + Rows.LINK] = STAND_IN);
+      return map.installAsTrue(lowest, relinked, held.windows());
     }
     return held.shortfallOf(relinked) != 0
         || relinked.entrySet().stream()
             .allMatch(each -> map.install(each.getKey(), each.getValue()));
   }
 
-  /** A row whose newest entry the recount lacks gets no link, unless it had this archive's own. */
+  /**
+   * A row whose newest entry the recount lacks keeps this archive's own link, or gets the
+   * write-off's, or none.
+   */
   private long[] recounted(Page bucket, long[] stored, List<Row> unknown) {
     Map<Hash, Latest> known = new HashMap<>();
     long[] theirs = counted.rowsOf(bucket);
@@ -96,48 +111,29 @@ public final class Relinking {
       if (latest.count() == rows[at + Rows.COUNT]) {
         rows[at + Rows.LINK] = latest.link();
       } else if (Links.isUnchecked(rows[at + Rows.LINK])) {
-        rows[at + Rows.LINK] = 0;
-        unknown.add(new Row(bucket, at));
+        Optional<Long> recorded = writtenOff.newestLink(Rows.tag(rows, at), rows[at + Rows.COUNT]);
+        rows[at + Rows.LINK] = recorded.orElse(0L);
+        if (recorded.isEmpty()) {
+          unknown.add(new Row(bucket, at));
+        }
       }
     }
     return rows;
   }
 
-  /** The true link is among those tried, so it is known if no other gives the sum. */
+  /**
+   * The true link is among those tried, so it is known if no other gives the sum. This needs no
+   * write-off, which a replica could not apply while an earlier command waits for these counts.
+   */
   private void findLink(Row row, Map<Page, long[]> relinked, Held held) {
     long[] rows = relinked.getOrDefault(row.bucket(), Rows.NONE);
     int shortfall = held.shortfallOf(relinked);
     long[] fitting =
-        lostLinks
-            .get()
+        LongStream.concat(LongStream.of(STAND_IN), lost.links().filter(link -> link != STAND_IN))
             .filter(link -> held.sums().term(rows, row.at(), link) == shortfall)
             .toArray();
     if (fitting.length == 1) {
       rows[row.at() + Rows.LINK] = fitting[0];
-    }
-  }
-
-  /** The same for two rows: the true pair is known if no other pair gives the sum. */
-  private void findLinks(Row first, Row second, Map<Page, long[]> relinked, Held held) {
-    long[] links = lostLinks.get().limit(MAX_LINKS_TO_PAIR + 1).toArray();
-    if (links.length > MAX_LINKS_TO_PAIR) {
-      return;
-    }
-    long[] firsts = relinked.getOrDefault(first.bucket(), Rows.NONE);
-    long[] seconds = relinked.getOrDefault(second.bucket(), Rows.NONE);
-    int shortfall = held.shortfallOf(relinked);
-    Map<Integer, List<Long>> byTerm =
-        LongStream.of(links)
-            .boxed()
-            .collect(Collectors.groupingBy(link -> held.sums().term(firsts, first.at(), link)));
-    List<long[]> fitting = new ArrayList<>();
-    for (long link : links) {
-      int rest = shortfall - held.sums().term(seconds, second.at(), link);
-      byTerm.getOrDefault(rest, List.of()).forEach(other -> fitting.add(new long[] {other, link}));
-    }
-    if (fitting.size() == 1) {
-      firsts[first.at() + Rows.LINK] = fitting.getFirst()[0];
-      seconds[second.at() + Rows.LINK] = fitting.getFirst()[1];
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
@@ -44,6 +45,7 @@ public final class Block {
   public static final Hash UNKNOWN = Hash.ZERO;
 
   private final byte[] bytes;
+  private final WrittenOff writtenOff;
   private final long firstSlot;
   private final int slots;
   private final Tile tileRoots;
@@ -60,9 +62,13 @@ public final class Block {
 
   private record DecodedTile(Tile hashes, boolean proven, List<Optional<PlacedEntry>> entries) {}
 
-  /** Refuses bytes that are not under this root of a window. */
-  Block(byte[] bytes, Hash windowRoot) {
+  /**
+   * Refuses bytes that are not under this root of a window. An object never changes, so a hash that
+   * it lacks is taken from the write-offs.
+   */
+  Block(byte[] bytes, Hash windowRoot, WrittenOff writtenOff) {
     this.bytes = bytes;
+    this.writtenOff = writtenOff;
     var in = new Decoder(bytes);
     require(in.u8() == VERSION, "a block has an unknown version");
     firstSlot = in.number();
@@ -71,7 +77,10 @@ public final class Block {
     slots = Math.min(SLOTS, used - first);
     require(slots > 0 && first % SLOTS == 0, "a block lies outside its window");
     for (int level = HEIGHT; level < Windows.BITS; level++) {
-      path.add(hasSibling(first, level, used) ? Hash.decode(in) : Windows.voidSubtree(level));
+      path.add(
+          hasSibling(first, level, used)
+              ? node(Hash.decode(in), level, (first >> level) ^ 1)
+              : Windows.voidSubtree(level));
     }
     int tiles = Math.ceilDiv(slots, Tile.WIDTH);
     offsets = new int[tiles + 1];
@@ -79,7 +88,7 @@ public final class Block {
     positions[0] = in.number();
     var roots = new ArrayList<Hash>();
     for (int tile = 0; tile < tiles; tile++) {
-      roots.add(Hash.decode(in));
+      roots.add(node(Hash.decode(in), Tile.HEIGHT, first / Tile.WIDTH + tile));
       offsets[tile + 1] = offsets[tile] + in.number(bytes.length);
       positions[tile + 1] = positions[tile] + in.number();
     }
@@ -100,12 +109,18 @@ public final class Block {
    */
   public static void check(byte[] bytes, Hash windowRoot) {
     try {
-      var block = new Block(bytes, windowRoot);
+      var block = new Block(bytes, windowRoot, new WrittenOff());
       var _ = block.slots(block.firstSlot, block.firstSlot + block.slots);
     } catch (InvalidException wrong) {
       throw new DamagedException(
           "The entries of a lost tile are not those that were sealed.", wrong);
     }
+  }
+
+  private Hash node(Hash stored, int level, int index) {
+    return stored.equals(UNKNOWN)
+        ? writtenOff.node(Windows.windowOf(firstSlot), level, index).orElse(UNKNOWN)
+        : stored;
   }
 
   /** Whether the subtree beside an index's own, at a level, holds any used slot. */
@@ -143,7 +158,8 @@ public final class Block {
     DecodedTile tile = tile(index / Tile.WIDTH);
     int within = index % Tile.WIDTH;
     if (!tile.proven()) {
-      return new PackedSlot(firstSlot + index, UNKNOWN, List.of(), tile.entries().get(within));
+      return new PackedSlot(
+          firstSlot + index, tile.hashes().hash(0, within), List.of(), tile.entries().get(within));
     }
     var whole = new ArrayList<Hash>(Windows.BITS);
     for (int level = 0; level < HEIGHT; level++) {
@@ -166,10 +182,13 @@ public final class Block {
     var leaves = new ArrayList<Hash>(Tile.WIDTH);
     var entries = new ArrayList<Optional<PlacedEntry>>(Tile.WIDTH);
     long position = positions[tile];
+    boolean lacksHashes = false;
     for (int index = tile * Tile.WIDTH; index < Math.min(slots, (tile + 1) * Tile.WIDTH); index++) {
       int kind = in.number(ORDINARY + Body.MAX_CIPHERTEXT_BYTES);
       if (kind == HASH_ONLY) {
-        leaves.add(Hash.decode(in));
+        Hash leaf = Hash.decode(in);
+        lacksHashes |= leaf.equals(UNKNOWN);
+        leaves.add(leaf.equals(UNKNOWN) ? suppliedHash(firstSlot + index) : leaf);
         entries.add(Optional.empty());
         position += in.number();
         continue;
@@ -183,11 +202,14 @@ public final class Block {
       position += stored.span();
     }
     var hashes = new Tile(leaves, Windows::voidSubtree);
-    boolean known = !leaves.contains(UNKNOWN);
-    require(
-        !known || hashes.root().equals(tileRoots.hash(0, tile)),
-        "a block's entries are not under its root");
+    boolean known = hashes.root().equals(tileRoots.hash(0, tile));
+    require(known || lacksHashes, "a block's entries are not under its root");
     return new DecodedTile(hashes, rooted && known, entries);
+  }
+
+  /** It may be false, and then proves nothing. */
+  private Hash suppliedHash(long slot) {
+    return writtenOff.leaf(slot).map(leaf -> Merkle.leaf(leaf.array())).orElse(UNKNOWN);
   }
 
   private static StoredEntry ordinary(Decoder in, int ciphertextBytes, long slot, long position) {

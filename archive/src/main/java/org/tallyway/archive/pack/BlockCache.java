@@ -14,6 +14,10 @@ final class BlockCache {
     return Optional.ofNullable(blocks.get(slot / Block.SLOTS));
   }
 
+  synchronized void clear() {
+    blocks.clear();
+  }
+
   /** Checks a block's bytes, and keeps it. */
   Block open(BlockPlace place, byte[] bytes) {
     Block block = place.open(bytes);

@@ -8,6 +8,7 @@ import org.tallyway.protocol.merkle.Merkle;
 /**
  * One slot out of a block, checked against its window's root. It is all that a proof needs.
  *
+ * @param leaf only what the block or a receipt says, if there is no path
  * @param path from the leaf to the window's root, leaf first. It is empty if a hash on it was lost.
  * @param entry absent if only the leaf's hash is held
  */

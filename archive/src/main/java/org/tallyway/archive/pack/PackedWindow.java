@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Subtrees;
@@ -45,12 +46,14 @@ final class PackedWindow implements WindowSlots, Windows.Filled {
 
   @Override
   public List<PlacedEntry> held(int from, int to) {
+    return slots(from, to).flatMap(slot -> slot.entry().stream()).toList();
+  }
+
+  Stream<PackedSlot> slots(int from, int to) {
     List<Integer> starts =
         IntStream.iterate(from, start -> start < to, PackedWindow::blockEnd).boxed().toList();
-    return NotFetched.each(starts, start -> heldInBlock(start, Math.min(to, blockEnd(start))))
-        .stream()
-        .flatMap(List::stream)
-        .toList();
+    return NotFetched.each(starts, start -> load(start, Math.min(to, blockEnd(start)))).stream()
+        .flatMap(List::stream);
   }
 
   @Override
@@ -91,10 +94,6 @@ final class PackedWindow implements WindowSlots, Windows.Filled {
 
   private PackedSlot slot(int index) {
     return loadedUnder(0, index).orElseGet(() -> load(index, index + 1).getFirst());
-  }
-
-  private List<PlacedEntry> heldInBlock(int from, int to) {
-    return load(from, to).stream().flatMap(slot -> slot.entry().stream()).toList();
   }
 
   /** The proof of a run needs only the paths of its ends. */

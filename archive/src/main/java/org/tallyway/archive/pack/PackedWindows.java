@@ -11,6 +11,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.store.Table;
@@ -51,6 +52,7 @@ public final class PackedWindows implements Stored {
 
   final SlotCache cache = new SlotCache();
   final BlockCache opened = new BlockCache();
+  private final WrittenOff writtenOff;
   private final Table objects;
   private final Table blocks;
   private final LongFunction<Hash> windowRoots;
@@ -58,7 +60,9 @@ public final class PackedWindows implements Stored {
   private volatile PackedMark added;
   private volatile PackedMark saved;
 
-  public PackedWindows(Directory directory, PackedMark mark, LongFunction<Hash> windowRoots) {
+  public PackedWindows(
+      Directory directory, PackedMark mark, LongFunction<Hash> windowRoots, WrittenOff writtenOff) {
+    this.writtenOff = writtenOff;
     this.windowRoots = windowRoots;
     long segmentBytes = SegmentedFile.LARGE_SEGMENT_BYTES;
     objects = openList(directory, mark);
@@ -106,6 +110,27 @@ public final class PackedWindows implements Stored {
 
   public WindowSlots window(long window, int used) {
     return new PackedWindow(this, window, used);
+  }
+
+  /**
+   * The hashes that a window's blocks and the write-offs give for its leaves, from one index up to
+   * but not another. They need not be proven, and may be {@link Block#UNKNOWN}.
+   */
+  public List<Hash> claimedHashes(long window, int used, int from, int to) {
+    return new PackedWindow(this, window, used).slots(from, to).map(PackedSlot::leaf).toList();
+  }
+
+  /** Says that the write-offs have supplied more hashes. */
+  public void forgetUnproven() {
+    opened.clear();
+    cache.forgetUnproven();
+  }
+
+  /** No entry of a window that is packed, or of a later one, lies before this position. */
+  public long positionBefore(long window) {
+    return saved.blocks() == 0 || block(0).firstSlot() > Windows.firstSlot(window)
+        ? 0
+        : lastBlockWhere(row -> row.firstSlot() <= Windows.firstSlot(window)).row().position();
   }
 
   /**
@@ -182,7 +207,10 @@ public final class PackedWindows implements Stored {
   BlockPlace lastBlockWhere(Predicate<BlockRow> test) {
     BlockRow row = block(Bisection.first(saved.blocks(), number -> !test.test(block(number))) - 1);
     return new BlockPlace(
-        object(row.object()), row, windowRoots.apply(Windows.windowOf(row.firstSlot())));
+        object(row.object()),
+        row,
+        windowRoots.apply(Windows.windowOf(row.firstSlot())),
+        writtenOff);
   }
 
   /** Empty unless this node's own copy of the block is sound. */

@@ -57,9 +57,23 @@ final class SlotCache {
       pins.merge(slot.slot(), -1, Integer::sum);
     }
     if (unpinned.size() > UNPINNED) {
-      PackedSlot oldest = Objects.requireNonNull(bySlot.remove(unpinned.removeFirst()));
-      oldest.entry().ifPresent(entry -> byPosition.remove(entry.position()));
+      forget(unpinned.getFirst());
     }
+  }
+
+  /** Those may have a proof by now. */
+  synchronized void forgetUnproven() {
+    for (long slot : List.copyOf(unpinned)) {
+      if (!Objects.requireNonNull(bySlot.get(slot)).hasProof()) {
+        forget(slot);
+      }
+    }
+  }
+
+  private void forget(long slot) {
+    unpinned.remove(slot);
+    PackedSlot gone = Objects.requireNonNull(bySlot.remove(slot));
+    gone.entry().ifPresent(entry -> byPosition.remove(entry.position()));
   }
 
   synchronized int pinned() {

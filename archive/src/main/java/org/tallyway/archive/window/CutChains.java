@@ -2,6 +2,8 @@ package org.tallyway.archive.window;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +13,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.tallyway.archive.loss.Loss;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.StoredEntry;
-import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;
@@ -26,7 +28,8 @@ import org.tallyway.runtime.store.KeyValue;
 /**
  * Finds the entries that a lost one cuts off from their account's chain, since a demand for any of
  * them would cost a bond. It reads back through history from the loss, in the background, and keeps
- * the link that it finds. All searches share one pass. Any thread may use it.
+ * the link that it finds. A write-off has it seek them all, and records them. All searches share
+ * one pass. Any thread may use it.
  */
 public final class CutChains {
   /** Sets the found links apart from the store's other keys. */
@@ -36,7 +39,7 @@ public final class CutChains {
   private static final int SLOTS_IN_READ = 4096;
 
   /** An account's entry that cannot be read. */
-  private record Cut(Hash tag, long ordinal) {}
+  record Cut(Hash tag, long ordinal) {}
 
   private final KeyValue index;
   private final WindowStore windows;
@@ -108,10 +111,30 @@ public final class CutChains {
   }
 
   private Optional<OrdinalIndex.Anchor> bridge(Hash tag, long from, long below) {
-    return byOrdinal.first(BRIDGE, tag, from, below);
+    return Stream.concat(
+            byOrdinal.first(BRIDGE, tag, from, below).stream(),
+            windows.writtenOff.bridge(tag, from, below).stream()
+                .map(bridge -> new OrdinalIndex.Anchor(bridge.ordinal(), bridge.link())))
+        .min(Comparator.comparingLong(OrdinalIndex.Anchor::ordinal));
   }
 
-  private void search(Cut cut, long window) {
+  /** Whether no search is under way, and none of these was broken off or has yet to begin. */
+  synchronized boolean hasSought(Collection<Cut> cuts) {
+    return !busy && begun.containsAll(cuts);
+  }
+
+  /** What the searches have found below a cut. */
+  Stream<Loss.Bridge> bridgesBelow(Cut cut) {
+    return Stream.iterate(
+            bridge(cut.tag(), 1, cut.ordinal()),
+            Optional::isPresent,
+            last -> last.flatMap(its -> bridge(cut.tag(), its.ordinal() + 1, cut.ordinal())))
+        .flatMap(Optional::stream)
+        .map(found -> new Loss.Bridge(cut.tag(), found.ordinal(), found.link()));
+  }
+
+  /** Begins to look for the entry before a cut, back from a window, unless it has begun before. */
+  void search(Cut cut, long window) {
     synchronized (this) {
       if (cut.ordinal() <= 1 || !begun.add(cut)) {
         return;
@@ -141,7 +164,7 @@ public final class CutChains {
       long window = Windows.windowOf(end - 1);
       int to = Math.min(Windows.indexOf(end - 1) + 1, windows.sealed(window).used());
       int from = Math.max(0, to - 1) / SLOTS_IN_READ * SLOTS_IN_READ;
-      keepLinks(leavesIn(window, from, to), cuts);
+      keepLinks(new TileSalvage(windows).readableIn(window, from, to), cuts);
       goOnBelow(Windows.firstSlot(window) + from, cuts);
     } catch (NotFetched cold) {
       var _ =
@@ -184,24 +207,5 @@ public final class CutChains {
   /** The next demand begins them again. */
   private synchronized void forget(Set<Cut> cuts) {
     begun.removeAll(cuts);
-  }
-
-  private List<StoredLeaf> leavesIn(long window, int from, int to) {
-    try {
-      return windows.reader(window).leaves(from, to);
-    } catch (DamagedException damage) {
-      var tiles = new TileSalvage(windows);
-      long first = Windows.firstSlot(window);
-      List<StoredLeaf> readable =
-          LongStream.iterate(first + from, tile -> tile < first + to, tile -> tile + Tile.WIDTH)
-              .boxed()
-              .flatMap(tile -> tiles.readableIn(tile).stream())
-              .toList();
-      // Files that were dropped meanwhile would pass for lost entries.
-      if (window < windows.packed.saved().windows()) {
-        throw damage;
-      }
-      return readable;
-    }
   }
 }

@@ -14,9 +14,9 @@ import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.window.Windows;
 
 /**
- * Decides which unreadable entries the packing may give up. A person must allow it, and a replica
- * must first have sought them in every other copy. It names a tile of entries by its first slot.
- * Any thread may use it.
+ * Says which unreadable entries a replica has sought in every other copy, as it must before they
+ * are written off, and again before it packs without them. It names a tile of entries by its first
+ * slot. Any thread may use it.
  */
 public final class LastResort {
   /** How many records one {@link #lend} gives at most. */
@@ -25,16 +25,10 @@ public final class LastResort {
   private final WindowStore store;
   private final NavigableSet<Long> wanted = new ConcurrentSkipListSet<>();
   private final Set<Long> sought = ConcurrentHashMap.newKeySet();
-  private volatile long allowedBelow;
   private volatile boolean hasOtherCopies;
 
   LastResort(WindowStore store) {
     this.store = store;
-  }
-
-  /** A person's leave, for the windows before this one. */
-  public void giveUpBelow(long window) {
-    allowedBelow = window;
   }
 
   /** From now on, nothing of a tile is given up until the owner says that it {@link #wasSought}. */
@@ -42,7 +36,7 @@ public final class LastResort {
     hasOtherCopies = true;
   }
 
-  /** The next tile for which the packing waits. */
+  /** The next tile for which a survey or the packing waits. */
   public Optional<Long> wanted() {
     return wanted.stream().findFirst();
   }
@@ -82,8 +76,9 @@ public final class LastResort {
             .toList());
   }
 
-  boolean isAllowedIn(long window) {
-    return window < allowedBelow;
+  /** A copy that lacked an entry may have been restored since. */
+  void forgetSought() {
+    sought.clear();
   }
 
   /** Whether a tile's unreadable entries are nowhere else. If that is not known, it is wanted. */

@@ -86,7 +86,7 @@ public final class LostEntries {
 
   /** A sealed window's leaves. Damage fails the read until it is given up, and is then left out. */
   public List<StoredLeaf> otherLeaves(long window) {
-    if (!givenUp) {
+    if (!givenUp || window < store.packed.saved().windows()) {
       return store.leaves(window);
     }
     SealedWindow sealed = store.sealed(window);
@@ -95,8 +95,13 @@ public final class LostEntries {
     for (int first = 0; first < sealed.used(); first += Tile.WIDTH) {
       LeafTile tile = leafTile(sealed, first / Tile.WIDTH);
       // Searching every byte of a long gap would take minutes.
-      if (!inGap || store.entries.soundRecord(tile.start()).isPresent()) {
-        inGap = !leaves.addAll(readableIn(tile, Windows.firstSlot(window) + first));
+      long slot = Windows.firstSlot(window) + first;
+      boolean isAllLost =
+          store.writtenOff.hasAnyIn(window)
+              ? store.writtenOff.hasAll(slot, slot + tile.size())
+              : inGap && store.entries.soundRecord(tile.start()).isEmpty();
+      if (!isAllLost) {
+        inGap = !leaves.addAll(readableIn(tile, slot));
       }
     }
     return leaves;

@@ -23,7 +23,8 @@ import org.tallyway.runtime.store.DamagedException;
 
 /**
  * Turns the oldest recent windows into the next object. Where an object ends follows from the
- * windows' sizes alone, so every node of a lane makes the same bytes, whenever it comes to them.
+ * windows' sizes and the write-offs alone, so every node of a lane makes the same bytes, whenever
+ * it comes to them.
  */
 public final class Packer {
   /**
@@ -57,15 +58,11 @@ public final class Packer {
    */
   public synchronized boolean packNext(long windows, BooleanSupplier goesOn) {
     PackedMark before = store.packed.added();
-    long full = fullAt(before.tilesEnd(), leastTileBytes);
-    if (windows <= before.windows() || store.sealed(windows - 1).tilesAt() < full) {
+    Optional<Long> next = endOfNext(before, windows);
+    if (next.isEmpty()) {
       return false;
     }
-    long end =
-        before.windows()
-            + Bisection.first(
-                windows - before.windows(),
-                later -> store.sealed(before.windows() + later).tilesAt() >= full);
+    long end = next.get();
     long entriesEnd = before.entriesEnd();
     awaitsOthers = false;
     var salvage = new TileSalvage(store);
@@ -82,17 +79,34 @@ public final class Packer {
       }
       if (awaitsOthers) {
         throw new DamagedException(
-            "Some entries cannot be read, and are given up only once every peer and watch has been asked for them.");
+            "Some entries cannot be read, and are left out only once they are written off, and every peer and watch has been asked for them.");
       }
-      object.finish(end, entriesEnd, store.sealed(end).tilesAt());
+      SealedWindow last = store.sealed(end - 1);
+      object.finish(end, entriesEnd, last.tilesAt() + SealedWindow.tilesBytes(last.used()));
     }
     return true;
+  }
+
+  /** Every replica stands before the same lost entry, so a write-off's end keeps them alike. */
+  private Optional<Long> endOfNext(PackedMark before, long windows) {
+    long full = fullAt(before.tilesEnd(), leastTileBytes);
+    Optional<Long> early =
+        store.writtenOff.objectEndAfter(before.windows()).filter(end -> end <= windows);
+    if (windows <= before.windows() || store.sealed(windows - 1).tilesAt() < full) {
+      return early;
+    }
+    long usual =
+        before.windows()
+            + Bisection.first(
+                windows - before.windows(),
+                later -> store.sealed(before.windows() + later).tilesAt() >= full);
+    return Optional.of(Math.min(usual, early.orElse(usual)));
   }
 
   /** False while it would only meet a flaw that is known. */
   public boolean mayGoOn() {
     return !store.hasRecentFlaws()
-        || (store.lastResort.isAllowedIn(store.packed.added().windows())
+        || (store.writtenOff.hasAnyIn(store.packed.added().windows(), store.sealedWindows())
             && store.lastResort.wanted().isEmpty());
   }
 
@@ -144,7 +158,7 @@ public final class Packer {
 
   private void addReadable(List<LeafTile> tiles, long firstSlot, BlockWriter block) {
     long window = Windows.windowOf(firstSlot);
-    if (!store.lastResort.isAllowedIn(window)) {
+    if (!store.writtenOff.hasAnyIn(window)) {
       throw new DamagedException("An entry of window " + window + " cannot be read.");
     }
     long slot = firstSlot;
@@ -155,7 +169,8 @@ public final class Packer {
         if (next != null && next.slot() == slot) {
           block.add(checked(store.entries.read(readable.remove().position()), tile.hash(index)));
         } else {
-          awaitsOthers |= !store.lastResort.isBeyondHelp(slot - index);
+          awaitsOthers |=
+              !store.lastResort.isBeyondHelp(slot - index) || !store.writtenOff.has(slot);
           block.addHash(tile.hash(index), next == null ? tile.end() : next.position());
         }
       }

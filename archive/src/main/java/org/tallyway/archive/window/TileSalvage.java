@@ -58,6 +58,28 @@ final class TileSalvage {
     return store.lost.readableIn(leafTile(tile), tile);
   }
 
+  /**
+   * The same among the indexes of a sealed window, packed or not, from the start of a tile up to
+   * but not {@code to}.
+   */
+  List<StoredLeaf> readableIn(long window, int from, int to) {
+    try {
+      return store.reader(window).leaves(from, to);
+    } catch (DamagedException damage) {
+      long first = Windows.firstSlot(window);
+      List<StoredLeaf> readable =
+          LongStream.iterate(first + from, tile -> tile < first + to, tile -> tile + Tile.WIDTH)
+              .boxed()
+              .flatMap(tile -> readableIn(tile).stream())
+              .toList();
+      // Files that were dropped meanwhile would pass for lost entries.
+      if (window < store.packed.saved().windows()) {
+        throw damage;
+      }
+      return readable;
+    }
+  }
+
   /** Where a slot's entry starts, if its tile or the entry before says. */
   OptionalLong sureStart(long slot) {
     long tile = slot - slot % Tile.WIDTH;
@@ -110,14 +132,21 @@ final class TileSalvage {
             .orElseGet(() -> packedBefore(tile).entriesEnd());
     long end =
         extend(tile, this::after, run::addLast)
-            .orElseThrow(() -> new DamagedException("The newest tile cannot be read."))
-            .start();
+            .map(LeafTile::start)
+            .orElseGet(() -> endOfNewest(run.getLast()));
     for (long each : run) {
       LeafTile next = rebuild(each, position, end);
       rebuilt.put(each, next);
       position = next.end();
     }
     return Objects.requireNonNull(rebuilt.get(tile));
+  }
+
+  private long endOfNewest(long tile) {
+    return store.endOfSealed().stream()
+        .filter(_ -> after(tile).isEmpty())
+        .findFirst()
+        .orElseThrow(() -> new DamagedException("The newest tile cannot be read."));
   }
 
   private Optional<LeafTile> extend(

@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.pack.BlockRow;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.PackedMark;
@@ -81,6 +83,7 @@ public final class WindowStore implements Stored {
   private static final long TILES_FILE_BYTES = 8 << 20;
 
   public final PackedWindows packed;
+  public final WrittenOff writtenOff = new WrittenOff();
   public final LostEntries lost = new LostEntries(this);
   public final LastResort lastResort = new LastResort(this);
 
@@ -94,7 +97,8 @@ public final class WindowStore implements Stored {
 
   /** It opens though its files are cut short or lost. Reads of what they lack fail as damage. */
   public WindowStore(Directory directory, long segmentBytes, Mark mark) {
-    packed = new PackedWindows(directory, mark.packed(), window -> sealed(window).root());
+    packed =
+        new PackedWindows(directory, mark.packed(), window -> sealed(window).root(), writtenOff);
     entries =
         SegmentedFile.withGaps(
             directory, ENTRIES, ENTRIES_FILE_BYTES, mark.packed().entriesEnd(), mark.entriesSize());
@@ -164,6 +168,12 @@ public final class WindowStore implements Stored {
       throw packed.neverComes();
     }
     return found;
+  }
+
+  /** Where the entries of the sealed windows end, unless a seal has just passed that by. */
+  OptionalLong endOfSealed() {
+    OpenWindow next = unsealed.get(sealedWindows());
+    return next == null ? OptionalLong.empty() : OptionalLong.of(next.start());
   }
 
   /** Every leaf of a sealed window whose entry is held, in order. */

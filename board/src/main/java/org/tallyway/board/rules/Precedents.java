@@ -12,6 +12,7 @@ import org.tallyway.protocol.evidence.Charge;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Misdeeds;
+import org.tallyway.protocol.evidence.Stretches;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -95,8 +96,7 @@ public record Precedents(BoardState state, Timing timing) {
   private boolean isNear(WindowRecord asked, Conviction paid) {
     return Misdeeds.missedRangeOf(paid)
         .flatMap(this::sealOfSlots)
-        .filter(missed -> missed.lane() == asked.lane())
-        .filter(missed -> Math.abs(missed.sealedAtMs() - asked.sealedAtMs()) <= timing.stretchMs())
+        .filter(missed -> Stretches.isNear(asked, missed, timing))
         .isPresent();
   }
 

@@ -2,8 +2,11 @@ package org.tallyway.board.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +22,7 @@ import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Stretches;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
@@ -29,6 +33,7 @@ import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.WindowProof;
+import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
@@ -472,10 +477,6 @@ class OneBondTest {
     assertThat(bondsLost()).isOne();
   }
 
-  /**
-   * Expected to fail: a bond pays for one stretch, or it would buy a whole history. A range that is
-   * missed for nothing beyond that stretch settles no entry.
-   */
   @Test
   void aSecondStretchWhoseLeavesAreShownCostsOneMoreBond() {
     Cast.Filled far = chain.upgrade().sealedWindow(2);
@@ -484,9 +485,57 @@ class OneBondTest {
     miss(rangeOf(1));
     miss(rangeOf(0));
 
+    writeOff(List.of(0L, 1L));
     showAndMissEach(far, 2);
 
-    assertThat(bondsLost()).as("two would be right").isEqualTo(3);
+    assertThat(bondsLost()).isEqualTo(2);
+  }
+
+  /** The board itself is the judge of what {@link Stretches} says is paid for. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void afterAWriteOffNoLostEntryWithALeafCostsABond(int seed) {
+    var random = new Random(seed);
+    chain.upgrade();
+    List<Cast.Filled> windows = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      windows.add(chain.sealedWindow(1));
+      chain.idle(random.nextInt((int) (SHORT.stretchMs() / 500)), 500);
+    }
+    if (random.nextBoolean()) {
+      miss(TAG, 99);
+    }
+    random.longs(random.nextInt(3), 0, 5).distinct().forEach(window -> miss(rangeOf(window)));
+    List<Long> lost = LongStream.range(0, 5).boxed().toList();
+    Stretches before = stretches();
+    long foreseen =
+        bondsLost() + before.toMiss(sealsOf(lost)).size() - (before.isOwedOne(1) ? 1 : 0);
+
+    writeOff(lost);
+    windows.forEach(window -> showAndMissEach(window, 1));
+
+    assertThat(bondsLost()).isEqualTo(foreseen);
+  }
+
+  /** What {@code tallyway write-off} does on the board, with a bond posted wherever it asks. */
+  private void writeOff(List<Long> windows) {
+    for (WindowRecord window : stretches().toMiss(sealsOf(windows))) {
+      if (chain.status().bond() == 0 && !stretches().isOwedOne(bondsLost())) {
+        postBond();
+      }
+      miss(rangeOf(window.window()));
+    }
+  }
+
+  private Stretches stretches() {
+    return new Stretches(
+        chain.convictions(),
+        range -> chain.state().sealed(0, Windows.windowOf(range.firstSlot())),
+        SHORT);
+  }
+
+  private List<WindowRecord> sealsOf(List<Long> windows) {
+    return windows.stream().map(window -> chain.state().sealed(0, window)).toList();
   }
 
   private void showAndMissEach(Cast.Filled window, int entries) {

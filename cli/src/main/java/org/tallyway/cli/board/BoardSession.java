@@ -2,7 +2,9 @@ package org.tallyway.cli.board;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -24,9 +26,12 @@ import org.tallyway.client.board.Progress;
 import org.tallyway.client.watch.HttpWatch;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Level;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.KeyFiles;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.Role;
@@ -60,6 +65,35 @@ final class BoardSession implements AutoCloseable {
 
   HttpClient http() {
     return network.http();
+  }
+
+  Trust trust() {
+    return trust;
+  }
+
+  Loop loop() {
+    return network.loop();
+  }
+
+  /** All of them, in order. */
+  List<Conviction> convictions() throws InterruptedException {
+    List<Conviction> all = new ArrayList<>();
+    for (long count = funds().status().convictions().size(); all.size() < count; ) {
+      repeat(
+              () -> board.convictions(all.size(), BoardApi.MAX_ITEMS),
+              page -> !page.value().isEmpty())
+          .value()
+          .forEach(proven -> all.add(proven.item()));
+    }
+    return all;
+  }
+
+  /** The record of a window that is sealed. */
+  WindowRecord sealed(int lane, long window) throws InterruptedException {
+    return repeat(() -> board.windows(lane, window, 1), page -> !page.value().isEmpty())
+        .value()
+        .getFirst()
+        .item();
   }
 
   BoardApi api() {

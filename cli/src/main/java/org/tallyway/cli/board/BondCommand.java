@@ -132,7 +132,7 @@ public final class BondCommand extends Group {
       }
       if (before.value().bond() == 0) {
         var _ = board.accountKey();
-        BondWait.await(conditions(board), err());
+        BondWait.await(conditions(board, before.value().bondNumber()), err());
       }
       long lacking = Math.max(0, board.genesis().operator().minimumBond() - before.value().bond());
       return board.order(
@@ -142,8 +142,10 @@ public final class BondCommand extends Group {
     }
 
     /** In order. The demands come last, since an earlier condition may cause some to be filed. */
-    private static List<BondWait.Condition> conditions(BoardSession board) {
+    private List<BondWait.Condition> conditions(BoardSession board, long lastBond)
+        throws InterruptedException {
       return List.of(
+          EndedSearches.of(board, target, lastBond),
           new OlderDemands(board.api(), board.genesis().timing(), () -> board.funds().status()));
     }
   }

@@ -10,13 +10,13 @@ import org.tallyway.cli.shell.InputFile;
 import org.tallyway.client.saved.SavedItems;
 
 /** A file of saved items: receipts, proofs, statements or convictions. */
-final class Input extends InputFile {
-  Input(String name) throws IOException {
+public final class Input extends InputFile {
+  public Input(String name) throws IOException {
     super(name);
   }
 
   /** Visits every item. A file with none, or one that stops being JSON, ends the command. */
-  void forEach(SavedItems.Visitor visitor) throws IOException {
+  public void forEach(SavedItems.Visitor visitor) throws IOException {
     var items = new AtomicLong();
     try {
       SavedItems.forEach(

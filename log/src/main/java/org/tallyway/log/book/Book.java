@@ -11,12 +11,15 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.loss.Loss;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Act;
 import org.tallyway.runtime.store.ActList;
@@ -84,6 +87,7 @@ public final class Book {
   private Batch unwritten = new Batch();
   private Events announced = new Events();
   private final Set<Long> announcedPages = new TreeSet<>();
+  private Consumer<List<Loss>> lossReader = _ -> {};
   private long timeUtcMs;
   private long appliedIndex;
   private long writtenIndex;
@@ -475,6 +479,26 @@ public final class Book {
         }
       }
       publish();
+    }
+  }
+
+  /** Gives it the record of write-offs so far, and from now on each addition. */
+  public void showLossesTo(Consumer<List<Loss>> reader) {
+    lossReader = reader;
+    Keys.LOSSES.scan(
+        store,
+        0,
+        (_, lines) -> {
+          reader.accept(Decoder.parse(lines, Loss::decodeAll));
+          return true;
+        });
+  }
+
+  public void writeOff(long index, List<Loss> lines) {
+    if (isNew(index) && !lines.isEmpty()) {
+      unwritten.put(Keys.LOSSES.of(index), Loss.all(lines).toBytes());
+      writeOut();
+      lossReader.accept(lines);
     }
   }
 

@@ -44,6 +44,8 @@ enum Keys {
    * By slot. Empty, and present once a follower that was over a limit has had its whole receipt.
    */
   GIVEN('G'),
+  /** By the place of their command: lines of the record of write-offs. */
+  LOSSES('L'),
   /** See {@link BatchIndex}. */
   BATCHES('B'),
   /** The {@code ActList}. */

@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.archive.loss.Loss;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.store.KeyValue;
@@ -270,6 +271,18 @@ public final class StoredBook {
   public Optional<Listing.Grounds> grounds(long slot) {
     return Optional.ofNullable(store.get(Keys.GROUNDS.of(slot)))
         .map(bytes -> Decoder.parse(bytes, Listing.Grounds::decode));
+  }
+
+  /** The first addition to the record of write-offs from a place on, by its own place. */
+  public Optional<Map.Entry<Long, List<Loss>>> lossesFrom(long place) {
+    return numbers(Keys.LOSSES, place, 1).stream()
+        .findFirst()
+        .map(
+            at ->
+                Map.entry(
+                    at,
+                    Decoder.parse(
+                        Objects.requireNonNull(store.get(Keys.LOSSES.of(at))), Loss::decodeAll)));
   }
 
   /** See {@link Book#give}. */

@@ -79,6 +79,8 @@ public final class LogRoutes {
             "/v1/resume",
             Access.MANAGE,
             exchange -> recordAndGive(Control.Order.RESUME, exchange, core));
+    new WriteOffRoutes(core.lane().number(), core.recovery().writeOffs(), core.acts())
+        .addTo(routes);
     new BrakeRoutes(core.settings(), core.batches(), core.acts()).addTo(routes);
     routes
         .taking(Act.REASON)

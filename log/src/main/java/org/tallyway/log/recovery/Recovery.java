@@ -22,6 +22,7 @@ public final class Recovery {
   private final CopyWait bars;
   private final CopyWait allPieces;
   private final CatchUp catchUp;
+  private final WriteOffs writeOffs;
   private final Helpers helpers;
 
   public Recovery(
@@ -33,6 +34,7 @@ public final class Recovery {
     bars = new CopyWait(lane, outgoing, helpers, Journal::urgentPieces);
     allPieces = new CopyWait(lane, outgoing, helpers, Journal::pieces);
     catchUp = new CatchUp(lane, outgoing, board, helpers);
+    writeOffs = new WriteOffs(lane, helpers);
   }
 
   public void start() {
@@ -41,6 +43,11 @@ public final class Recovery {
     new JournalTrim(lane, helpers).start();
     board.start();
     catchUp.start();
+    writeOffs.start();
+  }
+
+  public WriteOffs writeOffs() {
+    return writeOffs;
   }
 
   /** See {@link HistoryRoutes.Pieces}. */

@@ -16,20 +16,17 @@ public enum Limit {
   PAYMENTS_IN_HAND(1, Integer.MAX_VALUE, Role.LOG, Role.GATEWAY),
   PAYOUT_MAX_AGE_S(1, Integer.MAX_VALUE, Role.LOG),
   DISK_RESERVE_BYTES(0, Long.MAX_VALUE, Role.LOG),
-  /**
-   * Lets history be packed past entries that no replica has. It is off by default, since no backup
-   * can then put them back. Turn it on once no backup or watch has them either. See
-   * journal/bugs/lost-entry-stops-packing.md.
-   */
-  GIVE_UP_BEFORE_WINDOW(0, Long.MAX_VALUE, Role.LOG),
   STORE_CHECK_KIB_PER_S(1, Integer.MAX_VALUE, Role.LOG, Role.WATCH),
   WAITING_DEMAND_BYTES(1, Long.MAX_VALUE, Role.BOARD),
   ELECTION_TIMEOUT_MS(60, Integer.MAX_VALUE, Role.BOARD, Role.LOG, Role.LEDGER),
   RAFT_RETAINED_MIB(0, Integer.MAX_VALUE, Role.BOARD, Role.LOG, Role.LEDGER),
   RAFT_COPY_MIB_PER_S(1, Integer.MAX_VALUE, Role.BOARD, Role.LOG, Role.LEDGER);
 
-  /** These do nothing, but a node.json from release 0.1.0 may have them, and must still open. */
-  private static final Set<String> RETIRED = Set.of("poll_us", "background_processors");
+  /**
+   * These do nothing, but a node.json from an earlier release may have them, and must still open.
+   */
+  private static final Set<String> RETIRED =
+      Set.of("poll_us", "background_processors", "give_up_before_window");
 
   private final long least;
   private final long most;

@@ -1,0 +1,2 @@
+/** The record of the entries that a lane has written off. */
+package org.tallyway.archive.loss;

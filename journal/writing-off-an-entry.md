@@ -1,0 +1,75 @@
+# Writing off a lost entry
+
+## The problem
+
+Seven known bugs began with an entry that no replica, watch or backup has. Each had a test that was expected to fail.
+
+| After the loss | Cause |
+| --- | --- |
+| A demand for the account's entry before could take the next bond. | Only the lost entry led to it, and the search began with the demand. |
+| Each entry of a second stretch could take a bond. | Nobody had a range missed there against a bond of its own. |
+| Three neighbours in the counts map got `retry` for ever. | Their links were guessed from a sum of 32 bits, which works for one or two. |
+| 31 payouts beside a lost hash were never sent. | An object never changes, so a leaf that turned up had nowhere to go. |
+| A lost payment's claw-backs were not listed when it came back. | Its reservations were encrypted under its entry's key. |
+| A lost hold counted in full. | The same. |
+| A decision beside an old lost entry waited until its age limit. | The search for older followers failed at the loss, and nothing could overrule it. |
+
+Nothing recorded what was lost. The archive inferred it from a setting on each node, the counts from a timer, and the board from whichever demand came first.
+
+## The rule
+
+**A loss is written off once, in a replicated record, and whatever the log still cannot know goes to a person.**
+
+The record is a list of lines (`archive/loss/Loss`) in the lane's book, so it is in the journal of ids and outlives every index. The archive holds it in memory.
+
+| Line | Replaces |
+| --- | --- |
+| the lost slots | `give_up_before_window`, which allowed any entry below a window to go, on each node separately |
+| a receipt for a slot | nothing: a block now takes a lost hash from it as it is read |
+| the hashes above a lost leaf | nothing: they mend a window whose upper tiles were lost too |
+| the link of an account's lost newest entry | the search for pairs of links |
+| the link of each entry that a loss cut off | the wait for a demand to start that search |
+| where the object with the loss ends | the wait for enough later windows to fill it |
+
+## Choices
+
+**Where the record lives.** The lane's settings would have needed no new command. But they travel whole, several times a second, and one lost file of entries is 150,000 receipts.
+
+**Finding the cut-off entries needs no leaf.** The first plan searched only for accounts whose lost leaf was shown. But a lost entry's successor still links into the gap, and so does the counts map if there is none. One pass over the counts and the later entries names every account.
+The search that a demand starts is kept, since it also serves while damage may still be mended. The write-off drives that same search, and records what it finds.
+
+**A stopped lane must pack.** Every read of a given-up entry already worked for packed windows, and for no others. Teaching the recent files the same would have doubled those paths. So the record ends the object early.
+All replicas stand before the same lost entry, so they still make the same bytes. A watch's objects differ from then on, as those of a watch that lacks an entry always did.
+A stopped lane applies nothing and so never saves, which packing needs. The leader therefore submits empty commands until the window is packed.
+
+**Objects never take a supplied hash.** A replica that packed before a receipt turned up would differ from one that packed after. So the hash is applied as a block is read, and only counts if the root then matches. A false receipt proves nothing and hides nothing.
+
+**Stand-in links.** A link is part of the next entry's bytes, so all replicas must use the same one. The survey therefore asks every replica, and records any true link that one of them knows. Only a link that nobody knows gets the stand-in.
+
+The plan was to delete both searches in `Relinking`. The one for a single link stays. A replica that replays a decision waits for that account's counts, and could never apply a write-off that comes later in its log.
+The search for pairs had to go: it succeeds or fails by each replica's own key, so one replica might have taken true links while another took stand-ins.
+
+**Reservations** are encrypted under the bank's key and the slot. They also keep an outline of their decision, with its id, kind, amount and `ref`, so a review goes on past a lost payment. Keeping each taker's outline too would have grown a record of 1,000 parts several times over.
+So a lost taker is listed for a person when its source comes back, and a lost decision is listed whenever its outcome is overturned. That also covers old reservations, which change key only at their next write.
+
+**A person's word** passes only the listing for a loss. A resumption after any other reason does not, and neither does a resumption by bank. Such a payout still takes its place in the reservations, so later ones are judged exactly.
+A new `reason` would break generated clients, so the API says `unknown` with the field `entry_lost`.
+
+**One bond for each stretch.** A new board level could have made demands free while no bond stands. Two of the three ways in which a cheat silenced the watches came from free convictions, and that level had holes of its own: a withdrawal also leaves no bond standing.
+So the board is unchanged. The command has one range missed for each stretch, each against its own bond, with the log paused. `Stretches` reads from the convictions what is paid for, and a seeded test holds it against the board's rules.
+
+**`bond post` waits for a write-off that has begun, and demands none.** Refusing a bond while any entry is unreadable would hang the documented steps of earlier releases, and would stop an operator who is still fetching a backup.
+
+## What went wrong on the way
+
+- With 40 neighbours lost, the recount still left out readable entries. It skipped every tile after a wholly lost one until a tile began with a sound record. It now skips exactly what is written off.
+- By reading, a recount beside any damage also looked for packed windows in the recent files, and failed. It now reads their objects.
+- A loss in a lane's newest tile could not be packed, since no later tile said where its entries end. The open window does.
+
+## What is left
+
+- An entry whose leaf nobody has can cost one bond when its worker demands it, and a bond pays for one stretch. [The limits](../docs/limits.md) have the arguments.
+- `Stretches` takes a range that was missed before the board's fifth level for a paid stretch, since a conviction does not show its level. Such a range paid for its own window only.
+- If two accounts in one tile of the counts lose their newest entries, the watch goes past them, nobody writes them off, and every replica then loses its counts with a decision for that tile unapplied, the lane cannot apply a write-off.
+
+**Tests.** `BesideALostEntryTest`, `CountsRepairTest`, `OneBondTest`, `LostRelativeTest`, `LostHashTest`, `GivingUpTest` and `WriteOffTest`.

@@ -64,7 +64,8 @@ final class Packing {
       if (!warned) {
         LOG.log(
             System.Logger.Level.WARNING,
-            "No more history is packed until this is mended: " + damage.getMessage());
+            "No more history is packed until this is mended, or written off with `tallyway write-off`: "
+                + damage.getMessage());
       }
       warned = true;
       return false;

@@ -83,6 +83,17 @@ class WriteOffTest {
   }
 
   @Test
+  void aReplicaStopsSayingThatItIsDamaged() {
+    assertThat(writeOff.survey()).contains(1L);
+    rig.node(0).core.lane().reportFlaw("an entry cannot be read");
+    assertThat(rig.node(0).group.isFlawed()).isTrue();
+
+    RigWriteOff.of(rig);
+
+    assertThat(rig.node(0).group.isFlawed()).isFalse();
+  }
+
+  @Test
   void aSecondRunAddsOnlyTheReceiptThatHasTurnedUp() {
     RigWriteOff.of(rig);
     assertThat(writeOff.provenReceipts()).isEmpty();

@@ -40,6 +40,7 @@ import org.tallyway.runtime.store.Act;
 final class LaneWriteOff {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration GLANCE = Duration.ofSeconds(3);
   static final Duration PAUSE = Duration.ofMillis(500);
 
   /** What all replicas have lost, and what was written off before. */
@@ -66,13 +67,16 @@ final class LaneWriteOff {
     this.token = token;
   }
 
-  static List<LaneWriteOff> ofEachLane(BoardSession board, Target target) {
+  static List<LaneWriteOff> ofEachLane(BoardSession board, Target target)
+      throws InterruptedException {
+    int inForce = board.funds().status().lanes().size();
     Map<Integer, List<URI>> byLane =
         board.trust().nodes(Role.LOG).stream()
             .collect(
                 Collectors.groupingBy(
                     Node::group, TreeMap::new, Collectors.mapping(Node::url, Collectors.toList())));
     return byLane.entrySet().stream()
+        .filter(each -> each.getKey() < inForce)
         .map(
             each ->
                 new LaneWriteOff(
@@ -130,7 +134,7 @@ final class LaneWriteOff {
 
   /** Empty if the lane has no leader that answers. It needs no token. */
   Optional<Boolean> isSearching() {
-    return askOnce(node -> Request.get(node, WriteOffRoutes.PATH, REQUEST_TIMEOUT))
+    return askOnce(node -> Request.get(node, WriteOffRoutes.PATH, GLANCE))
         .filter(reply -> reply.status() == 200)
         .map(reply -> Json.parse(reply.body()).bool("searching"));
   }

@@ -45,7 +45,7 @@ enum Keys {
    */
   GIVEN('G'),
   /** By the place of their command: lines of the record of write-offs. */
-  LOSSES('L'),
+  LOSSES('j'),
   /** See {@link BatchIndex}. */
   BATCHES('B'),
   /** The {@code ActList}. */

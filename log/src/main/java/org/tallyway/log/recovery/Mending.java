@@ -114,6 +114,8 @@ final class Mending {
         lane.replica().reportMended();
       }
     }
+    // The packing drops the bad records of what is written off.
+    mendsItself |= isFlawed(store) && !store.archive().writtenOff().runs().isEmpty();
     flawedPeriods = isFlawed(store) ? flawedPeriods + 1 : 0;
     boolean sealMayWait = store.archive().repair().lacksCounts();
     if (flawedPeriods > (sealMayWait ? 0 : PERIODS_LEFT_TO_A_COPY) && !busy) {

@@ -182,7 +182,8 @@ public final class WriteOffs {
 
   private void stepped(LaneStore store, LossSearch search, Optional<LossSearch.Step> step) {
     Runnable later = () -> helpers.loop().schedule(PERIOD, () -> step(store, search));
-    switch (step.orElseGet(LossSearch.Step.Waiting::new)) {
+    // A step that meets new damage goes on only once that too is written off and packed.
+    switch (step.orElseGet(LossSearch.Step.AwaitsSaves::new)) {
       case LossSearch.Step.More _ -> step(store, search);
       case LossSearch.Step.Waiting _ -> later.run();
       case LossSearch.Step.AwaitsSaves _ -> {

@@ -40,6 +40,7 @@ public final class MemoryGroup {
   private boolean refusing;
   private volatile boolean mayBeReplaced;
   private boolean flawsAllowed;
+  private boolean flawed;
   private boolean refusalsAllowed;
   private long lives;
 
@@ -126,6 +127,11 @@ public final class MemoryGroup {
   /** From now on a seat may report a flaw, which otherwise fails the test. */
   public void allowFlaws() {
     flawsAllowed = true;
+  }
+
+  /** Whether a flaw was reported, and no mending since. */
+  public boolean isFlawed() {
+    return flawed;
   }
 
   /** From now on a command may be refused as unfit, which otherwise fails the test. */
@@ -327,7 +333,13 @@ public final class MemoryGroup {
     }
 
     @Override
+    public void reportMended() {
+      flawed = false;
+    }
+
+    @Override
     public void reportFlaw(String detail) {
+      flawed = true;
       if (!flawsAllowed) {
         reportDamage(detail);
       }

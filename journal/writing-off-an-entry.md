@@ -64,6 +64,8 @@ So the board is unchanged. The command has one range missed for each stretch, ea
 
 - With 40 neighbours lost, the recount still left out readable entries. It skipped every tile after a wholly lost one until a tile began with a sound record. It now skips exactly what is written off.
 - By reading, a recount beside any damage also looked for packed windows in the recent files, and failed. It now reads their objects.
+- On real processes, the neighbours of a lost hash had their proofs and still were not paid. The watches had excluded their window, which the stand-in gateway of the tests never does. A payout that waits for the audit of a window with a loss now goes to a person too.
+- The same run showed that `status` went on naming the damage. Giving up used to need a restart, which had hidden that.
 - A loss in a lane's newest tile could not be packed, since no later tile said where its entries end. The open window does.
 
 ## What is left

@@ -3,10 +3,12 @@ package org.tallyway.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.Remarks;
@@ -52,6 +54,24 @@ class LostHashTest {
     rig.gateway.bankDown = false;
 
     assertPaidAndListed(32, 1);
+  }
+
+  @Test
+  void thoseWhoseWindowTheWatchesExcludeAreListedAtOnce() {
+    rig.gateway.bankDown = true;
+    engine.send(ROWS);
+    rig.run(2);
+    giveUpTheFirst(engine.lookUp("lost").receipt());
+
+    rig.gateway.script =
+        _ ->
+            Optional.of(
+                new PaymentReply(
+                    new PaymentResult.Retry(PaymentResult.Delay.AWAITING_AUDIT, "", 500)));
+    rig.gateway.bankDown = false;
+    rig.run(PayoutRules.USUAL_FIRST_TRY.toSeconds());
+
+    assertPaidAndListed(0, 33);
   }
 
   @Test

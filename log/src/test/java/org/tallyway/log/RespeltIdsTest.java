@@ -313,11 +313,7 @@ class RespeltIdsTest {
     damageTheFirstEntry();
     assertThat(unmarked().below()).as("while it may be mended").isPositive();
 
-    rig.node(0).core.lane().archive().orElseThrow().giveUpEntriesBefore(Long.MAX_VALUE);
-    for (int saves = 0; saves < 3; saves++) {
-      rig.node(0).persist();
-      rig.run(2);
-    }
+    RigWriteOff.of(rig);
 
     assertThat(unmarked()).isEqualTo(new Unmarked(0, true, false));
     assertThat(respelt(List.of("PAYOUTID-17"), "w")).hasSize(1);

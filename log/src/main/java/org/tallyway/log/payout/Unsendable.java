@@ -4,9 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.state.Lane;
@@ -16,7 +19,8 @@ import org.tallyway.protocol.window.Windows;
 
 /**
  * The payouts that the log can never send as things stand: those whose entries were written off,
- * and those beside a lost hash, which have no proof for a gateway. They go to a person at once.
+ * those beside a lost hash, which have no proof for a gateway, and those that wait for the audit of
+ * a window with a loss, which no watch can pass. They go to a person at once.
  */
 record Unsendable(PayoutWorld world, Lane lane, Notes notes) {
   /** Stops those that are so, and gives the others. Call it inside {@link LaneStore#read}. */
@@ -31,8 +35,28 @@ record Unsendable(PayoutWorld world, Lane lane, Notes notes) {
     if (slots.isEmpty()) {
       return payouts;
     }
-    notes.send(lane.number(), slots.stream().map(slot -> new Note(slot, Note.Next.STOP)).toList());
+    stop(slots);
     return payouts.stream().filter(each -> !slots.contains(each.slot())).toList();
+  }
+
+  /** Takes a gateway's word that a payout waits for the audit. */
+  void awaitsAudit(long slot) {
+    if (lane.archive()
+        .map(Archive::writtenOff)
+        .filter(lost -> lost.hasAnyIn(Windows.windowOf(slot)) && !lost.isSearching())
+        .isPresent()) {
+      stop(List.of(slot));
+    }
+  }
+
+  /** One that still counted as awaiting its {@code ref} would go on as soon as that let it. */
+  private void stop(List<Long> slots) {
+    notes.send(
+        lane.number(),
+        slots.stream()
+            .flatMap(
+                slot -> Stream.of(new Note(slot, Note.Next.CARRY), new Note(slot, Note.Next.STOP)))
+            .toList());
   }
 
   /** The same notes, where each that lists such a payout as unsent says why. It never fails. */
@@ -56,10 +80,16 @@ record Unsendable(PayoutWorld world, Lane lane, Notes notes) {
                     .map(
                         note ->
                             found.orElse(List.of()).contains(note.slot())
+                                    || (slots.contains(note.slot()) && isUnexplained(note))
                                 ? LostRefs.asLost(note)
                                 : note)
                     .toList(),
             world.loop());
+  }
+
+  /** The book keeps no cause for a stop, and calls one that nothing explains a refusal. */
+  private static boolean isUnexplained(Note listing) {
+    return listing.remarks().equals(Remarks.waiting(WaitReason.REFUSED));
   }
 
   /** While the search goes on, a receipt may yet supply the hash. */

@@ -225,7 +225,9 @@ public final class Payroll {
   }
 
   private void payAnew(Row row) {
-    begin(row.wage, "-anew", "EUR", "", "/v1/payouts");
+    // A reissue is cancelled too if a rollback may have lost its cancellation.
+    String suffix = row.decision.id().substring(row.wage.length()) + "-anew";
+    begin(row.wage, suffix, "EUR", "", "/v1/payouts");
     finish(row);
   }
 

@@ -164,28 +164,28 @@ class NamedRemovalsTest {
   }
 
   private Json.Fields answer(String path, Optional<JsonValue> body) {
-    switch (path) {
+    return switch (path) {
       case "/v1/limits" -> {
         body.map(LimitsOrder::read)
             .ifPresent(order -> limits = limits.with(order.changesTo(limits)));
-        return limits::writeFields;
+        yield limits::writeFields;
       }
       case "/v1/payouts" -> {
-        return out -> new PayoutPage(List.copyOf(waiting), Optional.empty()).writeFields(out, 0);
+        yield out -> new PayoutPage(List.copyOf(waiting), Optional.empty()).writeFields(out, 0);
       }
       case "/v1/payouts/resume" -> {
         JsonValue order = body.orElseThrow();
         List<String> ids = order.list("ids", JsonValue::text);
         ids.forEach(id -> resumed.add(id + " at " + order.get(PayoutQueries.SEEN).number(id)));
-        return new Resumed(ids.size(), List.of())::writeFields;
+        yield new Resumed(ids.size(), List.of())::writeFields;
       }
       default -> {
         body.ifPresent(order -> stores = order.list("stores", JsonValue::text));
-        return out -> {
+        yield out -> {
           out.writeNumberField("version", 1);
           Json.writeList(out, "stores", stores, (to, url) -> to.writeString(url));
         };
       }
-    }
+    };
   }
 }

@@ -110,7 +110,9 @@ DECIDED = KEY | {
     "reference": "R",
 }
 DECIDED |= {"paid_change_minor": 0, "returned_change_minor": 0}
-ROWS = [DECIDED, DECIDED | {"row": "change", "at": second(2), "paid_change_minor": 7}]
+CHANGED = DECIDED | {"row": "change", "at": second(2), "paid_change_minor": 7}
+CHANGED["change_of_minor"] = CHANGED.pop("amount_minor")
+ROWS = [DECIDED, CHANGED]
 
 
 def answering(read: Exchange) -> set[Promise]:

@@ -159,7 +159,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
               tls.accepting(channel.alloc()),
               new Caller(home, services, tls, caller -> versions.admits(caller, version)));
         };
-    if (home == acceptor) {
+    if (home.equals(acceptor)) {
       start.run();
     } else {
       channel.deregister().addListener(_ -> home.adopt(channel, () -> home.execute(start)));

@@ -153,6 +153,8 @@ class LiveFuzzTest {
     }
     Web.until(
         "it is logged",
-        () -> contentOf(node.logFile().toFile()).contains("speaks version 5 of the peer protocol"));
+        () ->
+            contentOf(node.logFile().toFile())
+                .contains("speaks version " + (PeerSocket.VERSION + 1) + " of the peer protocol"));
   }
 }

@@ -12,11 +12,12 @@ import javax.net.ssl.TrustManager;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.tls.Tls;
 
 /** A bare connection to a node's peer port, made as runtime/README.md describes. */
 final class PeerSocket {
-  static final int VERSION = 4;
+  static final int VERSION = SameRelease.PEER_VERSION;
 
   private static final int MAGIC = 0x54575250;
   private static final int GREETING_BYTES = 12;

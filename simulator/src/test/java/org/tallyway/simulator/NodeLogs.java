@@ -12,7 +12,7 @@ import org.tallyway.runtime.Halt;
 
 /** Sends what the nodes log to the journal of the run on that thread. An error is a breach. */
 final class NodeLogs extends Handler {
-  private static final ThreadLocal<Journal> RUN = new ThreadLocal<>();
+  private static final ThreadLocal<Journal> RUN = new InheritableThreadLocal<>();
   private static final Logger HALTS = Logger.getLogger(Halt.class.getName());
 
   static {

@@ -71,6 +71,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--site", description = "Put the ledger and every watch back to snapshots.")
   boolean site;
 
+  @Option(names = "--files", description = "Add a bank that takes files.")
+  boolean files;
+
   @ArgGroup(exclusive = false)
   @Nullable LoadOptions load;
 
@@ -114,6 +117,9 @@ public final class Simulate implements Callable<Integer> {
     }
     if (cheats) {
       return Cheating.run(seed, lines);
+    }
+    if (files) {
+      return Simulation.runWithFiles(seed, lines);
     }
     if (anew) {
       return Simulation.runPayingAnew(seed, keys, lines);

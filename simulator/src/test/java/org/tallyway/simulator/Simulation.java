@@ -42,6 +42,7 @@ import org.tallyway.simulator.cluster.Host;
 import org.tallyway.simulator.cluster.Taps;
 import org.tallyway.simulator.faults.Nemesis;
 import org.tallyway.simulator.faults.PartedShards;
+import org.tallyway.simulator.files.FileRail;
 import org.tallyway.testkit.SimulatedClock;
 
 /**
@@ -227,6 +228,26 @@ public final class Simulation {
             run.workUnderFaults();
           }
         });
+  }
+
+  /** Every fourth seed rolls the whole payment side back. */
+  public static Result runWithFiles(long seed, Consumer<String> trace) {
+    try (var files = new FileRail(new Dice(new SplittableRandom(~seed)))) {
+      return run(
+          seed,
+          files,
+          trace,
+          run -> {
+            run.clientHosts.addAll(FileRail.HOSTS);
+            files.start(run.journal, run.referee);
+            if (seed % 4 == 0) {
+              run.workAndRollBackASite();
+            } else {
+              run.workUnderFaults(false, () -> GROWING_RUN);
+            }
+            files.calm();
+          });
+    }
   }
 
   private void startRivals() {

@@ -45,7 +45,7 @@ public final class Wages {
     return Optional.ofNullable(reported.get(slot));
   }
 
-  boolean wasSentBack(String id) {
+  public boolean wasSentBack(String id) {
     return sentBack.contains(id);
   }
 

@@ -226,8 +226,12 @@ public final class PayoutEngine {
             cursor = page.text("next");
             for (PayoutEvent event : page.list("events", PayoutEvent::read)) {
               PaymentOutcome before = fed.put(event.id(), event.outcome());
+              boolean cameBack =
+                  before == PaymentOutcome.PAID
+                      && event.outcome() == PaymentOutcome.RETURNED
+                      && referee.wages.wasSentBack(event.id());
               journal.check(
-                  before == null || !FINAL.contains(before),
+                  before == null || !FINAL.contains(before) || cameBack,
                   Promise.PAYOUTS_FINISH,
                   () -> event + " follows " + before);
             }

@@ -60,6 +60,7 @@ public final class Deployment {
   private Trust trust;
   private final boolean keyed;
   private final Map<String, SigningKey> nodeKeys = new HashMap<>();
+  private final List<String> banks = new ArrayList<>(BANKS);
   private final Map<String, BankKey> bankKeys = new TreeMap<>();
 
   public Deployment(Dice dice) {
@@ -120,6 +121,16 @@ public final class Deployment {
     String name = "board-" + (Genesis.PARTIES + number);
     nodeKeys.put(name, SUCCESSOR_KEYS.get(number));
     return node(name, Role.BOARD, 0, SUCCESSOR_KEYS.get(number).publicKey().base64());
+  }
+
+  /** One that the sandbox bank does not play, so a run's {@link Taps} must give its adapter. */
+  public void addBank(String name, Dice dice) {
+    banks.add(name);
+    bankKeys.put(name, new BankKey(Hash.random(dice.random()), AccountForm.ALPHANUMERIC));
+  }
+
+  List<String> banks() {
+    return banks;
   }
 
   public Genesis genesis() {

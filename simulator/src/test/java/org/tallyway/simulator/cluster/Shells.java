@@ -277,7 +277,7 @@ final class Shells {
     Routes routes = life.listen(boardFollower::isReady);
     var parts = new GatewayParts(life, http, boardFollower, rejections, routes);
     var banks = new LinkedHashMap<String, ServedBank>();
-    for (String bank : Deployment.BANKS) {
+    for (String bank : deployment.banks()) {
       var terms =
           new HttpBank.Terms(
               bank,

@@ -35,7 +35,9 @@ public final class LoadRun {
   /** How long the bank takes over each transfer. */
   static final Duration BANK_TIME = Duration.ofSeconds(1);
 
-  private static final Duration START = Duration.ofSeconds(3);
+  /** Until then there is no load. */
+  static final Duration START = Duration.ofSeconds(3);
+
   private static final Duration WARM_UP = Duration.ofSeconds(3);
   private static final Duration CALM = Duration.ofSeconds(3);
   private static final Duration LONGEST_DRAIN = Duration.ofMinutes(2);

@@ -124,13 +124,20 @@ public final class Report {
   /** One that was offered before the fault counts as having had a usual first try by then. */
   private double forOpenPayout(ToLongFunction<Bill> measure) {
     double before = usual(measure) * open().filter(each -> each.offered <= struckAt).count();
-    return (before + measure.applyAsLong(leaders.workBetween(struckAt, caughtUpAt)))
-        / openPayouts();
+    return (before + beyondIdle(measure, struckAt, caughtUpAt)) / openPayouts();
   }
 
   private double usual(ToLongFunction<Bill> measure) {
-    return (double) measure.applyAsLong(leaders.workBetween(calmFrom, struckAt))
-        / endedBetween(calmFrom, struckAt).count();
+    return beyondIdle(measure, calmFrom, struckAt) / endedBetween(calmFrom, struckAt).count();
+  }
+
+  /** Heartbeats and the like would otherwise make a long wait look like work. */
+  private double beyondIdle(ToLongFunction<Bill> measure, long from, long to) {
+    long idleTo = LoadRun.START.toNanos();
+    long idleFrom = idleTo / 2;
+    double idle = measure.applyAsLong(leaders.workBetween(idleFrom, idleTo));
+    return measure.applyAsLong(leaders.workBetween(from, to))
+        - idle * (to - from) / (idleTo - idleFrom);
   }
 
   private Stream<Times> endedBetween(long from, long to) {

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank.iso;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -29,13 +30,32 @@ import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Countdown;
 
-/** Lets a bank's worker call the ledger, whose client belongs to a loop. */
-public record LedgerRegister(Loop loop, LedgerApi ledger, Genesis genesis, String bank)
+/**
+ * Lets a bank's worker call the ledger, whose client belongs to a loop.
+ *
+ * @param block holds the worker until the future is done, or the time has passed
+ */
+public record LedgerRegister(
+    Loop loop,
+    LedgerApi ledger,
+    Genesis genesis,
+    String bank,
+    BiConsumer<CompletableFuture<Boolean>, Duration> block)
     implements Register {
   /** The ledger's client answers sooner, unless its loop has stopped. */
-  private static final long PATIENCE_SECONDS = 4;
+  private static final Duration PATIENCE = Duration.ofSeconds(4);
 
   private static final int RETOLD_AT_ONCE = 1024;
+
+  /** For a worker that waits in real time. */
+  public LedgerRegister(Loop loop, LedgerApi ledger, Genesis genesis, String bank) {
+    this(
+        loop,
+        ledger,
+        genesis,
+        bank,
+        (over, time) -> over.completeOnTimeout(false, time.toNanos(), TimeUnit.NANOSECONDS).join());
+  }
 
   @Override
   public Map<Attempt, String> name(Map<Attempt, String> expected, String file) {
@@ -172,7 +192,7 @@ public record LedgerRegister(Loop loop, LedgerApi ledger, Genesis genesis, Strin
   private void await(Consumer<Runnable> calls) {
     var over = new CompletableFuture<Boolean>();
     loop.execute(() -> calls.accept(() -> over.complete(true)));
-    over.completeOnTimeout(false, PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+    block.accept(over, PATIENCE);
   }
 
   private Optional<LateExecution> forLedger(LateWord word) {

@@ -1,0 +1,75 @@
+package org.tallyway.simulator.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** What one fault may cost a lane that carries about 8,000 cash-outs a second when it is calm. */
+class StallsTest {
+  private static final double CAPACITY = 8000;
+  private static final double MOST_WORK = 1.5;
+  private static final Duration MARGIN = Duration.ofSeconds(1);
+
+  /** One run that two tests judge. */
+  private static final class Freeze {
+    static final Report REPORT =
+        Runs.of(Trial.of(0.8 * CAPACITY, Upset.FROZEN_LEADER, Duration.ofSeconds(10)));
+  }
+
+  /** Expected to fail: a repeat reads its id and its batch again, and asks the ledger. */
+  @Test
+  void anOpenPayoutCostsUnderOneAndAHalfFirstTries() {
+    // The load stops with the fault, so that new payouts do not thin the figure out.
+    Report report =
+        Runs.of(Trial.of(0.8 * CAPACITY, Upset.FROZEN_LEADER, Duration.ZERO).withPlainEngine());
+
+    assertThat(report.openPayouts()).isGreaterThan(200);
+    stillFails(() -> assertThat(report.workForOpenPayout()).isLessThan(MOST_WORK));
+  }
+
+  /** Expected to fail: followers take a leader that is busy with its backlog for a dead one. */
+  @Test
+  void onePowerCutMakesOneChangeOfLeader() {
+    Trial trial = Trial.of(0.6 * CAPACITY, Upset.POWER_CUT, Duration.ofSeconds(20));
+
+    // Whether a heartbeat comes too late is a matter of chance.
+    OptionalLong otherCount =
+        LongStream.rangeClosed(1, 5)
+            .map(seed -> Runs.of(seed, trial).changesOfLeader())
+            .filter(changes -> changes != 1)
+            .findFirst();
+
+    stillFails(() -> assertThat(otherCount).isEmpty());
+  }
+
+  /** Expected to fail: once its queue is 2 s old, the client sends its newest request first. */
+  @Test
+  void noCashOutIsOvertakenByOneThatIsASecondYounger() {
+    Report report = Freeze.REPORT;
+
+    stillFails(() -> assertThat(report.worstOvertaking()).isLessThan(Duration.ofSeconds(1)));
+  }
+
+  /** Expected to fail: the new leader meets dear repeats on cold code, newest first. */
+  @Test
+  void aFrozenLeaderStallsACashOutForLittleMoreThanTheElection() {
+    Report report = Freeze.REPORT;
+
+    stillFails(() -> assertThat(report.longestStall()).isLessThan(limit(Upset.FROZEN_LEADER, 0.8)));
+  }
+
+  /** With the queue in order, a cash-out waits out the fault and the repeats ahead of it. */
+  static Duration limit(Upset upset, double shareOfCapacity) {
+    long repeatsNanos = (long) (LoadRun.BANK_TIME.toNanos() * shareOfCapacity * MOST_WORK);
+    return upset.floor.plusNanos(repeatsNanos).plus(MARGIN);
+  }
+
+  static void stillFails(ThrowingCallable rightResult) {
+    assertThatThrownBy(rightResult).isInstanceOf(AssertionError.class);
+  }
+}

@@ -19,7 +19,7 @@ record Transport(
   private static final String PATH = "/v1/banks/" + ReportingBank.NAME;
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
-  /** Runs {@code done} once the bank has whatever was taken. */
+  /** Takes all the files that are ready, and runs {@code done} once the bank has them. */
   void goOnce(boolean fromOutbox, Runnable done) {
     if (fromOutbox) {
       upload(folder.take("outbox", "*.xml"), done);
@@ -36,7 +36,7 @@ record Transport(
             byte[] word =
                 Json.object(out -> out.writeStringField("message_id", file.text("message_id")));
             http.send(Request.post(gateway.url(), PATH + "/fetched", word, TIMEOUT), _ -> {});
-            upload(List.of(file.text("xml")), done);
+            upload(List.of(file.text("xml")), () -> goOnce(false, done));
           } else {
             done.run();
           }

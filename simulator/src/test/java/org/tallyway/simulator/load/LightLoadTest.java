@@ -26,6 +26,7 @@ class LightLoadTest {
     Report report = Runs.of(Trial.of(PER_SECOND, Upset.OUTAGE, end));
 
     assertThat(CatchingUpTest.isCatchingUp(report, end)).isTrue();
+    assertThat(report.longestStall()).isLessThan(StallsTest.limit(Upset.OUTAGE, SHARE));
     assertThat(report.worstOvertaking()).isLessThan(Duration.ofSeconds(1));
   }
 

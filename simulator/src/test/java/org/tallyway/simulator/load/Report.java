@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.simulator.load.Payouts.Times;
 
@@ -17,6 +18,8 @@ public final class Report {
   /** A cash-out that waits no longer than this, beyond its bank's time, is prompt. */
   static final Duration PROMPT = Duration.ofMillis(500);
 
+  private static final int IDLE_SPELLS = 3;
+  private static final long IDLE_SPELL_NANOS = Duration.ofMillis(500).toNanos();
   private static final ToLongFunction<Bill> READS = bill -> bill.of(Work.READ);
   private static final ToLongFunction<Bill> CALLS =
       bill -> bill.of(Work.ENGINE_CALL) + bill.of(Work.NODE_CALL);
@@ -84,13 +87,20 @@ public final class Report {
     return leaders.changesSince(struckAt);
   }
 
-  /** The most by which a cash-out was younger than one that the bank paid after it. */
+  /**
+   * The most by which a cash-out was younger than one that the bank paid over a second after it.
+   * The order within a second is left free, since a backlog rightly leaves in large rounds.
+   */
   public Duration worstOvertaking() {
+    List<Times> asPaid =
+        cashOuts.stream().sorted(Comparator.comparingLong(times -> times.executed)).toList();
     long youngest = 0;
     long worst = 0;
-    for (Times each :
-        cashOuts.stream().sorted(Comparator.comparingLong(times -> times.executed)).toList()) {
-      youngest = Math.max(youngest, each.offered);
+    int earlier = 0;
+    for (Times each : asPaid) {
+      while (each.executed - asPaid.get(earlier).executed > Duration.ofSeconds(1).toNanos()) {
+        youngest = Math.max(youngest, asPaid.get(earlier++).offered);
+      }
       worst = Math.max(worst, youngest - each.offered);
     }
     return Duration.ofNanos(worst);
@@ -133,11 +143,15 @@ public final class Report {
 
   /** Heartbeats and the like would otherwise make a long wait look like work. */
   private double beyondIdle(ToLongFunction<Bill> measure, long from, long to) {
-    long idleTo = LoadRun.START.toNanos();
-    long idleFrom = idleTo / 2;
-    double idle = measure.applyAsLong(leaders.workBetween(idleFrom, idleTo));
+    // The least of a few spells, since a start's own work falls in some.
+    long idle =
+        LongStream.rangeClosed(1, IDLE_SPELLS)
+            .map(spell -> LoadRun.START.toNanos() - spell * IDLE_SPELL_NANOS)
+            .map(at -> measure.applyAsLong(leaders.workBetween(at, at + IDLE_SPELL_NANOS)))
+            .min()
+            .orElseThrow();
     return measure.applyAsLong(leaders.workBetween(from, to))
-        - idle * (to - from) / (idleTo - idleFrom);
+        - (double) idle * (to - from) / IDLE_SPELL_NANOS;
   }
 
   private Stream<Times> endedBetween(long from, long to) {

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -15,18 +19,21 @@ class StallsTest {
   private static final double MOST_WORK = 1.5;
   private static final Duration MARGIN = Duration.ofSeconds(1);
 
-  /** One run that two tests judge. */
-  private static final class Freeze {
-    static final Report REPORT =
-        Runs.of(Trial.of(0.8 * CAPACITY, Upset.FROZEN_LEADER, Duration.ofSeconds(10)));
-  }
+  private static final double HIGH_SHARE = 0.8;
+
+  /** One seed of the last two may do well by chance. Today the first never does. */
+  private static final List<Upset> UPSETS =
+      List.of(Upset.OUTAGE, Upset.FROZEN_LEADER, Upset.SITE_CUT);
+
+  private static final Map<Upset, Report> AT_HIGH_LOAD = new ConcurrentHashMap<>();
 
   /** Expected to fail: a repeat reads its id and its batch again, and asks the ledger. */
   @Test
   void anOpenPayoutCostsUnderOneAndAHalfFirstTries() {
     // The load stops with the fault, so that new payouts do not thin the figure out.
     Report report =
-        Runs.of(Trial.of(0.8 * CAPACITY, Upset.FROZEN_LEADER, Duration.ZERO).withPlainEngine());
+        Runs.of(
+            Trial.of(HIGH_SHARE * CAPACITY, Upset.FROZEN_LEADER, Duration.ZERO).withPlainEngine());
 
     assertThat(report.openPayouts()).isGreaterThan(200);
     stillFails(() -> assertThat(report.workForOpenPayout()).isLessThan(MOST_WORK));
@@ -50,17 +57,29 @@ class StallsTest {
   /** Expected to fail: once its queue is 2 s old, the client sends its newest request first. */
   @Test
   void noCashOutIsOvertakenByOneThatIsASecondYounger() {
-    Report report = Freeze.REPORT;
+    Optional<Upset> overtaking =
+        UPSETS.stream()
+            .filter(upset -> atHighLoad(upset).worstOvertaking().toMillis() >= 1000)
+            .findFirst();
 
-    stillFails(() -> assertThat(report.worstOvertaking()).isLessThan(Duration.ofSeconds(1)));
+    stillFails(() -> assertThat(overtaking).isEmpty());
   }
 
-  /** Expected to fail: the new leader meets dear repeats on cold code, newest first. */
+  /** Expected to fail: the oldest cash-out waits out the whole backlog, which runs on cold code. */
   @Test
-  void aFrozenLeaderStallsACashOutForLittleMoreThanTheElection() {
-    Report report = Freeze.REPORT;
+  void aCashOutWaitsLittleLongerThanTheFaultLasts() {
+    Optional<Upset> stalling =
+        UPSETS.stream()
+            .filter(
+                upset -> atHighLoad(upset).longestStall().compareTo(limit(upset, HIGH_SHARE)) > 0)
+            .findFirst();
 
-    stillFails(() -> assertThat(report.longestStall()).isLessThan(limit(Upset.FROZEN_LEADER, 0.8)));
+    stillFails(() -> assertThat(stalling).isEmpty());
+  }
+
+  private static Report atHighLoad(Upset upset) {
+    return AT_HIGH_LOAD.computeIfAbsent(
+        upset, _ -> Runs.of(Trial.of(HIGH_SHARE * CAPACITY, upset, Duration.ofSeconds(12))));
   }
 
   /** With the queue in order, a cash-out waits out the fault and the repeats ahead of it. */

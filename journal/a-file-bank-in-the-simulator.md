@@ -1,0 +1,35 @@
+# A file bank in the simulator
+
+## The problem
+
+No seed ran a line of the `iso20022` adapter, which has 6,000 lines. Its own tests use a stand-in for the ledger and make one call at a time.
+So nothing tried its rules against a real ledger that fails, with three gateways in one folder.
+
+Two things kept it out. Its worker blocks, on the folder and on the ledger, and the simulator has one thread. And it needs a file system with hard links.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Run each of the worker's tasks whole, with a ledger that answers at once | Rejected unbuilt. That is what its own tests do. |
+| Rewrite the adapter with callbacks | Rejected unbuilt. Blocking code is the reason that it can be read. |
+| Give the worker a real thread, which runs only while the simulator's waits | Chosen. `LedgerRegister` is handed its way to block, and nothing else in the product changed. |
+| A real temporary directory | Rejected unbuilt. Syncs are slow, its name would be in the run's digest, and it offers no place to stop between calls. |
+| A view of a file system in memory, with a step before each call | Chosen. One call in eight lets simulated time pass, so gateways interleave and die in mid-task. |
+
+## What the seeds showed
+
+SEEDS_RESULT
+
+Every failure on the way there was the simulated person's or engine's:
+
+- After a rollback, the person must rule `rejected` on what the bank rejected, and must overrule if the folder has lost the file's records.
+- A return after a rollback reads `unknown` until the person confirms it.
+- Once a stuck file is deleted, its payments read `at_bank` and leave `tallyway doubts`, though the bank may never have had them. The person must keep the list from before. The product cannot tell a file that was deleted from one that was sent by hand.
+
+One false alarm is the product's. After a rollback, a report that settles a forgotten attempt gets a note saying that its transfers were "called both settled and rejected", though nobody rejected them.
+
+## What it cannot see
+
+The folder never loses an unsynced write, and has no stale caches as a network file system does. The transport speaks HTTP, so `tallyway fetch` does not run.
+No filed payout has a `ref`, so none is taken back for what it follows. The bank uses five codes, and gives no word on names.

@@ -1,0 +1,90 @@
+# A simulator with costs
+
+## The problem
+
+On real processes, a fault under load kept cash-outs waiting for 26 s or more. The simulator passed thousands of seeds meanwhile, because it could not be overloaded.
+A loop's task took no time, so a path that cost ten times as much looked the same. The client's queue (`StreamPool`) and the log's door (`InFlightLimit`) lay below the simulated HTTP, and never ran.
+Runs on real processes took minutes, and a busy host changed their results by a factor of two. The payment path is about to be rebuilt, and that work needs a measure that repeats.
+
+## The queue and the door
+
+| Option | Verdict |
+| --- | --- |
+| Copy their rules into the simulator | Rejected unbuilt. The copy would go on passing or failing whatever became of the product. |
+| Move both above the transport | Rejected unbuilt. It is the rebuild's own work, and would change behaviour. |
+| Run the real client and server on sockets in memory | Chosen. |
+
+Netty needs only a channel and an event loop, and both fit in about 500 lines. The product gave up four small things: `EventLoop` can be extended, `HttpServer` takes a clock, a client's connection reads its loop's clock, and a server keeps its connections in order.
+So HTTP/2's windows, the pools, the time-outs and the door are the product's, and a new queue or door is tested with no change here.
+
+## The model
+
+Work is charged where a process meets its world. No price names a class of the payment path.
+
+| Work | Real price | Scaled by |
+| --- | --- | --- |
+| A request from an engine | 25 µs | 20 |
+| A decision in it | 5 µs | 20 |
+| A byte of Raft's messages, for all that is done to a new row | 110 ns | 20 |
+| Any other byte between nodes, but for the board's | 20 ns | 20 |
+| A read of a file, a look-up or a scan | 10 µs | 20 |
+| A loop's task | 3 µs | 5 |
+| An HTTP call between nodes, at each end | 40 µs | 5 |
+| A peer's message, at each end | 10 µs | 1 |
+| Making a signature | 30 µs | 1 |
+
+**The prices were fitted, not measured one by one.** The targets were measurements on a leader with one core: about 100 µs for a first try, 7,500 to 11,000 payouts a second, and 140 µs more for a repeat than for an answer from memory.
+
+One simulated payout stands for 20. Rounds still leave at their real pace, so work that a round's payouts share is not scaled, and work that is sometimes shared is scaled by 5.
+The door counts bytes, so an engine's request is padded with spaces to 20 times its length.
+
+A task runs at once, and its loop then waits until it has had that much of the process's one core. Threads share the core equally.
+A path is a kind of work at one route, peer method or class of task. It starts five times as dear, and falls evenly to its price over 50,000 real uses. In the warm-up each use counts a thousand times, so the first leader is warm on exactly the paths that it has run.
+
+## Against the measured stalls
+
+Each simulated figure is one seed unless a range is given. The real ones are mostly single trials, on a busy host, with banks that took 1 to 3 s.
+
+| Case | Real | Simulated |
+| --- | --- | --- |
+| A calm lane carries, a second | 7,500 to 11,000 | about 8,000 |
+| Frozen leader at about 4,000, longest wait, s | 2.1 to 5.9 with a warm successor; 28 with a cold one | 3.0, cold |
+| Frozen leader at 6,000 to 7,000, s | 28 and 55 | 17 |
+| The lane stands still at 4,000, s | 7.9 and 8.0, for 4 s | 11.6, for 5 s |
+| The same at 2,000 beside a file, s | 7 to 18 | 16 |
+| The lane loses power, s | 25, at 2,500 | 23 to 56, at 3,750 to 5,000 |
+| Changes of leader in a bad recovery | 4 | 3 to 6, after a power cut |
+
+A traced collapse showed the real loops, though nothing in the model describes them: the engine turned to followers, the log presented receipts again in JSON, and a busy leader was replaced.
+
+**It is too kind to a cold successor at half load,** by a factor of nine. It also finds a warm repeat about half as dear as the measurements did, since a simulated batch has a twentieth of the leaves to read again.
+
+## Can the five limits be met?
+
+Trial patches sent the queue in order, answered repeats from memory, and stayed with a busy leader or gateway.
+
+| Limit | Today | With the patches | At a tenth of the load |
+| --- | --- | --- | --- |
+| Longest stall of a frozen leader at 6,400, under 2.6 s | 5.9 | 1.8 | met |
+| Overtaken by under 1 s, in that run | 4.0 | 0.7 | met |
+| Work for an open payout, under 1.5 first tries | WORK_TODAY | WORK_PATCHED | |
+| One change of leader | 3 to 5 after a power cut at 5,000 | not run soundly | met, for a frozen leader; and in one seed of two for a power cut at 4,000 |
+| Catching up at 90% | pays 4,600 of 7,200 | pays 4,400 | met |
+
+The patches cut the longest stall after that outage from 19 s to 8.5 s, and did nothing for the rate. That agrees with the real trials, in which order alone was no cure.
+The patch for repeats keeps its table in a static field, which all simulated nodes then share. So its figures here flatter it a little.
+
+## Wrong guesses
+
+- **One price for all bytes.** At 65 ns, a receipt in JSON cost half a first try at each end. A stop of 5 s at half load then took 50 s and seven elections, against 8 s on real processes. Raft's bytes now carry the price of a new row.
+- **Scaling everything by 20.** Tasks were then a third of a calm payout's cost, and the board's status, which does not grow with load, took a large share of a cold core. A lane that lost power never recovered.
+- **Work as what a fault adds to the calm figure.** A backlog makes rounds larger and so cheaper, and the result was negative: −1.2 first tries. The test now stops the load at the fault, and counts all that follows, less an idle leader's work.
+- **Charging for checks of signatures.** `VerifiedBatches` is one cache for a whole JVM, so a seed's second run differed from its first. Only signing is charged.
+- **A task runs on one thread.** The counts share their reads out to a real pool when real time says so. The count is the same either way, once the meter is locked.
+
+## What it cannot see
+
+- Work in memory that passes no seam. A slow scan of a table is free, and so is a dry run that warms a follower without a message, a call or a read.
+- An old log, cold disks, the collector, TLS, locks and more than one core a node. A start takes a fixed 2 s.
+- Limits that are counted in rows are not scaled. A batch of 256 rows stands for 5,120, so a task can be up to 20 times too long, which exaggerates false suspicion. A new fixed limit in rows will look 20 times as loose as it is.
+- A task's messages leave before its time is paid, so a calm payout is a little too quick.

@@ -19,11 +19,14 @@ Two things kept it out. Its worker blocks, on the folder and on the ledger, and 
 
 ## What the seeds showed
 
-SEEDS_RESULT
+Over a hundred seeds ran while the simulated person was being written. None paid anything twice, or gave a false outcome.
 
-Every failure on the way there was the simulated person's or engine's:
+**Two showed a false sentence.** The folder was restored to before a file was fetched, and the ledger was then rolled back. A ruling of `executed` on a transfer that the bank had paid was declined with "never left for the bank … Say not_executed".
+A person who believed that would have paid it twice. The directory cannot know, so the refusal now says only what its records show, and to ask the bank.
 
-- After a rollback, the person must rule `rejected` on what the bank rejected, and must overrule if the folder has lost the file's records.
+Every other failure was a payout left unfinished by the simulated person, engine or transport:
+
+- After a rollback, the person must rule `rejected` on what the bank rejected, and must overrule either way if the folder has lost the file's records.
 - A return after a rollback reads `unknown` until the person confirms it.
 - Once a stuck file is deleted, its payments read `at_bank` and leave `tallyway doubts`, though the bank may never have had them. The person must keep the list from before. The product cannot tell a file that was deleted from one that was sent by hand.
 

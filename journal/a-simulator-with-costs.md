@@ -47,12 +47,12 @@ Each simulated figure is one seed unless a range is given. The real ones are mos
 
 | Case | Real | Simulated |
 | --- | --- | --- |
-| A calm lane carries, a second | 7,500 to 11,000 | about 8,000 |
+| A calm lane carries, a second | 7,500 to 11,000 | 7,500 to 8,000 |
 | Frozen leader at about 4,000, longest wait, s | 2.1 to 5.9 with a warm successor; 28 with a cold one | 3.0, cold |
 | Frozen leader at 6,000 to 7,000, s | 28 and 55 | 17 |
 | The lane stands still at 4,000, s | 7.9 and 8.0, for 4 s | 11.6, for 5 s |
 | The same at 2,000 beside a file, s | 7 to 18 | 16 |
-| The lane loses power, s | 25, at 2,500 | 23 to 56, at 3,750 to 5,000 |
+| The lane loses power, s | 25, at 2,500 | 23 to 59, at 3,750 to 5,000 |
 | Changes of leader in a bad recovery | 4 | 3 to 6, after a power cut |
 
 A traced collapse showed the real loops, though nothing in the model describes them: the engine turned to followers, the log presented receipts again in JSON, and a busy leader was replaced.
@@ -63,15 +63,15 @@ A traced collapse showed the real loops, though nothing in the model describes t
 
 Trial patches sent the queue in order, answered repeats from memory, and stayed with a busy leader or gateway.
 
-| Limit | Today | With the patches | At a tenth of the load |
+| Limit | Today | With the patches | At a tenth of capacity |
 | --- | --- | --- | --- |
-| Longest stall of a frozen leader at 6,400, under 2.6 s | 5.9 | 1.8 | met |
-| Overtaken by under 1 s, in that run | 4.0 | 0.7 | met |
-| Work for an open payout, under 1.5 first tries | WORK_TODAY | WORK_PATCHED | |
-| One change of leader | 3 to 5 after a power cut at 5,000 | not run soundly | met, for a frozen leader; and in one seed of two for a power cut at 4,000 |
+| Work for an open payout, under 1.5 first tries | 2.0 and 2.1 | 1.37 | 1.2 |
+| One change of leader | 3 to 6 in five runs, after a power cut at about 5,000 | not run | one, for a frozen leader |
+| Overtaken by under 1 s, after an outage at 6,400 | 11.7 | 4.1 | 0 |
+| Longest stall in that run, under 7.2 s | 18.7 | 11.8 | 5.6 |
 | Catching up at 90% | pays 4,600 of 7,200 | pays 4,400 | met |
 
-The patches cut the longest stall after that outage from 19 s to 8.5 s, and did nothing for the rate. That agrees with the real trials, in which order alone was no cure.
+So each limit has been seen to hold, but only the first under a high load. That agrees with the real trials, in which order alone was no cure.
 The patch for repeats keeps its table in a static field, which all simulated nodes then share. So its figures here flatter it a little.
 
 ## Wrong guesses
@@ -79,6 +79,8 @@ The patch for repeats keeps its table in a static field, which all simulated nod
 - **One price for all bytes.** At 65 ns, a receipt in JSON cost half a first try at each end. A stop of 5 s at half load then took 50 s and seven elections, against 8 s on real processes. Raft's bytes now carry the price of a new row.
 - **Scaling everything by 20.** Tasks were then a third of a calm payout's cost, and the board's status, which does not grow with load, took a large share of a cold core. A lane that lost power never recovered.
 - **Work as what a fault adds to the calm figure.** A backlog makes rounds larger and so cheaper, and the result was negative: −1.2 first tries. The test now stops the load at the fault, and counts all that follows, less an idle leader's work.
+- **One seed tells.** A frozen leader at 6,400 stalled for 5.9 s, and for 1.2 s after changes elsewhere in the code. A power cut at 4,000 made three elections with one seed, and one with the next. The tests now take the worst of several faults or seeds.
+- **Any overtaking is wrong.** A backlog of 5 s that left within 0.6 s counted as overtaken by 4.9 s. The order within a second is now free.
 - **Charging for checks of signatures.** `VerifiedBatches` is one cache for a whole JVM, so a seed's second run differed from its first. Only signing is charged.
 - **A task runs on one thread.** The counts share their reads out to a real pool when real time says so. The count is the same either way, once the meter is locked.
 

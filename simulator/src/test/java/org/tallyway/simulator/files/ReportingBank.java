@@ -22,6 +22,7 @@ import org.tallyway.sandbox.bank.Instruction;
 import org.tallyway.simulator.Dice;
 import org.tallyway.simulator.Journal;
 import org.tallyway.simulator.checks.Referee;
+import org.tallyway.spend.AttemptNumber;
 import org.tallyway.testkit.Iso20022;
 
 /**
@@ -158,8 +159,12 @@ final class ReportingBank {
   }
 
   Word wordOn(AttemptId attempt) {
-    return closed.contains(attempt.reference())
-        ? Word.CLOSED_ACCOUNT
+    if (closed.contains(attempt.reference())) {
+      return Word.CLOSED_ACCOUNT;
+    }
+    boolean anyAttempt = AttemptNumber.isForgotten(attempt.number());
+    return anyAttempt && fileOfExecuted.containsKey(attempt.reference())
+        ? Word.EXECUTED
         : words.getOrDefault(attempt, Word.NEVER_SEEN);
   }
 

@@ -25,7 +25,7 @@ import org.tallyway.simulator.Journal;
 /**
  * The person who follows docs/bank-files.md: deletes stuck files, ends a pause for funds, and rules
  * on doubts with the bank's word. What a rollback forgot is left to the steward, unless the bank
- * rejected it, which may take overruling.
+ * has had it, which may take overruling.
  *
  * @param concerns what {@code tallyway status} would say of the bank
  * @param noted the doubts that are still to be settled. Those of a deleted file leave the list.
@@ -65,7 +65,7 @@ record Teller(
 
   private boolean isOwn(DoubtPage.Listed listed) {
     return listed.doubt().isForgotten()
-        ? bank.wordOn(attemptOf(listed)) == ReportingBank.Word.CLOSED_ACCOUNT
+        ? bank.wordOn(attemptOf(listed)) != ReportingBank.Word.NEVER_SEEN
         : listed.doubt().bank().equals(ReportingBank.NAME);
   }
 
@@ -92,7 +92,7 @@ record Teller(
   private void settle(Node gateway, DoubtPage.Listed listed, Runnable done) {
     Consumer<Boolean> end = _ -> done.run();
     switch (bank.wordOn(attemptOf(listed))) {
-      case EXECUTED -> rule(gateway, listed, "executed", false, end);
+      case EXECUTED -> rule(gateway, listed, "executed", listed.doubt().isForgotten(), end);
       case CLOSED_ACCOUNT -> rule(gateway, listed, "rejected", true, end);
       case NEVER_SEEN, UNFUNDED ->
           rule(

@@ -20,9 +20,6 @@ public final class Report {
 
   private static final int IDLE_SPELLS = 3;
   private static final long IDLE_SPELL_NANOS = Duration.ofMillis(500).toNanos();
-  private static final ToLongFunction<Bill> READS = bill -> bill.of(Work.READ);
-  private static final ToLongFunction<Bill> CALLS =
-      bill -> bill.of(Work.ENGINE_CALL) + bill.of(Work.NODE_CALL);
 
   private final Trial trial;
   private final List<Times> all;
@@ -204,12 +201,20 @@ public final class Report {
         paidPerSecond(true),
         paidPerSecond(false),
         openPayouts(),
-        forOpenPayout(READS),
-        usual(READS),
-        forOpenPayout(CALLS),
-        usual(CALLS),
+        forOpenPayout(Report::reads),
+        usual(Report::reads),
+        forOpenPayout(Report::calls),
+        usual(Report::calls),
         workForOpenPayout(),
         firstTryMicros());
+  }
+
+  private static long reads(Bill bill) {
+    return bill.of(Work.READ);
+  }
+
+  private static long calls(Bill bill) {
+    return bill.of(Work.ENGINE_CALL) + bill.of(Work.NODE_CALL);
   }
 
   private static double seconds(Duration time) {

@@ -115,7 +115,7 @@ final class Rulings {
       return ruling.ending() == Ending.EXECUTED && !ruling.overruleBank() && neverLeft(traces)
           ? Optional.of(
               ruling.attempt().reference()
-                  + " did not leave for the bank by this directory's records, which a restore may have put back, and no gateway will send it now. Ask the bank. If it has booked it, say executed, overruling the bank. Say not_executed only if it never had it.")
+                  + " never left for the bank as far as this directory shows, but a restore can hide that it did. No gateway will send it now. Ask the bank. If it has booked it, say executed, overruling the bank. Say not_executed only if it never had it.")
           : Optional.empty();
     }
     return ruling.ending() == Ending.EXECUTED

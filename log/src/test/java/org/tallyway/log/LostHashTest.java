@@ -69,7 +69,7 @@ class LostHashTest {
                 new PaymentReply(
                     new PaymentResult.Retry(PaymentResult.Delay.AWAITING_AUDIT, "", 500)));
     rig.gateway.bankDown = false;
-    rig.run(PayoutRules.USUAL_FIRST_TRY.toSeconds());
+    rig.run((double) PayoutRules.USUAL_FIRST_TRY.toSeconds());
 
     assertPaidAndListed(0, 33);
   }

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.archive.loss.Loss;
 import org.tallyway.client.control.Freeze;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
@@ -19,9 +20,11 @@ import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.node.ObjectStoreRoutes;
+import org.tallyway.log.recovery.WriteOffs;
 import org.tallyway.log.state.Command;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -307,7 +310,8 @@ class RestoredLaneTest {
 
   /** The backup is taken before that step, and the lane is lost straight after its last answer. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
+  @ValueSource(
+      ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21})
   void aLaneThatHasCaughtUpAnswersAsTheLostOneDid(int step) {
     var engine = new RigEngine(rig, rig.node(0));
     var sender = new Origin("engine", "");
@@ -333,6 +337,7 @@ class RestoredLaneTest {
             () -> ok("DELETE", "/v1/tokens/ann", ""),
             () -> ok("PUT", "/v1/limits", "{'limits': [], 'lift': ['all']}"),
             () -> rig.run(5),
+            this::recordALostLink,
             () -> ok("POST", "/v1/freezes", "{'reason': 'x'}"));
     Set<Class<?>> kinds = new HashSet<>();
     rig.commands =
@@ -364,6 +369,15 @@ class RestoredLaneTest {
     backups.restore(old);
 
     assertThat(allAnswers()).containsExactlyElementsOf(before);
+    assertThat(
+            rig.node(0).core.lane().archive().orElseThrow().writtenOff().newestLink(Hash.ZERO, 1))
+        .contains(7L);
+  }
+
+  private void recordALostLink() {
+    WriteOffs writeOffs = rig.node(0).core.recovery().writeOffs();
+    assertThat(rig.clock.await(writeOffs.record(List.of(new Loss.Newest(Hash.ZERO, 1, 7)))))
+        .isTrue();
   }
 
   private void returnAWageThatWasClawedBackAndReissueIt() {

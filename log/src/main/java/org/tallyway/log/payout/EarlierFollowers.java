@@ -148,13 +148,13 @@ record EarlierFollowers(Questions questions, WorkingLanes working) {
     int lost = 0;
     for (int i = 0; i < ENTRIES_IN_PAGE; i++) {
       long ordinal = search.fromOrdinal() + i;
-      Optional<Optional<Entry>> read =
-          NotFetched.unlessGivenUp(() -> archive.entry(passbook.tag(), ordinal))
-              .or(() -> archive.entryBehindLoss(passbook.tag(), ordinal).map(Optional::of));
+      Optional<List<Entry>> read =
+          NotFetched.unlessGivenUp(() -> archive.entry(passbook.tag(), ordinal).stream().toList())
+              .or(() -> archive.entryBehindLoss(passbook.tag(), ordinal).map(List::of));
       if (read.isEmpty()) {
         lost++;
-      } else if (read.get().filter(entry -> entry.leaf().slot() < olderBelow).isPresent()) {
-        entries.add(read.get().orElseThrow());
+      } else if (read.get().stream().anyMatch(entry -> entry.leaf().slot() < olderBelow)) {
+        entries.addAll(read.get());
       } else {
         break;
       }

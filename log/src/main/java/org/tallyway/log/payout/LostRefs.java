@@ -110,7 +110,7 @@ record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
       List<Sending.Due> followers, RefLookUp.Verdicts verdicts) {
     List<Long> slots =
         IntStream.range(0, followers.size())
-            .filter(i -> verdicts.each().get(i).equals(RefVerdict.BESIDE_LOSS))
+            .filter(i -> verdicts.each().get(i).equals(RefVerdict.Wait.BESIDE_LOSS))
             .mapToObj(i -> followers.get(i).payout().slot())
             .toList();
     if (slots.isEmpty()) {
@@ -132,7 +132,7 @@ record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
       RefVerdict verdict,
       Optional<Map<Long, List<DatedChange>>> events,
       FoundIds found) {
-    if (!verdict.equals(RefVerdict.BESIDE_LOSS)) {
+    if (!verdict.equals(RefVerdict.Wait.BESIDE_LOSS)) {
       return completedFuture(verdict);
     } else if (events.isEmpty()) {
       return completedFuture(Reserving.UNHEARD);

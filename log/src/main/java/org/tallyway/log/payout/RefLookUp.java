@@ -205,7 +205,7 @@ record RefLookUp(
       Payout named = id == null ? null : found.payouts().get(id);
       boolean wanted =
           verdict instanceof RefVerdict.Go
-              || verdict.equals(RefVerdict.BESIDE_LOSS)
+              || verdict.equals(RefVerdict.Wait.BESIDE_LOSS)
               || (terms.evenIfWaiting()
                   && verdict instanceof RefVerdict.Wait
                   && !verdict.isUndecided());
@@ -352,7 +352,7 @@ record RefLookUp(
               case Named.Logged source when chain.sourcesOf(follower).contains(id) ->
                   RefRule.against(chain.takenBy(follower, Link.REF, source.decision()), source);
               case Named.Unheard _ -> Reserving.UNHEARD;
-              case Named.Lost _ -> RefVerdict.BESIDE_LOSS;
+              case Named.Lost _ -> RefVerdict.Wait.BESIDE_LOSS;
               default -> verdict;
             };
       }

@@ -108,7 +108,7 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
 
   private static Note reasoned(Note note, Map<Long, RefVerdict> verdicts, LongPredicate young) {
     RefVerdict verdict = verdicts.get(note.slot());
-    if (RefVerdict.BESIDE_LOSS.equals(verdict)) {
+    if (RefVerdict.Wait.BESIDE_LOSS.equals(verdict)) {
       return LostRefs.asLost(note);
     }
     return verdict != null && isUnopposed(verdict) ? freed(note, young.test(note.slot())) : note;

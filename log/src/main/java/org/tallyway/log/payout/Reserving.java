@@ -212,7 +212,9 @@ final class Reserving {
     source.wanted.add(want);
     return () -> {
       RefVerdict known = verdict(source, want);
-      return known instanceof RefVerdict.Go && source.mayLackParts ? RefVerdict.BESIDE_LOSS : known;
+      return known instanceof RefVerdict.Go && source.mayLackParts
+          ? RefVerdict.Wait.BESIDE_LOSS
+          : known;
     };
   }
 
@@ -448,7 +450,7 @@ final class Reserving {
     if (source.covers(want)) {
       return new RefVerdict.Go();
     } else if (source.held.isEmpty() || rivals.isEmpty()) {
-      return chainIsCut && source.held.isPresent() ? RefVerdict.BESIDE_LOSS : UNHEARD;
+      return chainIsCut && source.held.isPresent() ? RefVerdict.Wait.BESIDE_LOSS : UNHEARD;
     }
     Map<String, Payout> logged = rivals.get().payouts();
     List<ReservedPart> held = source.held.get();
@@ -522,7 +524,7 @@ final class Reserving {
         if (unsure > 0) {
           parts.add(
               new Standings.Part(
-                  place.id(), unsure, stands.progress(), Optional.of(RefVerdict.BESIDE_LOSS)));
+                  place.id(), unsure, stands.progress(), Optional.of(RefVerdict.Wait.BESIDE_LOSS)));
         }
         if (leaving > 0) {
           parts.add(
@@ -627,7 +629,7 @@ final class Reserving {
         && !isFreed(source, payout)) {
       // Its part was freed and counts again, and its amount is lost with its entry.
       return new Standings.Part(
-          id, source.limit, Progress.EXECUTED, Optional.of(RefVerdict.BESIDE_LOSS));
+          id, source.limit, Progress.EXECUTED, Optional.of(RefVerdict.Wait.BESIDE_LOSS));
     }
     return switch (payout.outcome()) {
       case UNKNOWN ->

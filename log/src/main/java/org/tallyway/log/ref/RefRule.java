@@ -67,7 +67,7 @@ public final class RefRule {
 
   /** The outcome of a lost decision is still known, and nothing else of it. */
   private static RefVerdict unlessLost(RefVerdict byOutcome) {
-    return byOutcome.equals(GO) ? RefVerdict.BESIDE_LOSS : byOutcome;
+    return byOutcome.equals(GO) ? RefVerdict.Wait.BESIDE_LOSS : byOutcome;
   }
 
   private static RefVerdict mayStillBePaid(PaymentOutcome outcome) {
@@ -92,7 +92,7 @@ public final class RefRule {
               "The lane of the decision that ref names did not answer.", Cause.UNHEARD);
       case Named.Barred _ -> new RefVerdict.Never("ref names an id that is barred");
       case Named.Lost(PaymentOutcome outcome) ->
-          tied ? unlessLost(after(outcome)) : RefVerdict.BESIDE_LOSS;
+          tied ? unlessLost(after(outcome)) : RefVerdict.Wait.BESIDE_LOSS;
       case Named.Unopened _ when follower.kind() == Kind.RELEASE ->
           new RefVerdict.Never(
               Refusal.INVALID,

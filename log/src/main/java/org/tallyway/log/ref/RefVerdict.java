@@ -8,7 +8,13 @@ public sealed interface RefVerdict {
   record Go() implements RefVerdict {}
 
   /** Ask again later. */
-  record Wait(String detail, Cause cause) implements RefVerdict {}
+  record Wait(String detail, Cause cause) implements RefVerdict {
+    /** Only a person can end this wait. */
+    public static final RefVerdict BESIDE_LOSS =
+        new Wait(
+            "The log cannot judge it, since an entry that bears on it is lost. Send it as a payout, which a person can then resume.",
+            Cause.LOST);
+  }
 
   /** Why a decision waits for the one that it names. */
   enum Cause {
@@ -23,20 +29,14 @@ public sealed interface RefVerdict {
     LOST
   }
 
-  /** Only a person can end this wait. */
-  RefVerdict BESIDE_LOSS =
-      new Wait(
-          "The log cannot judge it, since an entry that bears on it is lost. Send it as a payout, which a person can then resume.",
-          Cause.LOST);
-
   /** Whether nothing that the log knows stands in its way. */
   default boolean isUnopposed() {
-    return this instanceof Go || equals(BESIDE_LOSS);
+    return this instanceof Go || equals(Wait.BESIDE_LOSS);
   }
 
   /** This and a later finding together. A person's word may end a loss's wait, and no other. */
   default RefVerdict and(RefVerdict later) {
-    return later instanceof Go || (later.equals(BESIDE_LOSS) && !isUnopposed()) ? this : later;
+    return later instanceof Go || (later.equals(Wait.BESIDE_LOSS) && !isUnopposed()) ? this : later;
   }
 
   /** Whether asking again may show that it must not go, though nothing else happens meanwhile. */

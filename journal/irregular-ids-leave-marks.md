@@ -52,7 +52,7 @@ A regular id costs one pass over its characters. Its command has the same bytes 
 - **Each name has its own answer.** If a store is down, the fingerprints still clear every name that they do not match. Only the other rows get `retry`.
 - **An older command reads only `ids` from the answer,** so unchecked rows are listed there too.
 
-One thing was missed, and showed on real processes. With accents dropped, an id in its two Unicode forms became a pair of twins in one table, and neither row was paid. The log takes only the composed form, so the other now pairs with nothing.
+One thing was missed, and showed on real processes. With accents dropped, an id in its two Unicode forms became a pair of twins in one table, and neither row was paid. So did an id with an invisible character, beside the plain one. The log takes no id with such a slip, so those now pair with nothing.
 
 ## Old ids
 

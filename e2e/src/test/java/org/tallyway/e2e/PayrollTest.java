@@ -335,8 +335,8 @@ class PayrollTest {
   @Test
   void anEmptyFundingAccountPausesAFileBankAndItsPayoutsKeepTheirIds() throws Exception {
     String heading = "id,worker,kind,amount,currency,bank,account\n";
-    save("short.csv", heading + "short-1,w-1,pay,1,EUR,bank-7,0011");
-    save("next.csv", heading + "short-2,w-2,pay,2,EUR,bank-7,0022");
+    save("short.csv", heading + "short-1,w-1,pay,1,EUR,bank-7,0011\n");
+    save("next.csv", heading + "short-2,w-2,pay,2,EUR,bank-7,0022\n");
     cluster.run("payout", "short.csv");
     Web.until("status asks for a transport", () -> prints("tallyway fetch", "status"));
     Path ready = requireNonNull(cluster.file("bank-7/ready").toFile().listFiles())[0].toPath();

@@ -7,7 +7,7 @@ import org.tallyway.client.payout.BareIds;
 import org.tallyway.client.payout.IdMarks;
 import org.tallyway.client.payout.IdTwins;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.IdForms;
+import org.tallyway.protocol.decision.Slips;
 
 /**
  * Finds the rows of one table whose ids are {@link IdTwins}. Nobody can tell which of two is meant.
@@ -21,8 +21,8 @@ final class TwinLines {
   private final IdNumbers twinOfLine = new IdNumbers();
 
   void add(long line, String id, String worker) {
-    // The log takes only the composed form of an id, so no other can be paid beside it.
-    if (firstLines.putIfAbsent(id, line).isPresent() || !IdForms.composed(id).equals(id)) {
+    // The log gives no slot to an id with a slip, so that row cannot be paid beside another.
+    if (firstLines.putIfAbsent(id, line).isPresent() || Slips.inId(id).isPresent()) {
       return;
     }
     pair(line, plainerForms.get(id));

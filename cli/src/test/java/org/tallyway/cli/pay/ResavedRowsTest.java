@@ -254,6 +254,12 @@ class ResavedRowsTest {
   }
 
   @Test
+  void aRowWithASlipHoldsBackNoSoundOne() throws IOException {
+    assertThat(read(List.of("own-1\u00a0", "own-1"), logOf(), Duration.ZERO))
+        .contains("sent own-1");
+  }
+
+  @Test
   void noLookUpHasMoreIdsThanTheLogTakes() throws IOException {
     List<String> rows =
         read(

@@ -3,13 +3,13 @@ package org.tallyway.watch.board;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Certified;
@@ -60,9 +60,10 @@ public final class Prosecutor {
   private final Counter convictions;
   private final Map<Hash, CompletableFuture<Progress>> cases = new ConcurrentHashMap<>();
 
-  /** The demands under way for entries that should not exist, and the bond that each is against. */
-  private final Map<CompletableFuture<Certified<Progress>>, Long> accused =
-      Collections.synchronizedMap(new LinkedHashMap<>());
+  /** A demand under way for an entry that should not exist, and the bond that it is against. */
+  private record Accusation(CompletableFuture<Certified<Progress>> settled, long bond) {}
+
+  private final Queue<Accusation> accusations = new ConcurrentLinkedQueue<>();
 
   public Prosecutor(
       Genesis genesis,
@@ -172,20 +173,17 @@ public final class Prosecutor {
       return CompletableFuture.completedFuture(bondIsGone());
     }
     CompletableFuture<Certified<Progress>> settled = demand(demand);
-    accused.put(settled, bond);
-    return settled.whenComplete((_, _) -> accused.remove(settled));
+    accusations.add(new Accusation(settled, bond));
+    return settled;
   }
 
   private void spareNewerBond(Status status) {
-    List<CompletableFuture<Certified<Progress>>> late;
-    synchronized (accused) {
-      late =
-          accused.entrySet().stream()
-              .filter(each -> each.getValue() < status.bondNumber())
-              .map(Map.Entry::getKey)
-              .toList();
+    for (Accusation each : accusations) {
+      if (each.bond() < status.bondNumber()) {
+        each.settled().complete(bondIsGone());
+      }
     }
-    late.forEach(settled -> settled.complete(bondIsGone()));
+    accusations.removeIf(each -> each.settled().isDone());
   }
 
   private Certified<Progress> bondIsGone() {

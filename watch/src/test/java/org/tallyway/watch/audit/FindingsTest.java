@@ -58,7 +58,8 @@ class FindingsTest {
   void theFindingsOfEarlierReleasesOpen() {
     var span = new Vouch.Span(2, 3);
     var step = new SearchStep(3, Hash.ZERO, 7);
-    var out = new Encoder().u8(1).number(5).bool(false).list(List.of(span)).list(List.of(skipIn(2)));
+    var out =
+        new Encoder().u8(1).number(5).bool(false).list(List.of(span)).list(List.of(skipIn(2)));
 
     Findings findings = Findings.read(out.number(1).put(step).toArray());
 

@@ -59,6 +59,9 @@ class FloodTest {
   @Test
   void aFloodIsAnsweredInHalfTheDeadlineWhileSealsGoStraightIn() {
     Chain chain = new Chain(5, TIMING).at(level);
+    if (level >= Level.SIXTH) {
+      chain.pledgeBoth(1);
+    }
     Cast.Filled window = chain.sealedWindow(Windows.SIZE / 10 * SCALE);
     List<Integer> slots =
         IntStream.range(0, 20_000 * SCALE).map(i -> 5 * i).boxed().collect(Collectors.toList());

@@ -246,7 +246,7 @@ class Block:
             return Block(height, previous, time_ms, sha256(domain("block") + raw), len(raw), r.blob())
 
         # The block that raises the level of the rules has that level for its version.
-        return parse(b"\x01" + raw[1:] if raw[:1] in (b"\x02", b"\x03", b"\x04", b"\x05") else raw, read)
+        return parse(b"\x01" + raw[1:] if b"\x02" <= raw[:1] <= b"\x06" else raw, read)
 
     def items(self) -> bytes:
         return zlib.decompressobj(-zlib.MAX_WBITS).decompress(self.packed)

@@ -43,11 +43,7 @@ final class Auditor {
     MemoryKeyValue index = new MemoryKeyValue();
     boolean exists;
 
-    public boolean exists() {
-      return exists;
-    }
-
-    public void discard() {
+    void wipe() {
       files = new MemoryDirectory();
       index = new MemoryKeyValue();
       exists = false;
@@ -66,6 +62,11 @@ final class Auditor {
       return Archive.open(
           0, files, index, task -> own.schedule(Duration.ofMillis(random.nextInt(30)), task));
     }
+
+    @Override
+    public void discard() {
+      wipe();
+    }
   }
 
   private static final class Forward extends Disk implements ForwardStore {
@@ -73,6 +74,16 @@ final class Auditor {
     public BareCounts open() {
       exists = true;
       return new BareCounts(files, index);
+    }
+
+    @Override
+    public boolean exists() {
+      return exists;
+    }
+
+    @Override
+    public void discard() {
+      wipe();
     }
   }
 

@@ -162,10 +162,15 @@ final class ReportingBank {
     if (closed.contains(attempt.reference())) {
       return Word.CLOSED_ACCOUNT;
     }
-    boolean anyAttempt = AttemptNumber.isForgotten(attempt.number());
-    return anyAttempt && fileOfExecuted.containsKey(attempt.reference())
-        ? Word.EXECUTED
-        : words.getOrDefault(attempt, Word.NEVER_SEEN);
+    if (!AttemptNumber.isForgotten(attempt.number())) {
+      return words.getOrDefault(attempt, Word.NEVER_SEEN);
+    }
+    if (fileOfExecuted.containsKey(attempt.reference())) {
+      return Word.EXECUTED;
+    }
+    return words.keySet().stream().anyMatch(had -> had.reference().equals(attempt.reference()))
+        ? Word.UNFUNDED
+        : Word.NEVER_SEEN;
   }
 
   /** The payee's bank returns a transfer that was settled. */

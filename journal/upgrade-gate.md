@@ -19,6 +19,7 @@ A log or ledger node whose data directory has a `raft` folder, and no file `peer
 
 - **The file is in the data, not beside it,** so it goes with a backup. A restored older backup waits too, and passes as soon as it reaches its upgraded peers.
 - **It waits in a context of its own, and closes that.** The first plan was to wait on the node's real transport. But a connection is given to the loop of its first method when it is accepted, so those made meanwhile would have stayed on the wrong loop until the next restart.
+- **A majority stays up to 10 s for the rest.** At first it left at once. On a loaded machine the third replica then came too late, heard nobody until the others had loaded their data, and lost 9 s. A restarted group needs it, so the pause outlasted an engine's patience.
 - **It answers 503 on every path.** With no routes it would have said 404, which an engine takes as final.
 - **The group is what the trust file lists.** The true members are in the data that it must not open. Removed nodes that are still listed can hold it up, and dropping them from the file ends that with no restart.
 - **`status` does not count a waiting node as upgraded,** so it no longer tells the operator to upgrade the sound ones.

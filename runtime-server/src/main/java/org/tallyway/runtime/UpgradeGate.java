@@ -18,6 +18,7 @@ import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcResult;
 
 /**
  * Keeps a log or ledger node from touching an older release's data until most of its group runs
@@ -33,6 +34,12 @@ public final class UpgradeGate {
   private static final RpcMethod HELLO = RpcMethod.of("upgrade.hello", Role.LOG, Role.LEDGER);
   private static final Duration PERIOD = Duration.ofMillis(25);
 
+  /**
+   * How long a majority stays for the others. One that comes after it has gone hears nobody until
+   * they have loaded their data, and the group would then wait for two starts in a row.
+   */
+  private static final Duration GRACE = Duration.ofSeconds(10);
+
   private static final String WAITING =
       "It has an older release's data, and leaves it alone until most of its group runs this release. "
           + "Finish the upgrade, or restart this node on the older release.";
@@ -41,6 +48,7 @@ public final class UpgradeGate {
   private final Map<String, RpcPeer> peers = new HashMap<>();
   private final Set<String> upgraded = new HashSet<>();
   private final CompletableFuture<Boolean> open = new CompletableFuture<>();
+  private boolean leaving;
 
   private UpgradeGate(NodeContext context) {
     this.context = context;
@@ -72,7 +80,15 @@ public final class UpgradeGate {
         Token.ADMIN,
         () -> new Health(false, false, WAITING),
         routes -> routes.unavailable(WAITING));
-    context.rpc().serve(HELLO, context.loop(), hello -> upgraded.add(hello.caller()));
+    context
+        .rpc()
+        .serve(
+            HELLO,
+            context.loop(),
+            hello -> {
+              upgraded.add(hello.caller());
+              hello.reply(new byte[0]);
+            });
     context.loop().execute(() -> context.loop().every(PERIOD, this::greet));
     open.join();
   }
@@ -86,14 +102,26 @@ public final class UpgradeGate {
       if (!name.equals(config.name())) {
         RpcPeer peer =
             peers.computeIfAbsent(name, _ -> context.rpc().connect(name, context.loop()));
-        peer.send(HELLO, new byte[0]);
+        peer.call(
+            HELLO,
+            new byte[0],
+            GRACE,
+            result -> {
+              if (result instanceof RpcResult.Reply) {
+                upgraded.add(name);
+              }
+            });
         if (peer.connected()) {
           upgraded.add(name);
         }
       }
     }
-    if (group.stream().filter(upgraded::contains).count() > group.size() / 2) {
+    long heard = group.stream().filter(upgraded::contains).count();
+    if (heard == group.size()) {
       open.complete(true);
+    } else if (heard > group.size() / 2 && !leaving) {
+      leaving = true;
+      context.loop().schedule(GRACE, () -> open.complete(true));
     }
   }
 }

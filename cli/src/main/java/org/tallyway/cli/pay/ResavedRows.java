@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Slips;
 import org.tallyway.runtime.http.Problem;
 
 /** A table's rows, less those that the log or the table itself has in another spelling. */
@@ -112,7 +113,8 @@ final class ResavedRows implements Rows<Decision> {
           ResultLine.notSent(
               row,
               "The log cannot read all that may hold this id in another spelling. See `tallyway status` and `tallyway stores show`, and run the file again."));
-    } else if (page.own().contains(id)) {
+    } else if (page.own().contains(id) || Slips.inId(id).isPresent()) {
+      // The log gives neither a new slot, and names a slip better than this could.
       return row;
     } else if (page.respelt().found().contains(id)) {
       return new Row.Settled<>(conflict(row.line(), id, page.respelt().heldAs().get(id)));

@@ -257,6 +257,8 @@ class ResavedRowsTest {
   void aRowWithASlipHoldsBackNoSoundOne() throws IOException {
     assertThat(read(List.of("own-1\u00a0", "own-1"), logOf(), Duration.ZERO))
         .contains("sent own-1");
+    assertThat(read(List.of("own-1\u00a0"), logOf("own-1"), Duration.ZERO))
+        .containsExactly("sent own-1\u00a0");
   }
 
   @Test

@@ -65,13 +65,13 @@ class AccessTest {
               Map.of(
                   Role.LOG,
                   RAFT
-                      + "group.caller log.leads log.decide log.payout log.decide.bulk log.payout.bulk log.notes log.payouts.find log.payouts.findSoon log.payouts.lookUp log.lasting log.tile log.losses log.time.advance log.payouts.list log.payouts.events log.order log.report log.records log.leaving log.bid log.calendar log.payouts.resume log.payouts.bar log.terms.offer log.settings.offer log.settings.refresh log.tokens.add log.acts.record log.acts.list log.acts.copies log.batches.list log.batches.tell log.batches.park log.payouts.cancelling log.payouts.relist log.receipts.give log.limits.share log.reservations log.reservations.earlier log.payouts.findRepeats log.payouts.spellings log.payout.plain log.ids.held log.ids.holds log.ids.page"),
+                      + "group.caller log.leads log.decide log.payout log.decide.bulk log.payout.bulk log.notes log.payouts.find log.payouts.findSoon log.payouts.lookUp log.lasting log.tile log.losses log.time.advance log.payouts.list log.payouts.events log.order log.report log.records log.leaving log.bid log.calendar log.payouts.resume log.payouts.bar log.terms.offer log.settings.offer log.settings.refresh log.tokens.add log.acts.record log.acts.list log.acts.copies log.batches.list log.batches.tell log.batches.park log.payouts.cancelling log.payouts.relist log.receipts.give log.limits.share log.reservations log.reservations.earlier log.turns log.turns.change log.payouts.findRepeats log.payouts.spellings log.payout.plain log.ids.held log.ids.holds log.ids.page"),
           Role.LEDGER,
               Map.of(
                   Role.LEDGER,
                   RAFT + "ledger.pinsAndVoters ledger.warmLives ledger.seekers ledger.reachesBoard",
                   Role.GATEWAY,
-                  "group.caller ledger.leads ledger.present ledger.unattended ledger.disown ledger.park ledger.unpark ledger.recall ledger.freezes ledger.recordAct ledger.acts ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.enrol ledger.depart ledger.executeLate ledger.retell ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.facts ledger.returnsRead ledger.pinsAndVoters ledger.reports ledger.fullReports",
+                  "group.caller ledger.leads ledger.present ledger.unattended ledger.disown ledger.park ledger.unpark ledger.recall ledger.takeBack ledger.freezes ledger.recordAct ledger.acts ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.enrol ledger.depart ledger.executeLate ledger.retell ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.facts ledger.returnsRead ledger.pinsAndVoters ledger.reports ledger.fullReports",
                   Role.WATCH,
                   "ledger.leads ledger.beginCheck ledger.receipts ledger.finishCheck ledger.strays ledger.straysChecked ledger.outcomes ledger.reports ledger.fullReports ledger.witness ledger.keepOrders ledger.pinning"));
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.control.Freeze;
 import org.tallyway.client.gateway.ReturnChanges.Change;
 import org.tallyway.ledger.store.Resumption;
+import org.tallyway.ledger.store.StoredSlot;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.Check;
@@ -31,6 +32,7 @@ import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
+import org.tallyway.spend.ClaimState;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.Settlement;
@@ -158,8 +160,7 @@ class FileBanksTest {
 
     depart(2, BANK, UNNAMED, Departure.CANCELLED);
 
-    assertThat(machine.store().page(SLOT.run()).whole(SLOT.offset()).fate())
-        .isEqualTo(Fate.CANCELLED);
+    assertThat(new StoredSlot(machine.store(), SLOT, 0).state()).isEqualTo(ClaimState.CANCELLED);
   }
 
   @Test

@@ -57,7 +57,7 @@ class OrdersTest {
   @Test
   void aResumptionThatGotEveryOrderBackLeavesTheFeedComplete() {
     for (boolean kept : List.of(true, false)) {
-      long place = rig.gateway.acts.size() + 1;
+      long place = rig.gateway.acts.size() + 1L;
       Json.Fields verdict = out -> out.writeBooleanField(AuditPage.ALL_ORDERS_KEPT, kept);
       rig.gateway.acts.add(
           new ActList.Placed(place, Act.of(place, LedgerActs.ADMIN, "resume_shard", "", verdict)));

@@ -630,18 +630,6 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/audit-events/copied:
-    get:
-      operationId: getAuditEventsCopied
-      tags: [log]
-      summary: Answers once the log has copied every order that a shard had recorded
-      description: For a gateway that is about to obey an order.
-      security: [gateway: []]
-      parameters:
-        - {name: shard, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
-      responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
-        default: {$ref: "#/components/responses/Problem"}
   /v1/logged-outcome:
     get:
       operationId: getLoggedOutcome

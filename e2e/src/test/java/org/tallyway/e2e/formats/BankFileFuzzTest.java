@@ -59,6 +59,14 @@ class BankFileFuzzTest {
   void aPayoutSheet() throws Exception {
     Class<?> table = Class.forName("org.tallyway.cli.pay.DecisionTable");
     Method next = Trial.method("cli.pay.DecisionTable", "next");
+    Object options =
+        construct(
+            Class.forName("org.tallyway.cli.pay.TableOptions$Given"),
+            Optional.empty(),
+            Set.of(),
+            Set.of(),
+            Set.of(),
+            false);
     String sheet =
         """
         Payouts, week 1\r
@@ -69,7 +77,7 @@ class BankFileFuzzTest {
     fuzz(
         sheet,
         input -> {
-          try (var rows = (AutoCloseable) construct(table, saved(input), Optional.empty())) {
+          try (var rows = (AutoCloseable) construct(table, saved(input), options)) {
             while (!Optional.empty().equals(next.invoke(rows))) {}
           }
         });

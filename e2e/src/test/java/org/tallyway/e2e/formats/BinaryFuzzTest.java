@@ -40,6 +40,9 @@ import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.PackedReceipts;
 import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Movement;
+import org.tallyway.log.ids.RowMarks;
+import org.tallyway.log.ref.ReservationOrder;
+import org.tallyway.log.state.Command.Bar;
 import org.tallyway.log.state.Command.CopyActs;
 import org.tallyway.log.state.Command.Encrypted;
 import org.tallyway.log.state.Command.TakeNotes;
@@ -266,7 +269,9 @@ class BinaryFuzzTest {
             new Encoder().put(logged),
             new Encoder()
                 .put(new ExportRow(0, "", logged, false, DatedOutcome.NONE, DatedOutcome.NONE)),
-            new Encoder().number(1).put(new TakeNotes(1, List.of())))
+            new Encoder().number(1).put(new TakeNotes(1, List.of())),
+            new Encoder().put(new RowMarks()).put(new Bar(1, List.of())),
+            new Encoder().put(new ReservationOrder.Opened(Hash.ZERO, decision)))
         .map(Encoder::toArray);
   }
 
@@ -324,7 +329,8 @@ class BinaryFuzzTest {
             .number(1)
             .toArray(),
         new Encoder().put(new PostalAddress("Quay", "1", "20457", "Hamburg", null, "DE")).toArray(),
-        new Encoder().text("https://store.example:9000/history?region=eu-1").toArray());
+        new Encoder().text("https://store.example:9000/history?region=eu-1").toArray(),
+        new Encoder().text("limit/EUR").bool(true).number(1).toArray());
   }
 
   /** Zeros around one count of the parties, for values that must have an item for each. */

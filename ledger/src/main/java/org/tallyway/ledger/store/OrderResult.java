@@ -23,6 +23,9 @@ public sealed interface OrderResult extends Wire {
 
   record FreezesTaken(ShardFreezes.Offer offer) implements OrderResult {}
 
+  /** In slots. It bounds what a few damaged bytes can make a reader allocate. */
+  int LONGEST_STRETCH = 256;
+
   record ActRecorded(ActList.Placed placed) implements OrderResult {}
 
   /**
@@ -83,10 +86,12 @@ public sealed interface OrderResult extends Wire {
     };
   }
 
-  /** A batch's slots lie side by side, so they take a few bytes however many they are. */
+  /** A batch's slots lie side by side, so they take a few bytes for each run's worth. */
   private static void writeStretches(Encoder out, List<SlotId> slots) {
     for (int first = 0, end = 1; first < slots.size(); first = end++) {
-      while (end < slots.size() && slots.get(end).equals(slots.get(end - 1).next())) {
+      while (end < slots.size()
+          && end - first < LONGEST_STRETCH
+          && slots.get(end).equals(slots.get(end - 1).next())) {
         end++;
       }
       out.number(end - first).put(slots.get(first));
@@ -96,7 +101,7 @@ public sealed interface OrderResult extends Wire {
 
   private static List<SlotId> readStretches(Decoder in) {
     var slots = new ArrayList<SlotId>();
-    for (long length = in.number(); length > 0; length = in.number()) {
+    for (int length = in.number(LONGEST_STRETCH); length > 0; length = in.number(LONGEST_STRETCH)) {
       SlotId first = SlotId.decode(in);
       for (long i = 0; i < length; i++) {
         slots.add(new SlotId(first.lane(), first.slot() + i));

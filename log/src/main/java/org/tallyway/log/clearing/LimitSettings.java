@@ -7,6 +7,7 @@ import org.tallyway.client.brakes.Limits;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.store.Settings;
@@ -22,8 +23,10 @@ public final class LimitSettings {
 
   private record Change(String name, OptionalLong amount) implements Wire {
     static Change decode(Decoder in) {
+      String key = in.text(in.remaining());
+      InvalidException.require(key.startsWith(PREFIX), "it is not a limit");
       return new Change(
-          in.text(in.remaining()).substring(PREFIX.length()),
+          key.substring(PREFIX.length()),
           in.bool() ? OptionalLong.of(in.number()) : OptionalLong.empty());
     }
 

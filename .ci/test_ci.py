@@ -33,8 +33,8 @@ class CiTest(unittest.TestCase):
             if any(f"  @{mark}" in file.read_text() for mark in ("Test\n", "ParameterizedTest", "Property")):
                 self.assertTrue(f".{file.stem} " in commands, file)
 
-    def test_each_known_issue_in_the_readme_names_tests_that_are_expected_to_fail(self) -> None:
-        section = (jobs.ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    def test_each_known_issue_names_tests_that_are_expected_to_fail(self) -> None:
+        section = (jobs.ROOT / "docs/known-issues.md").read_text().split("\n## ")[0]
         issues = [line for line in section.splitlines() if line.startswith(("|", "- "))][2:]
         named = [re.findall(r"`(\w+Test\.\w+)`", issue) for issue in issues]
         marked = [

@@ -154,6 +154,31 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [what-the-page-may-claim](what-the-page-may-claim.md) | The page gives one verdict, from all that it knows. |
 | [pasted-lines](pasted-lines.md) | A pasted line's own text earns no tick. |
 
+## One rule for each family of bugs
+
+| Entry | Decision |
+| --- | --- |
+| [an-order-names-what-it-removes](an-order-names-what-it-removes.md) | Limits merge one by one, and resuming a bank pays only what was shown. |
+| [upgrade-gate](upgrade-gate.md) | An early restart can go back to the older release. |
+| [an-admin-token-for-each-role](an-admin-token-for-each-role.md) | Derived from the party's, which stays out of packs; and the lock that `backup` goes by. |
+| [answers-and-the-feed](answers-and-the-feed.md) | `outcome_at_ms`, the status `recorded`, and an export's sum. |
+| [the-last-step-to-the-bank](the-last-step-to-the-bank.md) | The command sends each bank file itself; reports' names; the machine's authorities. |
+| [what-a-bank-means](what-a-bank-means.md) | A code that fits either side never rejects; the ledger keeps the set of a bank's returns. |
+| [refused-requests](refused-requests.md) | Finding the row that spoils a list, why a 4xx frees nothing by default, and lists that go round. |
+| [irregular-ids-leave-marks](irregular-ids-leave-marks.md) | An id that is not plain and in one letter case leaves marks in its own lane, which any other spelling can name. |
+| [a-table-is-judged-whole](a-table-is-judged-whole.md) | A doubtful end, unit or empty word refuses a table before any id is used up. |
+| [a-recall-takes-back](a-recall-takes-back.md) | A recall frees a transfer and cancels none, so the log need not guess which has left. |
+| [turns-of-early-payouts](turns-of-early-payouts.md) | A payout that names a free id is listed in that id's founding lane, and reserves first. |
+| [what-a-statement-says-is-held](what-a-statement-says-is-held.md) | A statement gives what is held as an upper bound, and there is no `moved` entry. |
+| [witnesses-keep-the-orders](witnesses-keep-the-orders.md) | The watches keep the results of a shard's orders, and a rollback replays them or fails closed. |
+| [writing-off-an-entry](writing-off-an-entry.md) | One replicated record of a loss, and a person's word for what the log cannot know. |
+| [an-excluded-window-costs-its-bond](an-excluded-window-costs-its-bond.md) | How a watch ends a case, concessions, and the simulator's cheats. |
+| [no-grace-for-a-new-lane](no-grace-for-a-new-lane.md) | Level 6, and why a new board starts there. |
+| [a-new-bond-waits](a-new-bond-waits.md) | What `bond post` waits for. |
+| [repairs-that-gave-up-early](repairs-that-gave-up-early.md) | The scrub, the recount, missed ranges, proxies and dead board nodes. |
+| [red-means-proof](red-means-proof.md) | The worker's page is red only on proof, and a link names its watches. |
+| [what-a-statement-proves](what-a-statement-proves.md) | `reconcile` follows late payments by the ledger's facts, and takes no bare sum on trust. |
+
 ## Testing and running
 
 | Entry | Decision |
@@ -193,3 +218,5 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [recovering-with-slow-banks](recovering-with-slow-banks.md) | What each fault costs once thousands of payments are at the banks. |
 | [payouts-in-flight](payouts-in-flight.md) | Where a stall spends its time, and how repeats are followed by slot. |
 | [collector-and-real-banks](collector-and-real-banks.md) | Slow banks made the collector the tail. The first runs with them, and what they missed. |
+| [a-simulator-with-costs](a-simulator-with-costs.md) | Work is charged where a process meets its world, under the real HTTP stack, and how that compares with measured stalls. |
+| [a-file-bank-in-the-simulator](a-file-bank-in-the-simulator.md) | The file adapter's worker is a real thread in lockstep, on a folder that stops between calls. |

@@ -1,8 +1,8 @@
-# The bugs of 0.3.0, and where each stands
+# The bugs of 0.3.0 and 0.4.0, and where each stands
 
-Each fix has [an entry](bugs/README.md) with its test and its cost. The [README](../README.md#known-issues) names the tests of the open ones.
+Each fix has [an entry](bugs/README.md) with its test and its cost. The [known issues](../docs/known-issues.md) name the tests of the open ones.
 
-| Kind | Fixed |
+| Kind | Fixed in 0.4.0 |
 | --- | --- |
 | Halts | Long payouts, lists and texts; settings that pile up; older watches |
 | Restores | What a pause acknowledges; a lane that acts before it is whole; lost freezes, returns and cancellations; a rollback beside a lost watch |
@@ -15,41 +15,35 @@ Each fix has [an entry](bugs/README.md) with its test and its cost. The [README]
 | Stalls | Gateways, waiting rows, instant rejections, callbacks, and marks on a slow board |
 | Mixed releases | A new log beside older gateways |
 
-## What is not fixed
+## What 0.4.0 left
 
-"In part" means that a fix holds for most cases, and that none was built for this remainder.
+Release 0.4.0 had 25 known issues, where 0.3.0 had 11. Each patch had left a narrower case behind, and 18 were fixed only "in part". So 0.5.0 took each family at its root, under one rule:
+where the system cannot know, it refuses, waits or lists the case for a person. A narrower guess counts as no fix.
+
+| Family | Its bugs | Its rule |
+| --- | --- | --- |
+| Respelt ids | [A recased id](bugs/json-id-paid-again-in-capitals.md), [an unreadable account](bugs/unreadable-account-holds-up-a-table.md) | [An irregular id leaves marks](irregular-ids-leave-marks.md). |
+| Decisions that name others | [A replacement](bugs/follower-in-a-file-is-not-recalled.md) or [a release](bugs/unfetched-release-outranks-a-fetched-one.md) in a file, [a lost turn](bugs/later-request-takes-an-acknowledged-part.md), [a moved hold](bugs/still-held-disagrees-with-the-log.md) | [A recall takes back](a-recall-takes-back.md), [an early payout is listed](turns-of-early-payouts.md), and [what is held is a bound](what-a-statement-says-is-held.md). |
+| Orders across a rollback | [A freeze](bugs/leaderless-freeze-lost-in-a-rollback.md), [the audit feed](bugs/rollback-takes-orders-from-the-audit-feed.md), [a cancellation](bugs/cancellation-reaches-the-ledger-first.md), [a parking](bugs/rollback-brings-a-parking-back.md), [a lifted freeze](bugs/old-freezes-leave-no-room.md) | [Witnesses keep the orders](witnesses-keep-the-orders.md). |
+| What a bank means | [A payer's block](bugs/one-lift-rejects-a-short-backlog.md), [a return after an undo](bugs/second-return-after-an-undo.md) | [An unclear word makes nothing final](what-a-bank-means.md). |
+| An entry lost for good | [The entry before it](bugs/sound-entry-behind-a-lost-one.md), [a second stretch](bugs/shown-leaves-cost-a-bond-each.md), [its neighbours' counts](bugs/shifted-watch-lends-false-links.md) and [proofs](bugs/lost-hash-strands-its-list.md), [its relatives](bugs/lost-entry-silences-its-family.md) | [A loss is written off once](writing-off-an-entry.md). |
+
+These remain.
 
 | Bug | State |
 | --- | --- |
-| [A restart on a starved machine misses a seal](bugs/busy-restart-misses-a-seal.md) | Tried |
-| [An entry long before a lost one can cost a bond](bugs/sound-entry-behind-a-lost-one.md) | In part |
-| [A second lost stretch can cost several bonds](bugs/shown-leaves-cost-a-bond-each.md) | In part |
-| [Three neighbours' counts, lost after their entries were](bugs/shifted-watch-lends-false-links.md) | In part |
-| [Lifts of a payer's block that only newer payments get through](bugs/one-lift-rejects-a-short-backlog.md) | In part |
-| [A recased id that no table sent, if it is old or does not look random](bugs/json-id-paid-again-in-capitals.md) | In part |
-| [A replacement whose first is only accepted again](bugs/follower-in-a-file-is-not-recalled.md) | In part |
-| [A freeze that no lane had, after a restart and a rollback](bugs/leaderless-freeze-lost-in-a-rollback.md) | In part |
-| [Orders that a rollback takes from the audit feed](bugs/rollback-takes-orders-from-the-audit-feed.md) | In part |
-| [A cancellation at a gateway just before a rollback](bugs/cancellation-reaches-the-ledger-first.md) | In part |
-| [A decision that comes before its `ref`](bugs/later-request-takes-an-acknowledged-part.md) | In part |
-| [The relatives of a lost entry](bugs/lost-entry-silences-its-family.md) | In part |
-| [A release that has left in no fetched file](bugs/unfetched-release-outranks-a-fetched-one.md) | In part |
-| [A parking on old disks](bugs/rollback-brings-a-parking-back.md) | In part |
-| [A lifted freeze in a very old backup](bugs/old-freezes-leave-no-room.md) | In part |
-| [Over 36 gateways at Stripe](bugs/loops-exceed-stripes-transfers.md) | In part |
-| [Slow payments beside a stopped watch, in a burst of demands](bugs/payments-slow-beside-a-stopped-watch.md) | In part. It is the price of a fix. |
-| [A board that makes under a block a second stalls payments](bugs/slow-board-spaces-marks-too-widely.md) | In part |
-| [A bank's new return after an undo](bugs/second-return-after-an-undo.md) | Not reached: fixes were only weighed |
-| [The 31 payouts beside a lost hash](bugs/lost-hash-strands-its-list.md) | Not reached: fixes were only weighed |
-| [A hold that is paid to another account still shows as held](bugs/still-held-disagrees-with-the-log.md) | Not reached: fixes were only weighed |
-| [A withheld ordinal that is reused in a bond's first window](bugs/reuse-of-a-withheld-ordinal.md) | No fix is possible |
+| [Over 36 gateways at Stripe](bugs/loops-exceed-stripes-transfers.md) | An open delay |
+| [Slow payments beside a stopped watch, in a burst of demands](bugs/payments-slow-beside-a-stopped-watch.md) | An open delay |
+| [A board that makes under a block a second stalls payments](bugs/slow-board-spaces-marks-too-widely.md) | An open delay |
+| [Long stalls after an outage](a-simulator-with-costs.md) | An open delay |
+| [A restart on a starved machine misses a seal](bugs/busy-restart-misses-a-seal.md) | A [limit](../docs/limits.md) |
+| [A withheld ordinal that is reused in a bond's first window](bugs/reuse-of-a-withheld-ordinal.md) | A limit |
 | [Two exports of one day in which nothing tells a repeat from a copy](bugs/exports-of-one-day-hid-a-repeat.md) | No fix is possible |
 | [A log of 0.2.0 pays through today's gateways, and did no harm](bugs/new-log-pays-through-older-gateways.md) | No fix is possible |
-| [One unreadable account holds up a whole table of random ids](bugs/unreadable-account-holds-up-a-table.md) | Not reached. It is the price of a fix. |
 
 The first four [waits under overload](../docs/performance.md#overload) were not run again.
 
-## What the fixes cost
+## What the fixes of 0.4.0 cost
 
 `tallyway bench --rate 6000 --warmup 10 --seconds 120` ran on a new local cluster, on 32 cores, three times for each build in turn. Each run checked 780,000 payouts, with none wrong, refused or unfinished. Both watches ran, and no cost shows beyond the old build's range. Tables, restores and `reconcile` were not timed.
 
@@ -67,7 +61,8 @@ The first four [waits under overload](../docs/performance.md#overload) were not 
 | 930029 `--keys` | [The ledger reported a doubt late](bugs/doubt-reported-late-after-a-release.md). |
 | 940013, 940035, 940090 and 940098 `--brakes` | [A lost cancellation ended as `rejected`](bugs/lost-cancellation-ends-rejected.md). |
 | 940054 | [A rollback beside a lost watch paid twice](bugs/lone-witness-lost-beside-a-rollback.md). |
-| 950019 `--freezes` | [A freeze that no lane had was lost](bugs/leaderless-freeze-lost-in-a-rollback.md). That is fixed only in part. |
+| 950019 `--freezes` | [A freeze that no lane had was lost](bugs/leaderless-freeze-lost-in-a-rollback.md). |
+| 970024 `--liar` | [A client waited 2 s for a dead board node](repairs-that-gave-up-early.md). |
 | 920097 `--site` | [The simulator copied a folder that it had removed](bugs/simulator-copied-an-emptied-disk.md). |
 
 ## Failures with no known cause
@@ -86,25 +81,19 @@ The first four [waits under overload](../docs/performance.md#overload) were not 
 
 At a load average of 350 on 32 cores, eleven jobs of cluster tests timed out, mostly on a board that made no blocks or on nodes that were slow to start. None was traced to its end.
 The plans `mixed-banks` (seed 94164) and `keyed-banks` (seed 94163) failed at a load average of about 400, with waits of 58 and 32 s where there was no fault. Neither paid twice.
-The first left thousands of payouts unfinished, and was not traced. In the second, five cancellations met doubts, which were listed for a person as designed, and which its judge does not expect.
+The first left thousands of payouts unfinished. Load was the wrong guess: the plan gave three banks an option that gateways refuse. In the second, five cancellations met doubts, which were listed for a person as designed, and which its judge did not expect. Both plans have been put right.
 `StatementOutcomesTest` failed twice so, while a shard's leaders handed over because the board did not take their marks. [A flood](floods-tried-again.md) shows the same.
 
 ## Leads
 
 Each was seen once or only read, and has no test.
 
-- The scrub stops at a stream's first bad record, so behind a lost entry only a read finds more damage. In one run on real processes such an entry was not refilled, and it is not known whether a replica had read it.
-- By reading, if a worker's demand for a lost entry takes the bond before any watch's does, a watch's range demand for it may take the next.
-- A recount that cannot hear the board rebuilds 150 deadlines of past counts, and colluding accounts can stretch the reach further.
 - One run of `reconcile` ended without its summary.
 - A cancellation of a doubt at a bank with keys took over 10 s to answer, each time that it was repeated, on a loaded machine.
 - A starved board with four nodes of 0.3.0, one watch down and 10,000 demands changed its leader 12 times. Whether leaders were removed as censors is not known.
 - By reading, waiting evidence keeps marks 3 s apart, which can stall payments while fewer than two watches run.
 - A shard that was resumed, and restarted before any watch was back, asked for `doubts resume --force`.
-- By reading, over 1,024 free missed ranges in packed windows stop a watch from listing any account's convictions.
-- By reading, `backup` still takes a watch or a board node that runs from another `--dir` for stopped.
-- By reading, `--record` may take a second try on the seal's own day for the first debit, if that day's first statement is unread. A sum that includes rejected transfers may stay `batch`.
-- By reading, a small release that fits can be recalled from a bank file along with a larger, earlier one that does not.
+- By reading, a sum that includes rejected transfers may stay `batch`.
 - One run of the script for shown leaves had none of its three demands answered. Another cluster's ports overlapped its own, and the next run passed.
 
 ## Promises that no record has checked

@@ -2217,7 +2217,7 @@ components:
         slot: {$ref: "#/components/schemas/Count"}
         age_ms: {$ref: "#/components/schemas/Count"}
         attempt: {$ref: "#/components/schemas/Attempt"}
-        came_back: {type: boolean, description: "It was executed, and a rollback has put its return in doubt. Record that again, or undo it."}
+        came_back: {type: boolean, description: "It was executed, and its return is in doubt: after a rollback, or since its bank lists one like a return that was undone. Record that again, or undo it."}
     Ruling:
       type: object
       additionalProperties: false

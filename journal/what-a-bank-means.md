@@ -39,9 +39,26 @@ A wrong "new" is the dangerous mistake, since whoever reads `returned` pays agai
 Words from a list carry a new tag, and the set has a key of its own. Stored commands lack the tag, so they replay as they did, and no stored record changes.
 File banks still send untagged words: they order their reports themselves, and leave a note for a person.
 
-**What remains** is in [the limits](../docs/limits.md). A second return with the same amount and code and no id is, byte for byte, a repeat. Counting the items would tell them apart only at a bank whose list forgets nothing and repeats nothing.
+## A further item that reads as a repeat goes to a person
+
+The first design dropped whatever read as a repeat, arguing that counting items tells a second return from the first only if a list forgets nothing and repeats nothing.
+That is a reason not to *record* on a count. It is none to stay silent. On real processes three true second returns stayed `paid` with no sign: an identical one, and two that came during the upgrade, one with another code.
+
+So each word now carries its place among that payment's whole returns or parts, and the ledger keeps how many it has seen. A word in a new place, or an adopted one, is **unsure** if it would change the outcome and no id shows it to be a repeat.
+The payout stays `paid`, and is among the doubts until a person records or undoes the return.
+
+| Choice | Why |
+| --- | --- |
+| The ledger keeps the doubt, not the gateway. | A person's answer must outlast a restart, which reads the whole list again. |
+| It is a `came_back` doubt, as after a rollback. | The question and both answers are the same, and clients know the field. |
+| Places end at 16. | A list that repeats its last item on each page would reopen the doubt for ever. |
+| Stripe's items have no places. | Its adapter may read one transfer twice. |
+
+**What remains** is in [the limits](../docs/limits.md): a list that has dropped the first return shows the second, byte for byte, as it showed the first.
+
+Closed accounts need no person under the rule for refusals: `AC04`, `account_closed` and `insufficient_capabilities_for_transfer` still reject at once.
 
 ## Tests
 
 `BlockedAccountTest`, `WhoseFaultTest.aCodeThatFitsEitherSideRejectsOnlyOnceItIsDeclared`, `BackedUpBankTest.aRowThatIsRefusedForTenMinutesUnderAnUnclearCodeIsListedWithIt`,
-and in the ledger `ReturnsTest.aBanksNewReturnCountsAfterAnUndo` and the three after it.
+and in the ledger `ReturnsTest.aBanksNewReturnCountsAfterAnUndo` and the six after it.

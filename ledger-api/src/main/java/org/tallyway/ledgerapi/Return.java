@@ -86,9 +86,15 @@ public record Return(
    * @param id the bank's own for this return, or empty
    * @param foundAtStart whether it was in the list when the gateway started, and so may be of any
    *     age
+   * @param earlier how many of that payment's whole returns the list has before it, or if it is a
+   *     part, how many of its parts
    */
-  public record Listing(String id, boolean foundAtStart) implements Wire {
+  public record Listing(String id, boolean foundAtStart, int earlier) implements Wire {
+    /** A list that repeats an item on every page would otherwise make it news for ever. */
+    public static final int MOST_EARLIER = 15;
+
     public Listing {
+      earlier = Math.min(earlier, MOST_EARLIER);
       require(
           id.getBytes(UTF_8).length <= Part.MAX_ID_BYTES,
           "a return's id is over " + Part.MAX_ID_BYTES + " bytes");
@@ -96,11 +102,11 @@ public record Return(
 
     @Override
     public void encode(Encoder out) {
-      out.text(id).bool(foundAtStart);
+      out.text(id).bool(foundAtStart).number(earlier);
     }
 
     static Listing decode(Decoder in) {
-      return new Listing(in.text(Part.MAX_ID_BYTES), in.bool());
+      return new Listing(in.text(Part.MAX_ID_BYTES), in.bool(), in.number(MOST_EARLIER));
     }
   }
 

@@ -411,7 +411,7 @@ class ReturnsTest {
                 List.of("0", "300", "500").get(random.nextInt(3)),
                 List.of("-", "AC04", "MS03").get(random.nextInt(3)),
                 List.of("-", "r1", "r2").get(random.nextInt(3))));
-        Return word = listed(list.getLast(), random.nextBoolean());
+        Return word = listed(list.getLast(), random.nextBoolean(), item);
         assertThat(LedgerWire.RETURN.decode(LedgerWire.RETURN.encode(word))).isEqualTo(word);
         record(word);
         record(new Return(SLOT, false));
@@ -448,7 +448,66 @@ class ReturnsTest {
     assertThat(record(listed("0 AC04 -", false))).isEqualTo(PaymentReport.of(PAID));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0 AC04 -, 0 AC04 -, true",
+    "0 - -, 0 AC04 -, true",
+    "0 AC04 -, 0 AC04 r1, true",
+    "500 - -, 500 - -, true",
+    "0 AC04 r1, 0 AC04 r1, false"
+  })
+  void aFurtherItemThatIsLikeAnUndoneOneGoesToAPerson(String first, String second, boolean goes) {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    record(listed(first, false));
+    record(new Return(SLOT, false));
+    record(listed(first, true));
+    assertThat(doubts(SlotId.FIRST, 10)).as("a second reading").isEmpty();
+
+    assertThat(record(listed(second, false, 1))).isEqualTo(PaymentReport.of(PAID));
+    reopen();
+    record(listed(first, true));
+    assertThat(doubts(SlotId.FIRST, 10)).hasSize(goes ? 1 : 0).allMatch(OpenClaim::cameBack);
+
+    record(new Return(SLOT, false));
+    reopen();
+    assertThat(record(listed(second, true, 1))).isEqualTo(PaymentReport.of(PAID));
+    assertThat(doubts(SlotId.FIRST, 10)).isEmpty();
+  }
+
+  @Test
+  void anUndoCoversAnItemThatWasListedTwiceByThen() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    record(listed("0 AC04 -", false, 1));
+    assertThat(doubts(SlotId.FIRST, 10)).isEmpty();
+    record(new Return(SLOT, false));
+
+    record(listed("0 AC04 -", true, 0));
+    record(listed("0 AC04 -", true, 1));
+
+    assertThat(doubts(SlotId.FIRST, 10)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0 MS03 -, 1", "0 AC04 -, 1", "500 - -, 0"})
+  void whatAnEarlierReleasesUndoMayNotHaveMeantGoesToAPerson(String second, int earlier) {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    record(new Return(SLOT, Return.WHOLE, "MS03", "bank-0"));
+    record(new Return(SLOT, false));
+    record(listed("0 MS03 -", true));
+    assertThat(doubts(SlotId.FIRST, 10)).isEmpty();
+
+    assertThat(record(listed(second, true, earlier))).isEqualTo(PaymentReport.of(PAID));
+    assertThat(doubts(SlotId.FIRST, 10)).map(OpenClaim::slot).containsExactly(SLOT);
+
+    assertThat(record(new Return(SLOT, true)).outcome()).isEqualTo(RETURNED);
+    assertThat(doubts(SlotId.FIRST, 10)).isEmpty();
+  }
+
   private static Return listed(String word, boolean foundAtStart) {
+    return listed(word, foundAtStart, 0);
+  }
+
+  private static Return listed(String word, boolean foundAtStart, int earlier) {
     String[] said = word.replace("-", "").split(" ", -1);
     long minor = Long.parseLong(said[0]);
     return new Return(
@@ -457,7 +516,7 @@ class ReturnsTest {
         said[1],
         "bank-0",
         false,
-        Optional.of(new Return.Listing(said[2], foundAtStart)));
+        Optional.of(new Return.Listing(said[2], foundAtStart, earlier)));
   }
 
   @Test

@@ -45,7 +45,7 @@ import org.tallyway.testkit.SimulatedHttp;
 
 /** Recording that a part of a payment of 100 came back. */
 class PartsTest {
-  private static final Return.Listing LISTING = new Return.Listing("", false);
+  private static final Return.Listing LISTING = new Return.Listing("", false, 0);
   private static final List<String> LOG = List.of("log-0", "log-1");
 
   private final PaymentSide side = new PaymentSide(1);

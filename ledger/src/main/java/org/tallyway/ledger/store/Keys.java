@@ -3,6 +3,7 @@ package org.tallyway.ledger.store;
 import java.nio.ByteBuffer;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Run;
+import org.tallyway.protocol.payment.SlotId;
 
 /** The store's kinds of record. A key is the kind's letter, a lane, and a run or slot number. */
 enum Keys {
@@ -72,6 +73,8 @@ enum Keys {
   RETURNS('s'),
   /** A slot's {@link ListedWords}. */
   LISTED_WORDS('S'),
+  /** See {@link UnsureReturns}. */
+  UNSURE_RETURN('U'),
   /** The generation in which a slot's return was last recorded, if that is not the first. */
   RETURN_GENERATION('v'),
   /** A change to a lane's returns, under its number. */
@@ -105,6 +108,10 @@ enum Keys {
 
   byte[] end() {
     return of(Genesis.MAX_LANES, 0);
+  }
+
+  static SlotId slotOf(byte[] key) {
+    return new SlotId(key[1], ByteBuffer.wrap(key).getLong(2));
   }
 
   static Run runOf(byte[] key) {

@@ -14,8 +14,10 @@ import org.tallyway.protocol.wire.Wire;
  *
  * @param mayLackSome whether the bank had spoken before its words were kept, and nobody has undone
  *     a return since
+ * @param wholes the most whole returns that the list has been seen to hold, alike or not
+ * @param parts the same for parts
  */
-record ListedWords(List<Word> words, boolean mayLackSome) implements Wire {
+record ListedWords(List<Word> words, boolean mayLackSome, int wholes, int parts) implements Wire {
   /** A bank that makes up a new id for each reading of its list must not fill the disk. */
   static final int MOST_WORDS = 1000;
 
@@ -58,7 +60,7 @@ record ListedWords(List<Word> words, boolean mayLackSome) implements Wire {
         told.whole()
             ? List.of(Word.of(Return.WHOLE, "", ""))
             : told.parts().stream().map(part -> Word.of(part, "", "")).toList();
-    return new ListedWords(words, !words.isEmpty());
+    return new ListedWords(words, !words.isEmpty(), told.whole() ? 1 : 0, told.parts().size());
   }
 
   /** Whether no undo so far can have been meant for this word. */
@@ -67,6 +69,22 @@ record ListedWords(List<Word> words, boolean mayLackSome) implements Wire {
     return words.stream().noneMatch(word::mayBe)
         && words.size() < MOST_WORDS
         && !(mayLackSome && listing.foundAtStart());
+  }
+
+  /** Whether it is surely an item that has been heard before. Two may say just the same. */
+  boolean isRepeat(Return said, Return.Listing listing) {
+    Word word = Word.of(said.extent(), said.bankCode(), listing.id());
+    boolean hasKnownPlace = listing.earlier() < (word.minor() == 0 ? wholes : parts);
+    return words.stream()
+        .filter(word::mayBe)
+        .anyMatch(heard -> hasKnownPlace || !(heard.id().isEmpty() || word.id().isEmpty()));
+  }
+
+  ListedWords counting(Return said, Return.Listing listing) {
+    int count = listing.earlier() + 1;
+    return said.extent() instanceof Return.Part
+        ? new ListedWords(words, mayLackSome, wholes, Math.max(parts, count))
+        : new ListedWords(words, mayLackSome, Math.max(wholes, count), parts);
   }
 
   ListedWords with(Return said, String id) {
@@ -78,20 +96,24 @@ record ListedWords(List<Word> words, boolean mayLackSome) implements Wire {
     } else if (alike.size() == 1) {
       all.set(all.indexOf(alike.getFirst()), alike.getFirst().filledFrom(word));
     }
-    return new ListedWords(List.copyOf(all), mayLackSome);
+    return new ListedWords(List.copyOf(all), mayLackSome, wholes, parts);
   }
 
   /** An undo covers the words that have been heard, and no others. */
   ListedWords undone() {
-    return new ListedWords(words, false);
+    return new ListedWords(words, false, wholes, parts);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.list(words).bool(mayLackSome);
+    out.list(words).bool(mayLackSome).number(wholes).number(parts);
   }
 
   static ListedWords decode(Decoder in) {
-    return new ListedWords(in.list(in.remaining(), Word::decode), in.bool());
+    return new ListedWords(
+        in.list(in.remaining(), Word::decode),
+        in.bool(),
+        in.number(Integer.MAX_VALUE),
+        in.number(Integer.MAX_VALUE));
   }
 }

@@ -50,6 +50,7 @@ public final class Returns {
   private final Bar bar;
   private final Facts facts;
   private final UnnumberedReturns unnumbered;
+  private final UnsureReturns unsure;
   private final Map<Run, Map<Integer, MoneyBack>> unwritten = new TreeMap<>();
   private final Map<Integer, List<Change>> unwrittenChanges = new TreeMap<>();
   private final Map<SlotId, Long> unwrittenGenerations = new TreeMap<>();
@@ -67,6 +68,7 @@ public final class Returns {
     this.store = store;
     this.history = history;
     unnumbered = new UnnumberedReturns(store);
+    unsure = new UnsureReturns(store);
     byte[] last = store.get(Keys.LAST_RETURN_CHANGE.first());
     lastNumber = last == null ? 0 : Decoder.parse(last, Decoder::number);
   }
@@ -96,7 +98,14 @@ public final class Returns {
     }
     Map<Integer, MoneyBack> run = in(slot.run());
     MoneyBack before = run.getOrDefault(slot.offset(), MoneyBack.NONE);
+    boolean mayBeNew =
+        word.listing().stream().anyMatch(its -> !heard(slot, before).isRepeat(word, its));
     MoneyBack after = before.after(word, hearAsNew(word, before));
+    if (word.bank().isEmpty() || after.report().outcome() == PaymentOutcome.RETURNED) {
+      unsure.set(slot, false);
+    } else if (mayBeNew && !before.after(word, true).isAsMuchAs(after)) {
+      unsure.set(slot, true);
+    }
     if (!after.equals(before)) {
       run.compute(slot.offset(), (_, _) -> after.equals(MoneyBack.NONE) ? null : after);
       unwritten.put(slot.run(), run);
@@ -131,9 +140,14 @@ public final class Returns {
       }
       return false;
     }
-    ListedWords heard = listedOf(slot).orElseGet(() -> ListedWords.from(before.told()));
-    keep(slot, heard.with(word, word.listing().get().id()));
-    return heard.isNew(word, word.listing().get());
+    ListedWords heard = heard(slot, before);
+    Return.Listing listing = word.listing().get();
+    keep(slot, heard.with(word, listing.id()).counting(word, listing));
+    return heard.isNew(word, listing);
+  }
+
+  private ListedWords heard(SlotId slot, MoneyBack before) {
+    return listedOf(slot).orElseGet(() -> ListedWords.from(before.told()));
   }
 
   private void keep(SlotId slot, ListedWords words) {
@@ -182,7 +196,7 @@ public final class Returns {
         && MoneyBack.NONE.after(word).isAsMuchAs(after);
   }
 
-  /** The payments whose return {@link #mayHaveBeenUndone}, in order. */
+  /** The payments whose return {@link #mayHaveBeenUndone} or is {@link UnsureReturns unsure}. */
   public NavigableSet<SlotId> inDoubt() {
     if (doubtsGeneration != history.generation()) {
       BiConsumer<Run, Map<Integer, MoneyBack>> add =
@@ -196,7 +210,12 @@ public final class Returns {
       forEachRun(Keys.RETURNS.first(), Keys.RETURNS.end(), add, () -> true);
       doubtsGeneration = history.generation();
     }
-    return Collections.unmodifiableNavigableSet(doubts);
+    if (unsure.all().isEmpty()) {
+      return Collections.unmodifiableNavigableSet(doubts);
+    }
+    var both = new TreeSet<>(doubts);
+    both.addAll(unsure.all());
+    return both;
   }
 
   /** Whether a report tells of money back whose undo a rollback may have lost. */
@@ -350,6 +369,7 @@ public final class Returns {
 
   void writeTo(Batch batch) {
     unnumbered.writeTo(batch);
+    unsure.writeTo(batch);
     unwritten.forEach(
         (run, all) -> {
           var out = new Encoder().u8(Wire.VERSION).number(all.size());

@@ -58,6 +58,9 @@ final class ReturnFollower {
     }
   }
 
+  /** An item, and how many of its kind the list has of that payment before it. */
+  private record Placed(Record item, int earlier) {}
+
   private final Loop loop;
   private final Provider provider;
   private final Standing standing;
@@ -65,6 +68,8 @@ final class ReturnFollower {
 
   /** By reference, how many {@link BankNews.Item}s the list has before the cursor. */
   private final Map<String, Integer> itemsPassed = new HashMap<>();
+
+  private final WholesPassed wholesPassed = new WholesPassed();
 
   private Reading reading = new Reading("");
   private OptionalLong passBegan = OptionalLong.empty();
@@ -97,24 +102,27 @@ final class ReturnFollower {
     standing.news.returned(reference, () -> standing.untoldReturns.remove(reference));
   }
 
-  private void tellOfWhole(Provider.Whole whole) {
+  private void tellOfWhole(Provider.Whole whole, int earlier) {
     var item = new BankNews.Item(whole.reference(), 0);
-    tellOfItem(Map.entry(item, whole), Return.WHOLE, whole.code(), whole.id());
+    tellOfItem(item, new Placed(whole, earlier), Return.WHOLE, whole.code(), whole.id());
   }
 
   private void tellOfPart(BankNews.Item item, Provider.Part part) {
     var total = new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor());
-    tellOfItem(Map.entry(item, part), total, part.code(), part.id());
+    tellOfItem(item, new Placed(part, item.earlier()), total, part.code(), part.id());
   }
 
   /** An item that is still untold stays as old as it was when it was first found. */
   private void tellOfItem(
-      Map.Entry<BankNews.Item, Record> key, Return.Extent extent, String code, String id) {
-    var listing = new Return.Listing(id, !reading.hasEndedAPass || reading.readsAll);
+      BankNews.Item item, Placed placed, Return.Extent extent, String code, String id) {
+    Map.Entry<BankNews.Item, Record> key = Map.entry(item, placed);
+    // Without pages, a second reading of one item looks like a second item.
+    int earlier = provider.cursorsNamePages() ? placed.earlier() : 0;
+    var listing = new Return.Listing(id, !reading.hasEndedAPass || reading.readsAll, earlier);
     Runnable tell =
         () ->
             standing.news.listed(
-                key.getKey(), extent, code, listing, () -> standing.untoldItems.remove(key));
+                item, extent, code, listing, () -> standing.untoldItems.remove(key));
     standing.untoldItems.computeIfAbsent(key, _ -> tell).run();
   }
 
@@ -168,10 +176,12 @@ final class ReturnFollower {
           standing.listedAt = OptionalLong.of(loop.nanoTime());
           if (cursor.isEmpty()) {
             itemsPassed.clear();
+            wholesPassed.clear();
           }
           Map<String, Integer> items = tellOf(page);
           if (!page.next().equals(cursor)) {
             itemsPassed.putAll(items);
+            wholesPassed.pass(page.references());
           }
           if (!page.more()) {
             standing.circles.set(0);
@@ -212,7 +222,11 @@ final class ReturnFollower {
           return new BankNews.Item(reference, earlier);
         };
     page.unclear().forEach(each -> tellOfUnclear(next.apply(each.reference()), each));
-    page.wholes().forEach(this::tellOfWhole);
+    Map<String, Integer> onPage = new HashMap<>();
+    for (Provider.Whole whole : page.wholes()) {
+      int earlierOnPage = onPage.merge(whole.reference(), 1, Integer::sum) - 1;
+      tellOfWhole(whole, wholesPassed.of(whole.reference()) + earlierOnPage);
+    }
     page.parts().forEach(part -> tellOfPart(next.apply(part.reference()), part));
     return items;
   }

@@ -29,6 +29,7 @@ class ListsOfReturnsTest {
 
   private final SimulatedClock clock = new SimulatedClock();
   private final List<String> told = new ArrayList<>();
+  private final List<Integer> places = new ArrayList<>();
   private int lists;
 
   @ParameterizedTest
@@ -88,6 +89,20 @@ class ListsOfReturnsTest {
     assertThat(told).startsWith("a r1 true", "a r1 false", "a r2 false");
   }
 
+  @Test
+  void aReturnThatIsListedTwiceHasTwoPlacesHoweverOftenItsPageIsRead() {
+    var _ = follow(after -> after.isEmpty() ? page("a", ", 'next': '1'") : page("a", ""));
+
+    assertThat(places).hasSizeGreaterThan(3).startsWith(0, 1, 1).containsOnly(0, 1);
+  }
+
+  @Test
+  void soHasOneThatIsTwiceOnAPage() {
+    var _ = follow(_ -> "{'references': ['a', 'b', 'a']}");
+
+    assertThat(places).startsWith(0, 0, 1, 0, 0, 1).containsOnly(0, 1);
+  }
+
   private static String page(String reference, String next) {
     return "{'returns': [{'reference': '" + reference + "'}]" + next + "}";
   }
@@ -132,6 +147,7 @@ class ListsOfReturnsTest {
     public void listed(
         Item item, Return.Extent extent, String code, Return.Listing listing, Runnable heard) {
       told.add(item.reference() + " " + listing.id() + " " + listing.foundAtStart());
+      places.add(listing.earlier());
       heard.run();
     }
   }

@@ -444,12 +444,13 @@ final class BankAdapters {
 
   /**
    * A worker chooses their own name, and must not be able to put a whole list in doubt with it.
-   * Under a rate limit, single transfers would make a payday last days.
+   * Under a limit on requests, single transfers would make a payday last days.
    */
   static int usualList(BankSettings bank, HttpBank.Terms terms) {
-    return terms.freesRefusedLists() || bank.options().containsKey(RATE)
-        ? Capacity.LONGEST_LIST
-        : 1;
+    boolean isLimited =
+        bank.options().containsKey(RATE)
+            || requestsAtOnce(bank, DEFAULT_REQUESTS) < DEFAULT_REQUESTS;
+    return terms.freesRefusedLists() || isLimited ? Capacity.LONGEST_LIST : 1;
   }
 
   /** The sandbox's banks share a process, and so each loop's connections to it. */

@@ -55,6 +55,8 @@ class DeclarationsTest {
     "false, false, true, kinds=pay, 1",
     "false, true, true, kinds=pay, 1000",
     "true, false, false, kinds=pay, 1000",
+    "false, true, false, requests_at_once=4, 1000",
+    "false, true, false, requests_at_once=2048, 1",
     "false, true, false, requests_per_second=5, 1000"
   })
   void aBankGetsListsOnlyIfOneRowCannotPutThemInDoubt(

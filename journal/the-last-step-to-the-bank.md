@@ -24,6 +24,14 @@ The program is looked up before anything is fetched, because a typing error woul
 
 The fetch token opens two routes. They still take the admin token, so that an upgraded deployment goes on until its party runs `rotate token fetch`.
 
+## An upload outlives its run
+
+The first lock ended with the command's process. After `kill`, with either signal, a slow upload went on, and the next run told a person to ask the bank and send the file if it was not there.
+The bank did not have it yet, and got it seconds later, so whoever obeyed would have sent it twice. A `fetch` without `--send` took no lock, and said the same of a healthy upload.
+
+Now the lock's file names the upload's process, and no run touches the folder while that lives. So a file is called `.maybe-sent` only once its upload has ended.
+Killing the upload from a shutdown hook would miss `kill -9`, and Java's children inherit no lock. A kill in the instant before the process is noted is still missed, so the manual's first step is to end any upload.
+
 ## Two faults of the same edge
 
 **A report whose name is not UTF-8 was never read.** The listing turned each path into text, which replaces such bytes. The file was then not found, and that was taken for another gateway's having moved it.

@@ -1,5 +1,6 @@
 package org.tallyway.e2e;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +16,8 @@ import org.tallyway.runtime.config.Token;
 
 /** The shell blocks under "The transport" in the manual, on a host with only what that asks for. */
 final class ManualsTransport {
+  private static final String DELIVER = "cp \"$1\" \"$(mktemp -p delivered)\"";
+
   private final Cluster cluster;
   private final String bank;
   private final Path host;
@@ -39,7 +42,30 @@ final class ManualsTransport {
 
   /** Gives the exit code of one run, whose upload delivers and then exits as told. */
   int run(int uploadsExit) throws IOException, InterruptedException {
-    program("upload", "cp \"$1\" \"$(mktemp -p delivered)\"; exit " + uploadsExit);
+    return run(DELIVER + "; exit " + uploadsExit);
+  }
+
+  /** Has a run killed in the middle of an upload, which goes on until it is let finish. */
+  void killDuringUpload() throws IOException, InterruptedException {
+    var _ =
+        run(
+            "for _ in $(seq 100); do [ -s out/.lock ] || sleep 0.1; done; kill -9 $PPID; "
+                + "while [ -e trust.json -a ! -e go ]; do sleep 0.1; done; "
+                + DELIVER);
+  }
+
+  void letUploadFinish() throws IOException {
+    Files.createFile(host.resolve("go"));
+  }
+
+  String output() throws IOException {
+    return Files.readString(host.resolve("output"));
+  }
+
+  private int run(String upload) throws IOException, InterruptedException {
+    // A running upload goes on reading its own script.
+    Files.deleteIfExists(host.resolve("upload"));
+    program("upload", upload);
     String manual = Files.readString(Cluster.ROOT.resolve("docs/bank-files.md"));
     String section = manual.split("\n## The transport\n", 2)[1].split("\n## ", 2)[0];
     List<String> blocks =
@@ -57,6 +83,10 @@ final class ManualsTransport {
         .redirectOutput(host.resolve("output").toFile())
         .start()
         .waitFor();
+  }
+
+  int deliveries() {
+    return requireNonNull(host.resolve("delivered").toFile().list()).length;
   }
 
   List<String> delivered() throws IOException {

@@ -330,6 +330,21 @@ class PayrollTest {
     Web.until("the report ends the doubt", () -> !prints(messageId, "status"));
     assertThat(transport.run(0)).isZero();
     assertThat(transport.delivered()).hasSize(2);
+
+    save("third.csv", heading + "upload-3,w-3,pay,3,EUR,bank-2,0033\n");
+    cluster.run("payout", "third.csv", "--timeout", "1");
+    Web.until("a third file is ready", transport::hasFileReady);
+    transport.killDuringUpload();
+    assertThat(transport.run(0)).isEqualTo(3);
+    assertThat(transport.output()).contains("still running").doesNotContain("maybe-sent");
+    transport.letUploadFinish();
+    Web.until("the upload has gone on", () -> transport.deliveries() == 3);
+    assertThat(transport.run(0)).isEqualTo(3);
+    assertThat(transport.output()).contains("maybe-sent");
+    assertThat(transport.delivered()).hasSize(3).doesNotHaveDuplicates();
+    for (String file : transport.delivered()) {
+      save("bank-2/inbox/" + file.hashCode(), Iso20022.report(file, "ACSC"));
+    }
   }
 
   @Test

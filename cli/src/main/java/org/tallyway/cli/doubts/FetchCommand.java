@@ -86,11 +86,13 @@ public final class FetchCommand extends Subcommand {
     try (var network = new Network(target::trust)) {
       var gateways = new InTurn(network.http(), target.urls(Role.GATEWAY), token());
       if (program == null) {
-        return saveAll(gateways, folder);
+        try (var _ = folder.lockIfSentFrom()) {
+          return saveAll(gateways, folder);
+        }
       }
       Path sender = find(program);
-      try (var _ = folder.lock()) {
-        return sendAll(gateways, folder, sender);
+      try (var lock = folder.lock()) {
+        return sendAll(gateways, folder, sender, lock);
       }
     } catch (Problem problem) {
       throw Failure.of(problem);
@@ -138,7 +140,8 @@ public final class FetchCommand extends Subcommand {
     return Exit.DONE;
   }
 
-  private Exit sendAll(InTurn gateways, SendingFolder folder, Path sender) throws IOException {
+  private Exit sendAll(InTurn gateways, SendingFolder folder, Path sender, SendingLock lock)
+      throws IOException {
     int leftovers = reviewLeftovers(gateways, folder);
     if (leftovers >= MOST_LEFTOVERS) {
       throw new Failure(
@@ -156,7 +159,7 @@ public final class FetchCommand extends Subcommand {
         // No later run may send it, and the gateways doubt a file that is not confirmed.
         err().println("No gateway has heard that " + messageId + " is being sent.");
       }
-      if (!upload(sender, file)) {
+      if (!upload(sender, file, lock)) {
         if (folder.setLeftoversAside().contains(messageId)) {
           warnOf(folder.leftover(messageId));
         }
@@ -204,7 +207,7 @@ public final class FetchCommand extends Subcommand {
     }
   }
 
-  private boolean upload(Path sender, Path file) {
+  private boolean upload(Path sender, Path file, SendingLock lock) {
     try {
       Process upload =
           new ProcessBuilder(List.of(sender.toString(), file.toAbsolutePath().toString()))
@@ -212,7 +215,7 @@ public final class FetchCommand extends Subcommand {
               .redirectError(Redirect.INHERIT)
               .start();
       upload.getOutputStream().close();
-      return upload.onExit().join().exitValue() == 0;
+      return lock.await(upload) == 0;
     } catch (IOException failure) {
       err().println(failure.getMessage());
       return false;

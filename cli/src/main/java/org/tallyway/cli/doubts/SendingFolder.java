@@ -3,7 +3,6 @@ package org.tallyway.cli.doubts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -11,8 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.tallyway.cli.shell.Exit;
-import org.tallyway.cli.shell.Failure;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.store.DiskAppendFile;
 
 /**
@@ -26,19 +24,13 @@ record SendingFolder(Path folder) {
   private static final String MAYBE_SENT = ".maybe-sent";
   private static final Pattern FILE = Pattern.compile("TW[0-9A-Z-]+\\.xml");
 
-  /** Keeps other runs out until the result is closed, or this process ends. */
-  FileChannel lock() throws IOException {
-    FileChannel lock =
-        FileChannel.open(
-            Files.createDirectories(folder).resolve(LOCK),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
-    if (lock.tryLock() == null) {
-      lock.close();
-      throw new Failure(
-          Exit.UNKNOWN, "another run is sending from " + folder, "Let it end, and run this again.");
-    }
-    return lock;
+  SendingLock lock() throws IOException {
+    return SendingLock.take(Files.createDirectories(folder).resolve(LOCK));
+  }
+
+  /** Makes no lock's file, which a transport that empties the folder would give the bank. */
+  @Nullable SendingLock lockIfSentFrom() throws IOException {
+    return Files.exists(folder.resolve(LOCK)) ? lock() : null;
   }
 
   /** Gives the leftovers' message ids. Each gets a name that a loop over *.xml passes by. */

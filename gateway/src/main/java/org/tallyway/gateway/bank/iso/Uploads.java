@@ -51,7 +51,7 @@ final class Uploads {
     return doubted.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            " may or may not have got %s of its files, whose upload failed or never ended: %s. They are not sent again. Ask the bank. If it lacks one, send the transport's copy yourself, once. Then delete that copy, and the note in %s."
+            " may or may not have got %s of its files, whose upload failed or never ended: %s. They are not sent again. First end any upload that is still running. Then ask the bank. If it lacks one, send the transport's copy NAME.xml.maybe-sent yourself, once. Then delete that copy, and the note in %s."
                 .formatted(
                     doubted.size(),
                     String.join(", ", doubted.subList(0, Math.min(MOST_NAMED, doubted.size()))),

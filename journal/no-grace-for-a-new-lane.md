@@ -18,4 +18,7 @@ The second half was not planned. The first guess was that the rule on lanes woul
 
 Level 6 has no other rule. Free misses for a write-off were weighed and left out, since [free convictions](an-excluded-window-costs-its-bond.md) are what blinded the watches.
 
+**What it showed in the tests.** Eight seeds with a lying party failed once their stand-in for a log had pledged. A restarted node waits for a pledged lane to say that it is back, and the stand-in never did. That was no fault of the board.
+It now says so exactly when a log does, after a second of silence. Saying it all the time would have hidden a board that waits while it still seems to run.
+
 **Tests.** `RaisingTest.aNewBoardGivesNoWindowWithoutPledgesThoughOnePartyTellsNoLevel`, and two in `SearchRulesTest`.

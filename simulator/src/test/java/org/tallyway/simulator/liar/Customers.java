@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.board.WindowWrite;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
@@ -41,6 +42,7 @@ import org.tallyway.simulator.cluster.Deployment;
 final class Customers {
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final Duration READY_PERIOD = Duration.ofMillis(400);
+  private static final Duration SILENCE = Duration.ofSeconds(1);
 
   private final Genesis genesis;
   private final Loop loop;
@@ -70,9 +72,15 @@ final class Customers {
   void start() {
     Runnable done = await("pledge");
     loop.execute(() -> pledge(done));
-    // A node that restarts waits for a lane that has pledged, so a log keeps saying that it is
-    // back.
-    loop.every(READY_PERIOD, () -> board.ready(0));
+    var feed = new StatusFeed(board, loop, StatusFeed.Pace.EVERY_BLOCK);
+    loop.every(READY_PERIOD, () -> sayReadyIfSilent(feed));
+  }
+
+  /** A node that restarts waits for a lane that has pledged. A log says it no more often. */
+  private void sayReadyIfSilent(StatusFeed feed) {
+    if (feed.age().compareTo(SILENCE) >= 0) {
+      board.ready(0);
+    }
   }
 
   void stop() {

@@ -59,12 +59,49 @@ A raised count hides nothing, since the account sees the gap. A lowered one is n
 - **Seed 173: a leaf that was served could not be proven.** One withheld slot made the mirror's tree wrong for its whole window. So a bond's first window could reuse any ordinal from that window, and one paid stretch covers hours of them.
   Asking for the proof again is useless, since a range there is missed for nothing. The mirror now keeps the proofs of the pages that border on each gap, which hold every hash that it has wrong. A whole window stores nothing more.
 - **Seed 10: a watch that lost its power every 100 s never got past a loss,** while each answer came at the last moment. It saves nothing until it has learnt the lost ordinals, so each restart began the search anew. It vouched for nothing meanwhile.
-  That was not fixed. The check now ends the power cuts after ten deadlines where entries are withheld, and nowhere else.
+  At first the check was bent to it, by ending the power cuts after ten deadlines. That was wrong, and [is undone](#the-independent-check).
 
 The first workload reached a concession in only 4 of 800 seeds, because glaring misdeeds ended most bonds early. Two seeds in three now draw from a few subtle kinds alone, which gave 9 in 600. All 1,400 passed. The old watch fails 25 of the first 200 seeds of that workload.
 
+## The independent check
+
+### Free reuses still screened a hidden payment
+
+Each flaw had 256 places, and a new suspect pushed the oldest out. That was the decoys' cheat again with a larger number.
+The operator withholds one window with 256 accounts' entries, and loses a bond. In the next bond's first window it reuses a worker's ordinal, and then those 256, which cost nothing.
+The worker's case was pushed out before its window was sealed, and the roots agreed, so nothing else looked. The bond stood. The simulator has at most three accounts, so it could not see this.
+
+| Option | Verdict |
+| --- | --- |
+| More places | A window holds a million entries, and the findings must fit in 1 MiB. |
+| Tell free cases from sure ones as they are read | The earlier leaf may be in a store, and only the board knows whether a skip is paid for. |
+| Stop the mirror while the places are full | A case needs its window's seal, so it would wait for ever. |
+| Let the rest wait in the mirror's index | Chosen. Only the queue's ends are in the findings. A lost bond's suspects leave it without a case, and an adjourned case goes to its back. |
+
+`LostEntryTest.noNumberOfFreeReusesScreensOneThatIsNotFree` fails without it.
+
+### A restart no longer sets the learning of a loss back
+
+With the power cuts restored, seed 53 failed, alone among the first 400. The watch now notes the lost slots, the ordinals that it has learnt, and the place of its search, apart from the mirror.
+
+| Option | Verdict |
+| --- | --- |
+| Restore the whole loss | A restart would no longer pick up entries that have come back. |
+| Note only the accounts, and ask for their counts again | With many lost entries, the asking alone outlasts a short life. |
+| Have the giving up outlast the restart | Built first. `StarvedWatchTest` failed: entries that came back a minute after a restart had been passed already. |
+| Wait for the entries anew, and take the ordinals back if the same slots are still lost | Chosen. |
+
+`LostEntryTest.aWatchThatCrashesAfterEachLateAnswerGetsPastTheLoss` fails without it. After each restart the watch still waits two deadlines or for a person, and reads every window since the loss again, so it must live that long.
+
+### A lowered count cannot be closed
+
+The first window may just lower a withheld ordinal's count, and reuse the ordinal later. Take two pasts. In one, the lost slot held that entry. In the other it held junk, and the old bond's count was false, perhaps sealed with a stolen key.
+The board and the watch hold the same in both. A conviction would take an honest bond in the second. A vouch would call a count right that hides an entry in the first. So only the exclusion is safe in both.
+
+The check had let such a bond off for everything but flaws between served leaves. It now also demands the bond if any later window departs from the seal before it. No seed failed by that.
+
 ## What remains
 
-- The exception is a little wider than a reuse: the first window may also just lower the count. The board sees the same as a false count that is put right. The watch then excludes every window until the account has caught up.
-- A bond's first window can restate many entries of a paid stretch, and each costs the mirror one search. A forward audit therefore begins as soon as a bond's first root has been wrong for a deadline. It starts from the restated counts, so they screen nothing later.
-- Beyond 256 concessions, or 256 open skips that are all free, a window can stay excluded while its bond stands. That hides no entry, and costs the operator its own holds.
+- A bond's first window can restate many entries of a paid stretch, and each costs the mirror one search. A forward audit therefore begins as soon as a bond's first root has been wrong for a deadline. It starts from the restated counts, so they screen nothing later, and it convicts any that is below an account's highest entry, if the mirror holds that.
+- **Too many paid gaps are not conceded, so windows can stay excluded while their bond stands.** The limit is 256. By reading, it is about five if every answer comes at the last moment, since the first seal then leaves reach. An unpaid count that is too high can hide among them.
+  The watch refuses to vouch, so it says nothing false, and the operator's own holds wait. A design exists, and is not built: take all the differences from the delivered counts at once, demand each, and keep the conceded counts in a second tree. `FindingsTest.anyNumberOfPaidGapsIsConceded` marks it.

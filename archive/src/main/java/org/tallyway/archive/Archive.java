@@ -660,6 +660,16 @@ public final class Archive implements AutoCloseable {
     return new PageEnds(index, windows);
   }
 
+  public Notes notes() {
+    return new Notes(index);
+  }
+
+  /** Makes the notes durable in the background, and persists nothing. For the writer. */
+  public CompletableFuture<?> syncNotes() {
+    saving = saving.thenRunAsync(index::flush, background);
+    return saving;
+  }
+
   public EntryRefill refill() {
     return new EntryRefill(windows, this::record);
   }

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -221,6 +223,71 @@ class LostEntryTest {
     var lane = rig.watch.lanes().getFirst();
     assertEquals(Long.MAX_VALUE, lane.wholeWindows());
     assertEquals(3, lane.archive().prove(prover -> prover.census(tag, 9)).orElseThrow().leaves());
+  }
+
+  /** One lost ordinal takes several answers, and the watch never lives to see two. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aWatchThatCrashesAfterEachLateAnswerGetsPastTheLoss(int lost) {
+    Rig rig = rig(1);
+    rig.decide(50);
+    for (int account = QUIET; account < QUIET + lost; account++) {
+      rig.lose(rig.log.decide(account));
+    }
+    convictAndClear(rig);
+    rig.log.answering = false;
+
+    for (int life = 0; life < 25 * lost && rig.report().auditedWindows() <= 3; life++) {
+      rig.runHonestly(1);
+      rig.run(11);
+      answerOnce(rig);
+      rig.run(2);
+      rig.runHonestly(1);
+      rig.run(2);
+      rig.crashWatch();
+      answerOnce(rig);
+      rig.run(6);
+      var _ = rig.clock.await(rig.watch.clear());
+    }
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+  }
+
+  private static void answerOnce(Rig rig) {
+    rig.log.answering = true;
+    rig.log.answerDemands();
+    rig.log.answering = false;
+  }
+
+  /** In a bond's first window, the reuse of a withheld ordinal costs nothing. */
+  @ParameterizedTest
+  @CsvSource({"0, 300, false", "300, 300, false", "300, 300, true"})
+  void noNumberOfFreeReusesScreensOneThatIsNotFree(int before, int after, boolean crashes) {
+    Rig rig = rig(1);
+    int firstDecoy = QUIET + 2;
+    IntStream.range(0, before + after).forEach(decoy -> rig.log.decide(firstDecoy + decoy));
+    rig.runHonestly(1);
+    IntStream.range(0, before + after)
+        .forEach(decoy -> rig.lose(rig.log.decide(firstDecoy + decoy)));
+    rig.runHonestly(30);
+    assertTrue(rig.clock.await(rig.watch.clear()));
+    rig.runHonestly(400);
+    assertVouchesForAllBut(rig, new Vouch.Span(4, 4));
+    rig.board.postBond();
+
+    IntConsumer reuse = account -> rig.log.put(RawEntry.of(rig.log.entry(account, -1)));
+    IntStream.range(firstDecoy, firstDecoy + before).forEach(reuse);
+    reuse.accept(QUIET + 1);
+    IntStream.range(firstDecoy + before, firstDecoy + before + after).forEach(reuse);
+    rig.runHonestly(1);
+    if (crashes) {
+      rig.crashWatch();
+    }
+    rig.runHonestly(60);
+
+    assertFalse(rig.board.bondStands());
+    assertEquals(List.of(Offence.MISSED_DEMAND, Offence.ORDINAL_MISUSE), rig.board.offences());
+    assertEquals(List.of(), rig.board.groundless);
   }
 
   @Test

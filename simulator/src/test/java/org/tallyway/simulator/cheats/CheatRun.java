@@ -39,12 +39,6 @@ public final class CheatRun {
   /** After this a wrong root can no longer be named. */
   private static final long PATIENCE_MS = TIMING.searchMs() + 2 * TIMING.demandMs();
 
-  /**
-   * A mirror that goes past lost entries saves nothing until it has learnt their ordinals. So where
-   * entries are withheld, the power cuts end after this.
-   */
-  private static final long CUTS_BESIDE_A_LOSS_MS = 10 * TIMING.demandMs();
-
   /** How the operator works under one bond. */
   private enum Conduct {
     HONEST,
@@ -64,7 +58,6 @@ public final class CheatRun {
   private final List<Misdeeds.Kind> habits;
   private final int secondsPerCrash;
   private final int secondsPerClear;
-  private long bondPostedAtMs;
   private long convictionsNoted;
   private boolean hasCheated;
 
@@ -105,7 +98,6 @@ public final class CheatRun {
 
   private void workUnderBond(Conduct conduct) {
     long first = books.openWindow();
-    bondPostedAtMs = nowMs();
     isProvable = false;
     hasCheated |= conduct == Conduct.CROOKED;
     defence.answersLate = conduct == Conduct.CROOKED && dice.oneIn(4);
@@ -119,7 +111,7 @@ public final class CheatRun {
       sealWindow(first, () -> act(conduct, kinds));
       pass(dice.oneIn(8) ? 60 : 0);
     }
-    long endMs = nowMs() + CUTS_BESIDE_A_LOSS_MS + PATIENCE_MS;
+    long endMs = nowMs() + PATIENCE_MS;
     for (long quietSinceMs = nowMs();
         stands() && nowMs() < endMs && nowMs() - quietSinceMs < QUIET_MS; ) {
       sealWindow(first, () -> {});
@@ -186,6 +178,7 @@ public final class CheatRun {
     if (soon(() -> chain.status().lane(0).reservedWindows() > window)) {
       fill.run();
       isProvable |= misdeeds.isProvable();
+      isProvable |= window > firstOfBond && misdeeds.departsFromTheSealBefore();
       isBeyondProof = window == firstOfBond ? misdeeds.takesBackAWithheldOrdinal() : isBeyondProof;
       var seal = Signed.sign(books.seal(), chain.cast.genesis, chain.cast.signing);
       board.offer(WriteKind.WINDOWS, new WindowItem.Close(seal));
@@ -248,8 +241,7 @@ public final class CheatRun {
       if (dice.oneIn(secondsPerClear)) {
         auditor.clear();
       }
-      if (dice.oneIn(secondsPerCrash)
-          && (books.withheld.isEmpty() || nowMs() - bondPostedAtMs < CUTS_BESIDE_A_LOSS_MS)) {
+      if (dice.oneIn(secondsPerCrash)) {
         journal.note("the watch loses its power", "");
         auditor.cutPower();
       }

@@ -112,6 +112,25 @@ final class Misdeeds {
   }
 
   /**
+   * Whether the open window's counts or ordinals fail to follow from the seal before. Within one
+   * bond that must cost it, whatever its first window took back.
+   */
+  boolean departsFromTheSealBefore() {
+    long window = books.openWindow();
+    return accounts.stream()
+        .anyMatch(
+            tag -> {
+              long count = books.counts(window - 1).of(tag);
+              for (Leaf leaf : books.leavesOf(tag).toList()) {
+                if (Windows.windowOf(leaf.slot()) == window && leaf.ordinal() != ++count) {
+                  return true;
+                }
+              }
+              return claimed(tag) != count;
+            });
+  }
+
+  /**
    * Whether the open window takes back an ordinal that a watch may have put down to a withheld
    * entry, by counting below it or by giving it to a new entry.
    */

@@ -92,6 +92,7 @@ final class Audit {
     this.publish = publish;
     archive.keepCountsFor(world.genesis().timing(), world.reach()::firstKept);
     findings = Findings.read(archive.marker());
+    loss.recall(archive);
     download =
         world.download(
             loss.slots,
@@ -234,6 +235,9 @@ final class Audit {
   private void advance() {
     pumpSoon();
     cases.open();
+    if (loss.note(archive)) {
+      steps.after(archive.syncNotes(), _ -> {});
+    }
     report();
   }
 
@@ -261,7 +265,7 @@ final class Audit {
     }
     for (RawEntry entry : chunk.entries()) {
       if (whole && Leaf.wellFormed(entry.leaf(), slot).isEmpty()) {
-        findings.suspect(Suspect.malformed(slot));
+        findings.suspect(Suspect.malformed(slot), archive.notes());
       } else if (entry.body().isEmpty()) {
         findings.lacksBody(archive.openWindow());
       }
@@ -301,7 +305,7 @@ final class Audit {
         && (leaf.ordinal() > found.previousCount()
             || found.previousLink() != 0
             || counts.followsItsOwnBond(window))) {
-      findings.suspect(Suspect.of(found, findings.lacksAny()));
+      findings.suspect(Suspect.of(found, findings.lacksAny()), archive.notes());
     } else {
       findings.exclude(window);
     }

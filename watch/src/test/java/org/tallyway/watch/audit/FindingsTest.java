@@ -1,6 +1,7 @@
 package org.tallyway.watch.audit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -8,15 +9,20 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.archive.Notes;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.testkit.MemoryKeyValue;
 
 class FindingsTest {
   private static final int WINDOWS = 60;
+
+  private final Notes notes = new Notes(new MemoryKeyValue());
 
   @Test
   void aWindowIsExcludedForAsLongAsOneReasonIsLeftThoughTheFindingsAreStoredAtEachStep() {
@@ -43,15 +49,55 @@ class FindingsTest {
   }
 
   @Test
-  void skipsCrowdOutNoReuseAndOneThatHasNoPlaceStaysExcluded() {
+  void skipsCrowdOutNoReuseAndEachStaysExcludedUntilItsOwnCaseEnds() {
     var findings = new Findings();
     var reuse = new Suspect(Suspect.Flaw.REUSED_ORDINAL, 1, 0);
-    findings.suspect(reuse);
-    LongStream.rangeClosed(1, 300).forEach(window -> findings.suspect(skipIn(window)));
+    findings.suspect(reuse, notes);
+    for (long window = 1; window <= 600; window++) {
+      findings.suspect(skipIn(window), notes);
+    }
 
-    assertTrue(findings.suspects().contains(reuse));
-    findings.suspects().stream().filter(its -> !its.equals(reuse)).forEach(findings::excuse);
-    assertEquals(List.of(new Vouch.Span(0, 300 - 256)), findings.excludedUpTo(300));
+    Set<Long> left = LongStream.rangeClosed(1, 600).boxed().collect(Collectors.toSet());
+    while (findings.suspects().size() > 1) {
+      assertTrue(findings.suspects().contains(reuse));
+      assertTrue(windowsIn(findings.excludedUpTo(600)).containsAll(left));
+      Suspect skip = findings.suspects().get(1);
+      assertTrue(left.remove(skip.window()));
+      findings.excuse(skip);
+      findings = Findings.read(findings.toBytes());
+      findings.admitWaiting(notes, _ -> false);
+    }
+
+    assertEquals(Set.of(), left);
+    assertEquals(List.of(new Vouch.Span(0, 0)), findings.excludedUpTo(600));
+  }
+
+  @Test
+  void thoseThatWaitGetPastALostBondsAndPastAdjournedCases() {
+    var findings = new Findings();
+    LongStream.rangeClosed(1, 1000).forEach(window -> findings.suspect(skipIn(window), notes));
+
+    findings.makeWay(skipIn(1), notes);
+    findings.admitWaiting(notes, window -> window < 1000);
+
+    assertTrue(findings.suspects().contains(skipIn(1000)));
+    assertEquals(List.of(new Vouch.Span(1, 1000)), findings.excludedUpTo(1000));
+  }
+
+  /**
+   * Expected to fail: each concession costs a proof in every window, so a watch makes 256 for a
+   * bond. Beyond them it refuses to vouch, though the bond may stand.
+   */
+  @Test
+  void anyNumberOfPaidGapsIsConceded() {
+    var findings = new Findings();
+    var random = new Random(1);
+
+    boolean all =
+        LongStream.range(0, 1000)
+            .allMatch(_ -> findings.concede(new Concession(Hash.random(random), 1, 2, 0)));
+
+    assertThrows(AssertionError.class, () -> assertTrue(all));
   }
 
   @Test
@@ -69,12 +115,12 @@ class FindingsTest {
     assertEquals(Optional.of(step), findings.search());
   }
 
-  private static boolean failsForGood(Findings findings, long window, Random random) {
+  private boolean failsForGood(Findings findings, long window, Random random) {
     boolean isWrong = random.nextBoolean();
     findings.checked(!isWrong);
     boolean skips = random.nextBoolean();
     if (skips) {
-      findings.suspect(skipIn(window));
+      findings.suspect(skipIn(window), notes);
     }
     boolean lacks = random.nextInt(40) == 0;
     if (lacks) {

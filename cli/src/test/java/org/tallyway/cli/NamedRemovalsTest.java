@@ -170,9 +170,8 @@ class NamedRemovalsTest {
             .ifPresent(order -> limits = limits.with(order.changesTo(limits)));
         yield limits::writeFields;
       }
-      case "/v1/payouts" -> {
-        yield out -> new PayoutPage(List.copyOf(waiting), Optional.empty()).writeFields(out, 0);
-      }
+      case "/v1/payouts" ->
+          out -> new PayoutPage(List.copyOf(waiting), Optional.empty()).writeFields(out, 0);
       case "/v1/payouts/resume" -> {
         JsonValue order = body.orElseThrow();
         List<String> ids = order.list("ids", JsonValue::text);

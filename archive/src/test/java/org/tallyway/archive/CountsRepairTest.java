@@ -231,6 +231,20 @@ class CountsRepairTest {
     assertThat(log.verifiedStatement(tag(SUBJECTS))).hasSize(2);
   }
 
+  /** A lane that replays a decision for one of them could not apply a write-off behind it. */
+  @Test
+  void twoNeighboursWhoseNewestEntriesAreLostGetTheirCounts() {
+    List<Hash> neighbours = neighbours(2);
+    Archive past = watchPastTheLossOf(neighbours, 300);
+
+    assertThat(isServedAfterRepair(neighbours.getFirst(), past)).isTrue();
+
+    damageFirstEntries();
+    log.append(neighbours);
+    assertWhole();
+    neighbours.forEach(tag -> assertThat(log.verifiedStatement(tag)).hasSize(2));
+  }
+
   /** The write-off has recorded their links, so their chains are whole should the entries be. */
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 40})
@@ -257,7 +271,7 @@ class CountsRepairTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 40})
+  @ValueSource(ints = {3, 40})
   void neighboursWhoseCountsWereLostBeforeTheWriteOffGetThemFromIt(int count) {
     List<Hash> neighbours = neighbours(count);
     Archive past = watchPastTheLossOf(neighbours, 300);

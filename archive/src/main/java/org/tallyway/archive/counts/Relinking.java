@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.pack.StoredEntry;
@@ -28,6 +29,9 @@ public final class Relinking {
   private record Row(Page bucket, int at) {}
 
   private static final int ROWS_IN_STEP = 1 << 16;
+
+  /** Among more lost links, a false pair all but always gives the sum too. */
+  private static final int MAX_LINKS_TO_PAIR = 1 << 17;
 
   /** What a recount knows of the entries that it has left out. */
   public interface Lost {
@@ -85,7 +89,10 @@ public final class Relinking {
         .forEach((bucket, rows) -> relinked.put(bucket, recounted(bucket, rows, unknown)));
     if (unknown.size() == 1) {
       findLink(unknown.getFirst(), relinked, held);
-    } else if (!unknown.isEmpty() && lost.areWrittenOff()) {
+    } else if (unknown.size() == 2) {
+      findLinks(unknown.getFirst(), unknown.getLast(), relinked, held);
+    }
+    if (unknown.size() > 1 && held.shortfallOf(relinked) != 0 && lost.areWrittenOff()) {
       unknown.forEach(
           row -> relinked.getOrDefault(row.bucket(), Rows.NONE)[row.at() + Rows.LINK] = STAND_IN);
       return map.installAsTrue(lowest, relinked, held.windows());
@@ -129,11 +136,39 @@ public final class Relinking {
     long[] rows = relinked.getOrDefault(row.bucket(), Rows.NONE);
     int shortfall = held.shortfallOf(relinked);
     long[] fitting =
-        LongStream.concat(LongStream.of(STAND_IN), lost.links().filter(link -> link != STAND_IN))
-            .filter(link -> held.sums().term(rows, row.at(), link) == shortfall)
-            .toArray();
+        candidates().filter(link -> held.sums().term(rows, row.at(), link) == shortfall).toArray();
     if (fitting.length == 1) {
       rows[row.at() + Rows.LINK] = fitting[0];
     }
+  }
+
+  /** The same for two rows: the true pair is known if no other pair gives the sum. */
+  private void findLinks(Row first, Row second, Map<Page, long[]> relinked, Held held) {
+    long[] links = candidates().limit(MAX_LINKS_TO_PAIR + 1).toArray();
+    if (links.length > MAX_LINKS_TO_PAIR) {
+      return;
+    }
+    long[] firsts = relinked.getOrDefault(first.bucket(), Rows.NONE);
+    long[] seconds = relinked.getOrDefault(second.bucket(), Rows.NONE);
+    int shortfall = held.shortfallOf(relinked);
+    Map<Integer, List<Long>> byTerm =
+        LongStream.of(links)
+            .boxed()
+            .collect(Collectors.groupingBy(link -> held.sums().term(firsts, first.at(), link)));
+    List<long[]> fitting = new ArrayList<>();
+    for (long link : links) {
+      int rest = shortfall - held.sums().term(seconds, second.at(), link);
+      byTerm.getOrDefault(rest, List.of()).forEach(other -> fitting.add(new long[] {other, link}));
+    }
+    if (fitting.size() == 1) {
+      firsts[first.at() + Rows.LINK] = fitting.getFirst()[0];
+      seconds[second.at() + Rows.LINK] = fitting.getFirst()[1];
+    }
+  }
+
+  /** The sum may be from after an earlier repair, which took the stand-in. */
+  private LongStream candidates() {
+    return LongStream.concat(
+        LongStream.of(STAND_IN), lost.links().filter(link -> link != STAND_IN));
   }
 }

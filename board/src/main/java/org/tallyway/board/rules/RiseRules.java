@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.tallyway.board.block.Block;
 import org.tallyway.board.state.BoardState;
 import org.tallyway.board.state.Rise;
+import org.tallyway.board.state.StretchReview;
 import org.tallyway.protocol.wire.Level;
 
 /**
@@ -37,6 +38,9 @@ final class RiseRules {
     }
     if (kept.isEmpty() || end > rise.reviewed()) {
       state.keepRise(new Rise(rise.timeMs(), rise.convictions(), end));
+    }
+    if (state.level() >= Level.SIXTH) {
+      StretchReview.advance(state, REVIEWED_PER_BLOCK);
     }
   }
 }

@@ -41,7 +41,9 @@ enum Table {
   /** The board time of the rise to the fifth level. */
   FIFTH_RISE,
   /** A lane to its complaints, once it has pledged to deliver. */
-  COMPLAINTS;
+  COMPLAINTS,
+  /** The one {@link StretchReview}. */
+  STRETCH_REVIEW;
 
   byte[] key(long number) {
     return start().i64(number).toArray();

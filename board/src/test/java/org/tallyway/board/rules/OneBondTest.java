@@ -491,6 +491,26 @@ class OneBondTest {
     assertThat(bondsLost()).isEqualTo(2);
   }
 
+  /** The fifth level found no stretch for it, since a later bond had been lost by then. */
+  @ParameterizedTest
+  @ValueSource(ints = {Level.SECOND, Level.THIRD, Level.FOURTH})
+  void aRangeThatWasMissedForNothingBelowTheFifthLevelPaysForItsStretch(int level) {
+    chain.at(level).pledge(0, cast.signing);
+    chain.sealedWindow(1);
+    Cast.Filled near = chain.sealedWindow(2);
+    miss(TAG, 98);
+    miss(rangeOf(0));
+    postBond();
+    miss(TAG, 99);
+    chain.at(Level.FIFTH).idle(2, 500);
+    chain.at(Level.SIXTH).idle(2, 500);
+    assertThat(stretches().toMiss(sealsOf(List.of(1L)))).isEmpty();
+
+    showAndMissEach(near, 2);
+
+    assertThat(bondsLost()).isEqualTo(2);
+  }
+
   /** The board itself is the judge of what {@link Stretches} says is paid for. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})

@@ -13,7 +13,7 @@ import org.tallyway.protocol.window.WindowRecord;
 
 /**
  * Reads from the convictions which windows a lost bond has paid for, as the board reckons it from
- * its fifth level: those of one lane that were sealed near the first range to be missed against it.
+ * its sixth level: those of one lane that were sealed near the first range to be missed against it.
  */
 public final class Stretches {
   private final Timing timing;

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Details;
 import org.tallyway.protocol.decision.Kind;
 
 /** Decisions that are linked to one whose entry was given up. */
@@ -149,6 +150,57 @@ class LostRelativeTest {
     log.rig.run(3);
 
     assertThat(log.pay(BACK)).isEqualTo("invalid");
+  }
+
+  @Test
+  void aLostPaymentThatWasPaidIsNotReissued() {
+    payAndLoseTheFirst(WAGE);
+
+    assertThat(log.pay(reissue("again"))).isEqualTo("not_replaceable");
+  }
+
+  @Test
+  void aLostPaymentThatCameBackIsReissuedOnceThoughAPersonResumesTwo() {
+    payAndLoseTheFirst(WAGE);
+    log.giveBack("wage");
+    log.rig.run(3);
+    List<String> ids = List.of("again", "twice");
+    ids.forEach(id -> log.pay(reissue(id)));
+
+    for (int round = 0; round < 2; round++) {
+      log.rig.run(2.0 * PayoutRules.USUAL_FIRST_TRY.toSeconds());
+      log.rig.clock.await(log.engine().lookUps().resume(ids));
+      log.rig.run(5);
+    }
+
+    assertThat(log.executed).filteredOn(ids::contains).containsExactly("again");
+    assertThat(log.pay(reissue("later"))).isEqualTo("already_replaced");
+  }
+
+  @Test
+  void aPaymentThatWasReissuedBeforeItWasLostIsNotReissuedAgain() {
+    pay(WAGE);
+    log.giveBack("wage");
+    log.rig.run(3);
+    assertThat(log.pay(reissue("again"))).isEqualTo("paid");
+    loseTheFirst("wage");
+
+    assertThat(log.pay(reissue("twice"))).isEqualTo("already_replaced");
+  }
+
+  private static Decision reissue(String id) {
+    return new Decision(
+        id,
+        WAGE.worker(),
+        WAGE.kind(),
+        WAGE.amountMinor(),
+        WAGE.currency(),
+        WAGE.bank(),
+        WAGE.account(),
+        null,
+        null,
+        null,
+        new Details(WAGE.id(), null, null, null));
   }
 
   private void assertIsPaidOnlyOnceResumed(Decision decision) {

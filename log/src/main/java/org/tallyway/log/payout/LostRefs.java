@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -25,6 +24,7 @@ import org.tallyway.log.ref.Reservations;
 import org.tallyway.log.ref.ReservedPart;
 import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.IdForms;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.payment.SlotId;
 
@@ -60,6 +60,24 @@ record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
     return Questions.all(
             Stream.of(Link.values()).map(link -> ofLost(questions, lost, link, List.of())).toList())
         .thenApply(all -> all.stream().flatMap(each -> each.outline().stream()).findFirst());
+  }
+
+  /** Changes the verdict of each that replaces a lost payout which another has replaced. */
+  static CompletableFuture<?> refuseSecondSuccessors(
+      Questions questions, List<Decision> followers, FoundIds found, List<RefVerdict> verdicts) {
+    CompletableFuture<?> done = completedFuture(true);
+    for (int i = 0; i < followers.size(); i++) {
+      int place = i;
+      Optional<SlotId> lost = lostOneIn(followers.get(place), Link.REPLACES, found);
+      if (lost.isPresent() && verdicts.get(place).equals(RefVerdict.Wait.BESIDE_LOSS)) {
+        done =
+            done.thenCompose(
+                    _ -> asOnlySuccessor(questions, followers.get(place), lost.get(), false))
+                .exceptionally(_ -> Reserving.UNHEARD)
+                .thenAccept(verdict -> verdicts.set(place, verdict));
+      }
+    }
+    return done;
   }
 
   /** A lost hold, as far as its place among its payment's reservations shows it. */
@@ -139,21 +157,95 @@ record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
     } else if (resumedAtMs(events.get().getOrDefault(due.payout().slot(), List.of())).isEmpty()) {
       return completedFuture(verdict);
     }
-    return Questions.all(
-            Stream.of(Link.values()).map(link -> takePlace(due.decision(), link, found)).toList())
-        .handle((_, failure) -> failure == null ? new RefVerdict.Go() : Reserving.UNHEARD);
+    Decision follower = due.decision();
+    return lostOneIn(follower, Link.REPLACES, found)
+        .map(lost -> asOnlySuccessor(questions, follower, lost, true))
+        .orElse(completedFuture(new RefVerdict.Go()))
+        .thenCompose(
+            alone ->
+                alone instanceof RefVerdict.Go
+                    ? takePart(follower, found).thenApply(_ -> alone)
+                    : completedFuture(alone))
+        .exceptionally(_ -> Reserving.UNHEARD);
+  }
+
+  /** A lost payout's reservations still show its successor, so no person's word can add another. */
+  private static CompletableFuture<RefVerdict> asOnlySuccessor(
+      Questions questions, Decision successor, SlotId lost, boolean isResumed) {
+    return ofLost(questions, lost, Link.REPLACES, List.of())
+        .thenCompose(
+            held -> {
+              List<String> others = idsIn(held).filter(id -> !id.equals(successor.id())).toList();
+              return questions
+                  .search()
+                  .exactly(others)
+                  .thenCompose(
+                      found ->
+                          others.stream()
+                              .filter(id -> isRival(id, successor, found))
+                              .findFirst()
+                              .map(id -> completedFuture(Reserving.alreadyReplacedBy(id)))
+                              .orElseGet(
+                                  () ->
+                                      isResumed
+                                          ? succeed(questions, successor, lost, others)
+                                          : completedFuture(RefVerdict.Wait.BESIDE_LOSS)));
+            });
+  }
+
+  /** An id that was never logged, or that another decision has won, replaces nothing. */
+  private static boolean isRival(String id, Decision successor, FoundIds found) {
+    Payout logged = found.payouts().get(id);
+    return logged != null
+        && logged
+            .decision()
+            .map(rival -> replacedBy(rival).equals(replacedBy(successor)))
+            .orElse(true);
+  }
+
+  private static Optional<String> replacedBy(Decision successor) {
+    return Optional.ofNullable(Link.REPLACES.in(successor)).map(IdForms::composed);
+  }
+
+  /** Of two that ask at once, the lane gives the place to one. */
+  private static CompletableFuture<RefVerdict> succeed(
+      Questions questions, Decision successor, SlotId lost, List<String> strangers) {
+    var order =
+        new ReservationOrder(
+            lost.slot(),
+            Link.REPLACES,
+            Optional.empty(),
+            1,
+            Optional.empty(),
+            strangers,
+            List.of(),
+            List.of(new ReservedPart(successor.id(), 1)));
+    return give(questions, lost.lane(), order)
+        .thenApply(
+            held ->
+                idsIn(held).anyMatch(successor.id()::equals)
+                    ? new RefVerdict.Go()
+                    : Reserving.CONTESTED);
+  }
+
+  private static Stream<String> idsIn(Reservations held) {
+    return held.parts().stream().map(ReservedPart::id);
   }
 
   /** A lost decision's reservations must name all that follow it, or later reviews would err. */
-  private CompletableFuture<Reservations> takePlace(Decision follower, Link link, FoundIds found) {
-    String id = link.in(follower);
-    if (id == null || !found.isLost(id)) {
-      return completedFuture(Reservations.NONE);
-    }
-    long minor =
-        link == Link.REPLACES ? 1 : follower.kind() == Kind.HOLD ? 0 : follower.amountMinor();
-    Payout named = Objects.requireNonNull(found.payouts().get(id));
-    return ofLost(questions, slotOf(named), link, List.of(new ReservedPart(follower.id(), minor)));
+  private CompletableFuture<Reservations> takePart(Decision follower, FoundIds found) {
+    var part =
+        new ReservedPart(follower.id(), follower.kind() == Kind.HOLD ? 0 : follower.amountMinor());
+    return lostOneIn(follower, Link.REF, found)
+        .map(lost -> ofLost(questions, lost, Link.REF, List.of(part)))
+        .orElse(completedFuture(Reservations.NONE));
+  }
+
+  private static Optional<SlotId> lostOneIn(Decision follower, Link link, FoundIds found) {
+    return Optional.ofNullable(link.in(follower))
+        .filter(found::isLost)
+        .map(found.payouts()::get)
+        .map(LostRefs::slotOf);
   }
 
   private static SlotId slotOf(Payout payout) {
@@ -165,8 +257,13 @@ record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
     var order =
         new ReservationOrder(
             lost.slot(), link, Optional.empty(), 0, Optional.empty(), List.of(), added, List.of());
+    return give(questions, lost.lane(), order);
+  }
+
+  private static CompletableFuture<Reservations> give(
+      Questions questions, int lane, ReservationOrder order) {
     return questions
-        .ask(lost.lane(), ReservationDesk.RESERVE, out -> out.list(List.of(order)))
+        .ask(lane, ReservationDesk.RESERVE, out -> out.list(List.of(order)))
         .thenApply(ReservationDesk.Standing::read)
         .thenApply(standing -> standing.each().getFirst().orElseThrow(Questions::noLeader));
   }

@@ -179,6 +179,8 @@ record RefLookUp(
     CompletableFuture<?> done =
         reserve(
             Link.REPLACES, i -> Link.REPLACES.in(followers.get(i)), followers, found, each, terms);
+    done =
+        done.thenCompose(_ -> LostRefs.refuseSecondSuccessors(questions, followers, found, each));
     // Nearest first, so that two rivals do not each get one of the parts that both need.
     for (int step = 0; step < sources.stream().mapToInt(List::size).max().orElse(0); step++) {
       int up = step;

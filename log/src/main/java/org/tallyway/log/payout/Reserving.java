@@ -446,6 +446,13 @@ final class Reserving {
         && !logged.outcome().isCarriedOut();
   }
 
+  static RefVerdict alreadyReplacedBy(String id) {
+    return new RefVerdict.Never(
+        DecisionResult.Refusal.ALREADY_REPLACED,
+        "replaces names a payout that " + id + " has replaced",
+        false);
+  }
+
   private RefVerdict verdict(Source source, ReservedPart want) {
     if (source.covers(want)) {
       return new RefVerdict.Go();
@@ -459,12 +466,7 @@ final class Reserving {
             .filter(each -> !each.id().equals(want.id()) && logged.containsKey(each.id()))
             .toList();
     if (source.key.link() == Link.REPLACES) {
-      return others.isEmpty()
-          ? CONTESTED
-          : new RefVerdict.Never(
-              DecisionResult.Refusal.ALREADY_REPLACED,
-              "replaces names a payout that " + others.getFirst().id() + " has replaced",
-              false);
+      return others.isEmpty() ? CONTESTED : alreadyReplacedBy(others.getFirst().id());
     }
     List<Standings.Part> parts =
         held.stream()

@@ -379,13 +379,13 @@ paths:
       operationId: postWriteOff
       tags: [log]
       summary: Give up for good the entries that a survey has found
-      description: The answer is 409 unless that survey has ended with exactly that many lost entries.
+      description: The answer is 409 unless that survey has ended with exactly that many lost entries. If it says `watch_silent`, this also takes `without_silent_watches`.
       security: [log: []]
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [survey, entries], properties: {survey: {type: integer}, from_window: {type: integer}, entries: {type: integer}, reason: {type: string}}}
+            schema: {type: object, required: [survey, entries], properties: {survey: {type: integer}, from_window: {type: integer}, entries: {type: integer}, without_silent_watches: {type: boolean}, reason: {type: string}}}
             example: {survey: 1, entries: 0}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/WriteOffState"}}}}
@@ -412,6 +412,7 @@ paths:
                 type: object
                 properties:
                   waiting: {type: string}
+                  watch_silent: {type: boolean, description: "A watch that may have the lost entries did not answer."}
                   lost: {type: array, items: {$ref: "#/components/schemas/SlotRun"}}
                   written_off: {type: array, items: {$ref: "#/components/schemas/SlotRun"}}
         default: {$ref: "#/components/responses/Problem"}

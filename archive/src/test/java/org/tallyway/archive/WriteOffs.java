@@ -24,7 +24,7 @@ final class WriteOffs {
   void record(Archive archive, long fromWindow) {
     LossSurvey survey = archive.surveyLosses(fromWindow);
     for (int step = 0; step < MOST_STEPS; step++) {
-      if (survey.step() instanceof LossSurvey.Step.Found(List<Loss> found)) {
+      if (survey.step() instanceof LossSurvey.Step.Found(List<Loss> found, _)) {
         add(archive, found);
         return;
       }

@@ -60,6 +60,22 @@ class GivingUpTest {
   }
 
   @Test
+  void itGivesUpWhatASilentWatchMayHaveOnlyOnAPersonsWord() {
+    rig.watch.lacksEntries = false;
+    rig.watch.givesEntries = false;
+    rig.nodes.forEach(node -> damage(node, IN_FIRST_ENTRY));
+    assertThat(writeOff.survey()).isEmpty();
+    rig.run(600);
+    assertThat(writeOff.survey()).contains(1L);
+
+    assertThat(writeOff.confirm(1).status()).isEqualTo(409);
+
+    assertThat(archiveOf(rig.node(0)).writtenOff().runs()).isEmpty();
+    assertThat(writeOff.confirmWithoutSilentWatches(1).status()).isEqualTo(200);
+    assertThat(archiveOf(rig.node(0)).writtenOff().runs()).hasSize(1);
+  }
+
+  @Test
   void itWaitsForAPeerThatIsDown() {
     damage(rig.node(0), IN_FIRST_ENTRY);
     damage(rig.node(1), IN_FIRST_ENTRY);

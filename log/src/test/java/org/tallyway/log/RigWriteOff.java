@@ -54,6 +54,12 @@ final class RigWriteOff {
     return post(WriteOffRoutes.PATH, "{'survey': %d, 'entries': %d}".formatted(survey, entries));
   }
 
+  Response confirmWithoutSilentWatches(long entries) {
+    return post(
+        WriteOffRoutes.PATH,
+        "{'survey': %d, 'entries': %d, 'without_silent_watches': true}".formatted(survey, entries));
+  }
+
   Response supply(String... receipts) {
     String list =
         Stream.of(receipts).map(each -> "'" + each + "'").collect(Collectors.joining(","));

@@ -25,6 +25,7 @@ public final class LastResort {
   private final WindowStore store;
   private final NavigableSet<Long> wanted = new ConcurrentSkipListSet<>();
   private final Set<Long> sought = ConcurrentHashMap.newKeySet();
+  private final Set<Long> soughtWithoutAWatch = ConcurrentHashMap.newKeySet();
   private volatile boolean hasOtherCopies;
 
   LastResort(WindowStore store) {
@@ -41,7 +42,12 @@ public final class LastResort {
     return wanted.stream().findFirst();
   }
 
-  public void wasSought(long tile) {
+  public void wasSought(long tile, boolean everyWatchAnswered) {
+    if (everyWatchAnswered) {
+      soughtWithoutAWatch.remove(tile);
+    } else {
+      soughtWithoutAWatch.add(tile);
+    }
     sought.add(tile);
     wanted.remove(tile);
   }
@@ -88,6 +94,11 @@ public final class LastResort {
     }
     wanted.add(tile);
     return false;
+  }
+
+  /** Whether a watch stayed silent when the tile was last sought, and so may have its entries. */
+  boolean wasWatchSilentOn(long tile) {
+    return soughtWithoutAWatch.contains(tile);
   }
 
   private Stream<Excerpt> tilesOver(SealedWindow sealed, int index) {

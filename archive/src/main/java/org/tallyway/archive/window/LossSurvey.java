@@ -31,8 +31,11 @@ public final class LossSurvey {
     /** The owner has yet to seek what {@link LastResort} wants. */
     record Seeking() implements Step {}
 
-    /** The lines that would write off all that was found, in the order in which they must come. */
-    record Found(List<Loss> lines) implements Step {}
+    /**
+     * @param lines would write off all that was found, in the order in which they must come
+     * @param watchWasSilent whether a watch that may have some of it did not answer
+     */
+    record Found(List<Loss> lines, boolean watchWasSilent) implements Step {}
   }
 
   private final WindowStore store;
@@ -73,7 +76,7 @@ public final class LossSurvey {
               (tag, latest) -> newest.add(new Loss.Newest(tag, latest.count(), latest.link())));
       return new Step.More();
     }
-    return new Step.Found(lines(lost));
+    return new Step.Found(lines(lost), pass.watchWasSilent);
   }
 
   /** The slots come last, since a replica acts on them at once. */
@@ -98,6 +101,7 @@ public final class LossSurvey {
   private final class Pass {
     final List<Loss.Slots> runs = new ArrayList<>();
     boolean lacksUnsought;
+    boolean watchWasSilent;
 
     private final TileSalvage tiles = new TileSalvage(store);
     private final Pieces pieces;
@@ -140,7 +144,9 @@ public final class LossSurvey {
         return;
       }
       boolean isPacked = Windows.windowOf(slot) < store.packed.saved().windows();
-      lacksUnsought |= !isPacked && !store.lastResort.isBeyondHelp(slot - slot % Tile.WIDTH);
+      long tile = slot - slot % Tile.WIDTH;
+      lacksUnsought |= !isPacked && !store.lastResort.isBeyondHelp(tile);
+      watchWasSilent |= !isPacked && store.lastResort.wasWatchSilentOn(tile);
       long first =
           !open.isEmpty() && open.getLast().end() == slot && Windows.indexOf(slot) > 0
               ? open.removeLast().first()

@@ -142,7 +142,7 @@ final class BoardSession implements AutoCloseable {
       throws InterruptedException {
     SigningKey key = accountKey();
     long deadline = System.nanoTime() + PATIENCE.toNanos();
-    boolean dated = takesDatedOrders(deadline);
+    boolean dated = isAtLevel(Level.THIRD, deadline);
     for (Certified<Funds> now = funds(); System.nanoTime() - deadline < 0; ) {
       long expiresAtMs = now.status().timeMs() + ORDER_LIFE.toMillis();
       var order =
@@ -180,7 +180,11 @@ final class BoardSession implements AutoCloseable {
   }
 
   /** No certificate shows the level, so this takes the word of two nodes. */
-  private boolean takesDatedOrders(long deadline) throws InterruptedException {
+  boolean isAtLevel(int least) throws InterruptedException {
+    return isAtLevel(least, System.nanoTime() + PATIENCE.toNanos());
+  }
+
+  private boolean isAtLevel(int least, long deadline) throws InterruptedException {
     while (System.nanoTime() - deadline < 0) {
       Queue<Boolean> answers = new ConcurrentLinkedQueue<>();
       var twoDo = new CompletableFuture<Void>();
@@ -193,8 +197,7 @@ final class BoardSession implements AutoCloseable {
                           .thenApply(HttpWatch::bodyOf)
                           .thenAccept(
                               status -> {
-                                answers.add(
-                                    status.has("level") && status.number("level") >= Level.THIRD);
+                                answers.add(status.has("level") && status.number("level") >= least);
                                 if (Collections.frequency(answers, true) >= 2) {
                                   twoDo.complete(null);
                                 }

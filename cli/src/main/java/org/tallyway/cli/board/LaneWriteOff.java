@@ -43,8 +43,12 @@ final class LaneWriteOff {
   private static final Duration GLANCE = Duration.ofSeconds(3);
   static final Duration PAUSE = Duration.ofMillis(500);
 
-  /** What all replicas have lost, and what was written off before. */
-  record Losses(List<SlotRun> lost, List<SlotRun> writtenOff) {
+  /**
+   * What all replicas have lost, and what was written off before.
+   *
+   * @param watchWasSilent whether a watch that may have what is lost did not answer
+   */
+  record Losses(List<SlotRun> lost, List<SlotRun> writtenOff, boolean watchWasSilent) {
     static long entriesIn(List<SlotRun> runs) {
       return runs.stream().mapToLong(SlotRun::count).sum();
     }
@@ -60,7 +64,7 @@ final class LaneWriteOff {
   private final Supplier<String> token;
   private long survey = newName();
 
-  private LaneWriteOff(int lane, HttpClient http, List<URI> nodes, Supplier<String> token) {
+  LaneWriteOff(int lane, HttpClient http, List<URI> nodes, Supplier<String> token) {
     this.lane = lane;
     this.http = http;
     this.nodes = nodes;
@@ -98,7 +102,9 @@ final class LaneWriteOff {
         JsonValue json = bodyOf(reply);
         if (!json.has("waiting")) {
           return new Losses(
-              json.list("lost", SlotRun::read), json.list("written_off", SlotRun::read));
+              json.list("lost", SlotRun::read),
+              json.list("written_off", SlotRun::read),
+              json.bool(WriteOffRoutes.WATCH_SILENT));
         }
         waiting.accept(json.text("waiting"));
       }
@@ -107,7 +113,8 @@ final class LaneWriteOff {
   }
 
   /** Records what the last survey found. */
-  void confirm(OptionalLong fromWindow, long entries, String reason) throws InterruptedException {
+  void confirm(OptionalLong fromWindow, long entries, boolean withoutSilentWatches, String reason)
+      throws InterruptedException {
     var _ =
         bodyOf(
             post(
@@ -115,6 +122,8 @@ final class LaneWriteOff {
                 out -> {
                   writeSurvey(out, fromWindow);
                   out.writeNumberField("entries", entries);
+                  out.writeBooleanField(
+                      WriteOffRoutes.WITHOUT_SILENT_WATCHES, withoutSilentWatches);
                   out.writeStringField(Act.REASON, reason);
                 }));
   }

@@ -22,9 +22,9 @@ import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.cli.worker.Input;
-import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Funds;
 import org.tallyway.client.log.SlotRun;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.evidence.Stretches;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -32,6 +32,7 @@ import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Level;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,11 +48,18 @@ import picocli.CommandLine.Parameters;
 public final class WriteOffCommand extends Subcommand {
   /**
    * @param lost the entries that nobody has, and that are not written off
+   * @param watchSilent whether a watch that may have those did not answer
    * @param settled the written-off entries whose leaves the board has in a stretch that is paid for
    * @param bondsOwed how many stretches no bond has paid for
    */
   private record Result(
-      long lost, long writtenOff, long withoutLeaf, long settled, int bondsOwed, List<Run> runs) {}
+      long lost,
+      boolean watchSilent,
+      long writtenOff,
+      long withoutLeaf,
+      long settled,
+      int bondsOwed,
+      List<Run> runs) {}
 
   private record Run(int lane, long window, long firstSlot, long count) {}
 
@@ -69,9 +77,15 @@ public final class WriteOffCommand extends Subcommand {
   private @Nullable Long confirmed;
 
   @Option(
+      names = "--without-silent-watches",
+      description =
+          "With --confirm, write entries off though a watch that may have them is silent.")
+  private boolean withoutSilentWatches;
+
+  @Option(
       names = "--forfeit",
       description =
-          "Give up the standing bond for a stretch that none has paid for. The log must be paused.")
+          "Give up a bond for a stretch that none has paid for: the standing one, with the log paused, or one that is lost already.")
   private boolean forfeit;
 
   @Option(
@@ -104,12 +118,18 @@ public final class WriteOffCommand extends Subcommand {
       Map<Integer, NavigableMap<Long, PublicPart>> receipts =
           receipts(lanes, stretches, board.genesis());
       long lost = sum(lanes, LaneWriteOff.Losses::lost);
-      if (lost > 0 && !Objects.equals(confirmed, lost)) {
+      if (lost > 0
+          && (!Objects.equals(confirmed, lost)
+              || (isWatchSilent(lanes) && !withoutSilentWatches))) {
         return propose(lanes, stretches.toMiss(stretches.paid()).size(), receipts);
       }
       for (var each : lanes.entrySet()) {
         LaneWriteOff lane = each.getKey();
-        lane.confirm(from, LaneWriteOff.Losses.entriesIn(each.getValue().lost()), reason.text());
+        lane.confirm(
+            from,
+            LaneWriteOff.Losses.entriesIn(each.getValue().lost()),
+            withoutSilentWatches,
+            reason.text());
         lane.supply(receipts.getOrDefault(lane.lane, new TreeMap<>()).values());
       }
       var searches = new EndedSearches(List.copyOf(lanes.keySet()), true);
@@ -194,9 +214,15 @@ public final class WriteOffCommand extends Subcommand {
                         .subMap(run.firstSlot(), run.firstSlot() + run.count())
                         .size())
             .sum();
+    String advice =
+        isWatchSilent(lanes)
+            ? "A watch did not answer, and may have them. Bring it back (see `tallyway status`), and run this again."
+                + " Only if it will never return, and no backup has them, give --without-silent-watches --confirm "
+            : "If no backup has them either, run this again with --confirm ";
     report(
         new Result(
             lost,
+            isWatchSilent(lanes),
             sum(lanes, LaneWriteOff.Losses::writtenOff),
             lost - withReceipt,
             0,
@@ -204,20 +230,36 @@ public final class WriteOffCommand extends Subcommand {
             runs),
         table(runs)
             + """
-            No replica or watch has these entries: %d. Your files have the receipts of %d.
+            No replica%s has these entries: %d. Your files have the receipts of %d.
             Stretches that no bond has paid for yet: %d.
-            Nothing was written off. If no backup has them either, run this again with --confirm %d.\
+            Nothing was written off. %s\
             """
-                .formatted(lost, withReceipt, bondsOwed, lost));
+                .formatted(
+                    isWatchSilent(lanes) ? "" : " or watch",
+                    lost,
+                    withReceipt,
+                    bondsOwed,
+                    advice + lost + "."));
     return Exit.REFUSED;
+  }
+
+  private static boolean isWatchSilent(Map<LaneWriteOff, LaneWriteOff.Losses> lanes) {
+    return lanes.values().stream().anyMatch(LaneWriteOff.Losses::watchWasSilent);
   }
 
   private Exit settle(
       BoardSession board, Map<LaneWriteOff, LaneWriteOff.Losses> lanes, LostStretches stretches)
       throws InterruptedException {
+    long all = sum(lanes, LaneWriteOff.Losses::all);
+    if (all > 0 && !board.isAtLevel(Level.SIXTH)) {
+      throw new Failure(
+          Exit.REFUSED,
+          "the entries are written off, but a board below level 6 cannot settle for them",
+          "Run this again once the board's nodes are upgraded.");
+    }
     Stretches paid = stretches.paid();
     List<WindowRecord> owed = stretches.toMiss(paid);
-    if (!owed.isEmpty() && mayMiss(board.funds(), paid)) {
+    if (!owed.isEmpty() && mayMiss(forfeit, board.funds().status(), paid)) {
       say(
           "Demanding an entry of window %d in lane %d, so that a bond pays for its stretch. That takes %d s of board time."
               .formatted(
@@ -228,7 +270,6 @@ public final class WriteOffCommand extends Subcommand {
       paid = stretches.paid();
       owed = stretches.toMiss(paid);
     }
-    long all = sum(lanes, LaneWriteOff.Losses::all);
     long proven = 0;
     long settled = 0;
     for (LaneWriteOff lane : lanes.keySet()) {
@@ -238,21 +279,30 @@ public final class WriteOffCommand extends Subcommand {
     }
     var result =
         new Result(
-            0, all, all - proven, settled, owed.size(), runs(lanes, LaneWriteOff.Losses::all));
+            0,
+            false,
+            all,
+            all - proven,
+            settled,
+            owed.size(),
+            runs(lanes, LaneWriteOff.Losses::all));
     report(
         result,
         all == 0
             ? "No entry is lost."
-            : table(result.runs()) + words(result, board.funds().value().bond() > 0));
+            : table(result.runs()) + words(result, board.funds().value(), paid));
     return settled == all ? Exit.DONE : Exit.REFUSED;
   }
 
-  /** A bond that is doomed must back no new window. */
-  private boolean mayMiss(Certified<Funds> funds, Stretches paid) {
-    if (funds.value().bond() == 0) {
-      return paid.isOwedOne(funds.value().bondNumber());
+  /**
+   * Even a demand against a lost bond needs a person's word, since it takes any bond that is posted
+   * just before it arrives. A bond that is doomed must back no new window.
+   */
+  static boolean mayMiss(boolean forfeit, Status status, Stretches paid) {
+    if (status.bond() == 0) {
+      return forfeit && paid.isOwedOne(status.bondNumber());
     }
-    if (forfeit && funds.status().lanes().stream().anyMatch(lane -> !lane.open().isEmpty())) {
+    if (forfeit && status.lanes().stream().anyMatch(lane -> !lane.open().isEmpty())) {
       throw new Failure(
           Exit.REFUSED,
           "the log has open windows, so the bond was not given up",
@@ -261,7 +311,8 @@ public final class WriteOffCommand extends Subcommand {
     return forfeit;
   }
 
-  private static String words(Result result, boolean bondStands) {
+  private static String words(Result result, Funds funds, Stretches paid) {
+    boolean bondStands = funds.bond() > 0;
     var text =
         new StringBuilder(
             "Written off: %d. Settled on the board: %d."
@@ -271,7 +322,11 @@ public final class WriteOffCommand extends Subcommand {
           "%nWithout a leaf that can be proven: %d. A worker's demand for one can cost a bond. Run this again with any receipts that turn up."
               .formatted(result.withoutLeaf()));
     }
-    if (result.bondsOwed() > 0) {
+    if (result.bondsOwed() > 0 && !bondStands && paid.isOwedOne(funds.bondNumber())) {
+      text.append(
+          "%nStretches that no bond has paid for: %d. The bond that is lost can still pay for one. Run this again with --forfeit, and post no bond until it has ended."
+              .formatted(result.bondsOwed()));
+    } else if (result.bondsOwed() > 0) {
       text.append(
           "%nStretches that no bond has paid for: %d. Each costs one bond. Run `tallyway pause`%s, and then this again with --forfeit."
               .formatted(result.bondsOwed(), bondStands ? "" : " and `tallyway bond post`"));

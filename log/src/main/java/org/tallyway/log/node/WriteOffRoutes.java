@@ -30,6 +30,8 @@ public record WriteOffRoutes(int lane, WriteOffs writeOffs, Acts acts) {
   public static final String SURVEY_PATH = PATH + "/survey";
   public static final String RECEIPTS_PATH = PATH + "/receipts";
   public static final String DIFFERING = "replicas_differ";
+  public static final String WATCH_SILENT = "watch_silent";
+  public static final String WITHOUT_SILENT_WATCHES = "without_silent_watches";
   public static final int MAX_RECEIPTS = 1000;
 
   void addTo(Routes routes) {
@@ -77,8 +79,9 @@ public record WriteOffRoutes(int lane, WriteOffs writeOffs, Acts acts) {
       case WriteOffs.Findings.Differing _ ->
           throw new Problem(
               409, DIFFERING, "The replicas have not lost the same entries. Begin another survey.");
-      case WriteOffs.Findings.Agreed(List<Loss> lines) ->
+      case WriteOffs.Findings.Agreed(List<Loss> lines, boolean watchWasSilent) ->
           out -> {
+            out.writeBooleanField(WATCH_SILENT, watchWasSilent);
             Json.writeList(out, "lost", WriteOffs.runsIn(lines), SlotRun::write);
             Json.writeList(out, "written_off", WriteOffs.runsIn(record.runs()), SlotRun::write);
           };
@@ -86,9 +89,13 @@ public record WriteOffRoutes(int lane, WriteOffs writeOffs, Acts acts) {
   }
 
   private void confirm(Exchange call) {
-    JsonValue asked = call.json().only(Set.of("survey", "from_window", "entries", Act.REASON));
+    JsonValue asked =
+        call.json()
+            .only(Set.of("survey", "from_window", "entries", WITHOUT_SILENT_WATCHES, Act.REASON));
     WriteOffs.Survey survey = surveyIn(asked);
     long entries = asked.number("entries");
+    boolean needsEveryWatch =
+        !asked.has(WITHOUT_SILENT_WATCHES) || !asked.bool(WITHOUT_SILENT_WATCHES);
     String reason = Act.reason(asked.get(Act.REASON));
     asLeader(
         call,
@@ -96,11 +103,16 @@ public record WriteOffRoutes(int lane, WriteOffs writeOffs, Acts acts) {
             call.after(
                 writeOffs.survey(survey),
                 findings -> {
-                  if (!(findings instanceof WriteOffs.Findings.Agreed(List<Loss> lines))
+                  if (!(findings
+                          instanceof WriteOffs.Findings.Agreed(List<Loss> lines, boolean silent))
                       || WriteOffs.runsIn(lines).stream().mapToLong(SlotRun::count).sum()
                           != entries) {
                     throw new Problem(
                         409, "outdated", "That survey has not ended with that many lost entries.");
+                  }
+                  if (silent && needsEveryWatch) {
+                    throw new Problem(
+                        409, WATCH_SILENT, "A watch that may have these entries did not answer.");
                   }
                   record(call, reason, entries, lines);
                 }));

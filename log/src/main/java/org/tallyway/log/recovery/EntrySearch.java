@@ -100,7 +100,7 @@ final class EntrySearch {
           Level.WARNING, "No entry is given up while a peer or watch that may have it is silent");
     }
     if (peersAnswered && (watchesAnswered || waitedEnough)) {
-      store.archive().lastResort().wasSought(tile);
+      store.archive().lastResort().wasSought(tile, watchesAnswered);
       review();
     }
   }

@@ -10,10 +10,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.loss.Loss;
 import org.tallyway.archive.window.LossSurvey;
+import org.tallyway.archive.window.LossSurvey.Step.Found;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;
@@ -46,13 +48,13 @@ final class LossSurveys {
             request ->
                 own(Decoder.parse(request.body(), WriteOffs.Survey::decode))
                     .ifPresentOrElse(
-                        lines -> request.reply(Loss.all(lines).toBytes()),
+                        found -> request.reply(encode(found)),
                         () -> request.decline("this replica's survey has not ended")));
   }
 
   CompletableFuture<WriteOffs.Findings> ofAll(WriteOffs.Survey survey) {
-    Optional<List<Loss>> own = own(survey);
-    Map<String, CompletableFuture<Optional<List<Loss>>>> asked = new TreeMap<>();
+    Optional<Found> own = own(survey);
+    Map<String, CompletableFuture<Optional<Found>>> asked = new TreeMap<>();
     helpers.peers().get().forEach(peer -> asked.put(peer, ask(peer, survey)));
     return CompletableFuture.allOf(asked.values().toArray(CompletableFuture[]::new))
         .thenApply(
@@ -80,7 +82,9 @@ final class LossSurveys {
    * A link that any replica knows must be recorded, or the others would use a stand-in for it. An
    * object ends early only if none of them has packed it already.
    */
-  private static WriteOffs.Findings merged(List<Loss> own, List<List<Loss>> others) {
+  private static WriteOffs.Findings merged(Found here, List<Found> elsewhere) {
+    List<Loss> own = here.lines();
+    List<List<Loss>> others = elsewhere.stream().map(Found::lines).toList();
     if (others.stream()
         .anyMatch(theirs -> !WriteOffs.runsIn(theirs).equals(WriteOffs.runsIn(own)))) {
       return new WriteOffs.Findings.Differing();
@@ -95,10 +99,21 @@ final class LossSurveys {
             .filter(end -> others.stream().allMatch(theirs -> theirs.contains(end)));
     Stream<Loss> slots = own.stream().filter(line -> line instanceof Loss.Slots);
     return new WriteOffs.Findings.Agreed(
-        Stream.of(links, ends, slots).flatMap(part -> part).toList());
+        Stream.of(links, ends, slots).flatMap(part -> part).toList(),
+        here.watchWasSilent() || elsewhere.stream().anyMatch(Found::watchWasSilent));
   }
 
-  private CompletableFuture<Optional<List<Loss>>> ask(String name, WriteOffs.Survey survey) {
+  private static byte[] encode(Found found) {
+    Wire reply = out -> out.bool(found.watchWasSilent()).put(Loss.all(found.lines()));
+    return reply.toBytes();
+  }
+
+  private static Found decode(Decoder in) {
+    boolean watchWasSilent = in.bool();
+    return new Found(Loss.decodeAll(in), watchWasSilent);
+  }
+
+  private CompletableFuture<Optional<Found>> ask(String name, WriteOffs.Survey survey) {
     var answer = new CompletableFuture<RpcResult>();
     RpcPeer peer = helpers.rpc().connect(name, helpers.loop());
     peer.call(SURVEY, survey.toBytes(), TIMEOUT, answer::complete);
@@ -106,12 +121,12 @@ final class LossSurveys {
         result -> {
           peer.close();
           return result instanceof RpcResult.Reply(byte[] body)
-              ? Optional.of(Decoder.parse(body, Loss::decodeAll))
+              ? Optional.of(Decoder.parse(body, LossSurveys::decode))
               : Optional.empty();
         });
   }
 
-  private Optional<List<Loss>> own(WriteOffs.Survey survey) {
+  private Optional<Found> own(WriteOffs.Survey survey) {
     Optional<LaneStore> store = lane.machine().map(LaneMachine::store);
     if (store.isEmpty()) {
       return Optional.empty();
@@ -126,7 +141,7 @@ final class LossSurveys {
   private final class Running {
     final WriteOffs.Survey survey;
     final LaneStore store;
-    Optional<List<Loss>> found = Optional.empty();
+    Optional<Found> found = Optional.empty();
     private final LossSurvey steps;
 
     Running(WriteOffs.Survey survey, LaneStore store) {
@@ -147,7 +162,7 @@ final class LossSurveys {
       switch (step.orElseGet(LossSurvey.Step.Seeking::new)) {
         case LossSurvey.Step.More _ -> step();
         case LossSurvey.Step.Seeking _ -> helpers.loop().schedule(PAUSE, this::step);
-        case LossSurvey.Step.Found(List<Loss> lines) -> found = Optional.of(lines);
+        case Found ended -> found = Optional.of(ended);
       }
     }
   }

@@ -55,7 +55,8 @@ public final class WriteOffs {
     /** Some files changed meanwhile, so it takes a new survey. */
     record Differing() implements Findings {}
 
-    record Agreed(List<Loss> lines) implements Findings {}
+    /** See {@link org.tallyway.archive.window.LossSurvey.Step.Found}. */
+    record Agreed(List<Loss> lines, boolean watchWasSilent) implements Findings {}
   }
 
   /** One page of the lost entries' receipts. */

@@ -8,7 +8,7 @@ import { parseGenesis, referenceOf } from "../src/verify/board.ts";
 import type { Decision } from "../src/verify/decision.ts";
 import { outcomeOf } from "../src/verify/history.ts";
 import { openStatement } from "../src/verify/saved.ts";
-import { entriesOf } from "../src/verify/statement.ts";
+import { entriesOf, type Statement, verdictOn } from "../src/verify/statement.ts";
 import { readTrust } from "../src/verify/trust.ts";
 import { fromBase64, Invalid } from "../src/verify/wire.ts";
 import { OUTCOMES } from "../src/verify/word.ts";
@@ -201,4 +201,21 @@ test("no cut of a listed reference is red, whatever follows it", () => {
     for (const rest of ["", " 101 dinars\n", " kr. 7 "])
       for (const line of findLines(reference.slice(0, at) + rest, statement, true))
         assert.notEqual("fault" in line && line.fault.tone, "bad", line.text);
+});
+
+test("a listed reference is not red when an amount's digits run into it", () => {
+  const statement = cases
+    .filter((each: { verdict?: object }) => each.verdict)
+    .map((each: { file: object }) => openStatement(each.file, readTrust(trust)))
+    .find((each: Statement) => verdictOn(each).whole && entriesOf(each).length > 2);
+  const [entry] = entriesOf(statement);
+  assert.ok(entry);
+  // The vectors' own slots are too long to take more digits inside their few windows.
+  Object.assign(entry.leaf, { slot: 9876 });
+  const titlesOf = (slot: number, rest: string) =>
+    findLines(referenceOf(statement.genesis, entry.window.lane, slot) + rest, statement, true).map(
+      (line) => "fault" in line && line.fault.title,
+    );
+  assert.deepEqual(titlesOf(9876, "66,00 EUR"), ["This reference could not be read whole"]);
+  assert.deepEqual(titlesOf(987566, " 66,00 EUR"), ["This line is not in your statement"]);
 });

@@ -10,6 +10,7 @@ import {
   newPage,
   OFFLINE_FILE,
   open,
+  openOffline,
   pasteLink,
   results,
   save,
@@ -105,6 +106,70 @@ test("a genuine bank line is never red, however the bank prints its reference", 
     [`${reference} 66,00 ${reference} 66,00`, "warn: This reference is there more than once"],
   ])
     assert.deepEqual(await check(page, text ?? ""), [result], text);
+});
+
+test("a line is red only if it has the whole of a reference that is not listed", async () => {
+  const { page } = await openWith("BROKEN", "pay");
+  const [reference = ""] = await texts(page, "#entries .reference");
+  const slot = /\d+$/.exec(reference)?.[0] ?? "";
+  const lane = reference.slice(0, -slot.length);
+  const absent = `${lane}${Number(slot) + 1000}`;
+  const red = "bad: This line is not in your statement";
+  const broken = "warn: This reference could not be read whole";
+  const twice = "warn: This reference is there more than once";
+  const booking = `EREF+${reference} SVWZ+${reference}`;
+  const expected = {
+    [`${absent} 66,00`]: red,
+    [`EREF+${absent} SVWZ+${absent} 66,00`]: red,
+    [`10 Jan ACME ${lane}  9999 dinars\n${slot}`]: broken,
+    [`10 Jan ACME ${lane.slice(0, -1)}\n9999 SHOP 4,20`]: broken,
+    [`${booking}\n${booking}\n66,00\n66,00`]: twice,
+    [`EREF+${reference}\nEREF+${reference}`]: twice,
+  };
+  const found: Record<string, string> = {};
+  for (const text of Object.keys(expected)) found[text] = (await check(page, text)).join();
+  assert.deepEqual(found, expected);
+});
+
+test("a private part that is another receipt's adds nothing to what is shown", async () => {
+  const { page, receipt } = await openWith("SPLICED", "pay");
+  const [other = ""] = await cluster.decide("DONOR", [{ amount_minor: 990000 }]);
+  await check(page, `${receipt.split(".", 2).join(".")}.${other.split(".")[2]}`);
+  const shown = await page.locator("#checked").innerText();
+  assert.match(shown, /66\.00/);
+  assert.doesNotMatch(shown, /9,900/);
+});
+
+test("a file or a reply that is not meant for this page is not red", async () => {
+  const { page } = await openWith("MISPLACED");
+  const saved = JSON.parse(await save(page, "Save"));
+  const toneOf = async (shown: Page) =>
+    shown.locator("#verdict .card:not(.wait)").evaluate((card) => card.classList[1]);
+  const tones: Record<string, string | undefined> = {};
+  for (const [name, file] of Object.entries({
+    list: [1],
+    other: { name: "shopping" },
+    newer: { ...saved, version: 99 },
+    foreign: { ...saved, deployment: "00" },
+    changed: { ...saved, entries: [{ ...saved.entries[0], amount_minor: 1 }] },
+  })) {
+    const path = cluster.write(`${name}.json`, JSON.stringify(file));
+    tones[name] = await toneOf(await openOffline(cluster.trustFile, path));
+  }
+  const portal = await open(OFFLINE_FILE);
+  await portal.route(/^http:/, (route) =>
+    route.fulfill({ body: "<html>Sign in", headers: { "access-control-allow-origin": "*" } }),
+  );
+  await pasteLink(portal, await cluster.link("MISPLACED"));
+  tones.portal = await toneOf(portal);
+  assert.deepEqual(tones, {
+    list: "warn",
+    other: "warn",
+    newer: "warn",
+    foreign: "warn",
+    changed: "bad",
+    portal: "warn",
+  });
 });
 
 test("a receipt that is newer than the open page is fetched, and another account's says so", async () => {

@@ -14,7 +14,7 @@ const OTHER_COLUMN = new RegExp(
 );
 
 /** The label of a SEPA field. A bank prints the reference in several fields of one booking. */
-const SEPA_FIELD = /\b[A-Z]{4}\+/;
+const SEPA_FIELD = /[A-Z]{4}\+/g;
 
 /** How much of a row is kept on each side of its reference. */
 const CHARACTERS_AROUND = 100;
@@ -27,6 +27,8 @@ export interface BankLine {
   text: string;
   /** Whether it is in the same booking as the reference before it. */
   continues: boolean;
+  /** Whether it breaks before its slot begins, so that those digits may be another column's. */
+  broken: boolean;
 }
 
 /** @param known says whether a reading is in the statement, which settles where a reference ends */
@@ -42,20 +44,28 @@ export function readBankLines(
     .replace(/[\p{Pd}\u2212]/gu, "-");
   const bare = text.replace(OTHER_COLUMN, (column) => " ".repeat(column.length));
   let lastEnd: number | undefined;
+  let bookingFields: string[] = [];
   return findReferences(bare, genesis, lanes).map(({ start, ...mention }) => {
     const found = mention.readings.filter(known);
     const readings = found.length > 0 ? found : mention.readings;
     const end = readings[0]?.end ?? start;
     const before = text.slice(Math.max(0, start - CHARACTERS_AROUND), start).split("\n");
     const after = text.slice(end, end + CHARACTERS_AROUND).split("\n");
-    const continues = lastEnd !== undefined && staysInBooking(text.slice(lastEnd, start));
+    const between = text.slice(lastEnd, start);
+    const field = between.match(SEPA_FIELD)?.at(-1);
+    const continues = lastEnd !== undefined && staysInBooking(between, field, bookingFields);
+    bookingFields = [...(continues ? bookingFields : []), ...(field ? [field] : [])];
     lastEnd = end;
-    const row = before.at(-1) + text.slice(start, end) + after[0];
-    return { ...mention, readings, text: row, continues };
+    const written = text.slice(start, end);
+    const row = before.at(-1) + written + after[0];
+    return { ...mention, readings, text: row, continues, broken: /\s/.test(written) };
   });
 }
 
-/** Two bookings have an amount between their references, on whichever side amounts stand. */
-function staysInBooking(between: string): boolean {
-  return !/\d/.test(between) && (!between.includes("\n") || SEPA_FIELD.test(between));
+/**
+ * Two bookings have an amount between their references, on whichever side amounts stand. Where a
+ * table was copied by columns, they still repeat a field.
+ */
+function staysInBooking(between: string, field: string | undefined, had: string[]): boolean {
+  return !/\d/.test(between) && (field ? !had.includes(field) : !between.includes("\n"));
 }

@@ -37,7 +37,7 @@ import {
   verdictOn,
 } from "./statement.ts";
 import type { ListedWatch, Trust } from "./trust.ts";
-import { type Bytes, ensure, parse, same, versioned } from "./wire.ts";
+import { type Bytes, ensure, ensureReadable, parse, same, versioned } from "./wire.ts";
 import {
   type Outcomes,
   parseCensus,
@@ -208,12 +208,12 @@ function watchesFields(statement: Statement, verdict: Verdict): Fields {
 export function openStatement(file: unknown, trust: Trust): Statement {
   const { genesis } = trust;
   const saved = fieldsOf(file);
-  ensure(saved.format === FORMAT, "this file is not a saved statement");
-  ensure(
+  ensureReadable(saved.format === FORMAT, "this file is not a saved statement");
+  ensureReadable(
     saved.version === 1 || saved.version === 2 || saved.version === 3 || saved.version === 4,
     "this statement was saved by a newer version",
   );
-  ensure(
+  ensureReadable(
     saved.deployment === bytesToHex(genesis.fingerprint),
     "this statement belongs to another Tallyway",
   );

@@ -17,6 +17,19 @@ export function ensure(condition: unknown, otherwise: string): asserts condition
   if (!condition) throw new Invalid(otherwise);
 }
 
+export function ensureReadable(condition: unknown, otherwise: string): asserts condition {
+  if (!condition) throw new Unreadable(otherwise);
+}
+
+/** For a call that can fail only on what is no claim at all. */
+export function orUnreadable<T>(call: () => T): T {
+  try {
+    return call();
+  } catch (error) {
+    throw error instanceof Invalid ? new Unreadable(error.message) : error;
+  }
+}
+
 /** Runs a library call whose only way to fail is bad input. */
 export function orInvalid<T>(call: () => T, otherwise: string): T {
   try {

@@ -1,5 +1,5 @@
 // Asking several servers, any of which may be silent or may lie.
-import { Invalid } from "../verify/wire.ts";
+import { Invalid, Unreadable } from "../verify/wire.ts";
 import { pause } from "./watch.ts";
 
 /** How long a server has to itself before the next is asked too. */
@@ -10,7 +10,8 @@ const GRACE_MS = 3000;
 
 /** A false answer says more than silence does. */
 function gravest(errors: unknown[]): unknown {
-  return errors.find((error) => error instanceof Invalid) ?? errors[0];
+  const invalid = errors.filter((error) => error instanceof Invalid);
+  return invalid.find((error) => !(error instanceof Unreadable)) ?? invalid[0] ?? errors[0];
 }
 
 /** The first good answer. The servers are asked in order, and only as many as it takes. */

@@ -15,6 +15,7 @@ import {
   ensure,
   Invalid,
   orInvalid,
+  orUnreadable,
   parse,
   type Reader,
   versioned,
@@ -79,7 +80,8 @@ async function sendOnce(url: URL, body?: BodyInit): Promise<Bytes> {
 
 async function sendJson(url: URL, request?: object): Promise<Fields> {
   const text = new TextDecoder().decode(await send(url, request && JSON.stringify(request)));
-  return fieldsOf(orInvalid(() => JSON.parse(text), "the reply is not JSON"));
+  // A network's sign-in page can stand in for any watch.
+  return orUnreadable(() => fieldsOf(orInvalid(() => JSON.parse(text), "the reply is not JSON")));
 }
 
 /** A watch that is not yet upgraded serves the genesis alone. */

@@ -121,7 +121,7 @@ function newerSlots(statement: Statement, lane: number, justFetched: boolean): [
 }
 
 function notListed(
-  { readings, unknown }: BankLine,
+  { readings, unknown, broken }: BankLine,
   statement: Statement,
   justFetched: boolean,
 ): Finding {
@@ -168,6 +168,16 @@ function notListed(
       ),
       mayBeNewer: readings.some(mayBeNewer),
     };
+  const mayRunOn = historyOf(statement, shortest.lane)?.entries.some(({ leaf }) =>
+    isStartOfOneIn(leaf.slot, shortest.slot, shortest.slot + 1),
+  );
+  if (broken || mayRunOn)
+    return finding(
+      "warn",
+      "This reference could not be read whole",
+      "An amount or a date may have run into it. Paste the reference alone, with no space in it. If this is all of it, it is not in your statement, so ask your bank why it acted.",
+      reference,
+    );
   return finding(
     "bad",
     "This line is not in your statement",

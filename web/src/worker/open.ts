@@ -6,7 +6,7 @@ import { openConviction, openStatement } from "../verify/saved.ts";
 import type { Statement } from "../verify/statement.ts";
 import { readTrust, type Trust } from "../verify/trust.ts";
 import { digestOfWatches } from "../verify/watchList.ts";
-import { Invalid, Unreadable } from "../verify/wire.ts";
+import { orUnreadable, Unreadable } from "../verify/wire.ts";
 import { isStale } from "../view/standing.ts";
 import { firstAnswer } from "../watch/asking.ts";
 import { fetchRecord, fetchStatement, type OperatorRecord } from "../watch/fetchStatement.ts";
@@ -73,14 +73,6 @@ function withTrust(trust: Trust, trustFrom: string | undefined, { wanted }: Open
   return { trust, trustFrom, watches, openedAtMs: Date.now() };
 }
 
-function readPassbook(text: string, { genesis }: Trust): Passbook {
-  try {
-    return parsePassbook(text, genesis);
-  } catch (error) {
-    throw error instanceof Invalid ? new Unreadable(error.message) : error;
-  }
-}
-
 /** Any watch of the deployment will do. The passbook's check bytes tell which deployment that is. */
 export async function openLink(link: Link, opening: Opening): Promise<Opened> {
   const fromWatch = [...new Set([ownOrigin, link.origin])].flatMap((origin) => origin ?? []);
@@ -97,7 +89,8 @@ export async function openLink(link: Link, opening: Opening): Promise<Opened> {
     // A watch that served the page could as well have changed the page.
     if (from && from !== ownOrigin)
       found.watchesUnproven = !trust.file || digestOfWatches(trust.file) !== link.watches;
-    if (link.passbook) found.passbook = readPassbook(link.passbook, trust);
+    const { passbook } = link;
+    if (passbook) found.passbook = orUnreadable(() => parsePassbook(passbook, trust.genesis));
     return found;
   });
   if (opened.trustFrom) lastGiven = { trust: opened.trust, from: opened.trustFrom };
@@ -114,12 +107,15 @@ export async function openLink(link: Link, opening: Opening): Promise<Opened> {
 
 export async function openFiles(files: File[], opening: Opening): Promise<Opened> {
   const contents = await Promise.all(
-    files.map(async (file) => fieldsOf(parseExactly(await file.text()))),
+    files.map(async (file) => {
+      const content = parseExactly(await file.text());
+      return orUnreadable(() => fieldsOf(content));
+    }),
   );
   const [saved, ...more] = contents.filter((content) => !content.genesis);
   if (more.length > 0) throw new Unreadable("choose one statement at a time");
   const trustFile = contents.find((content) => content.genesis);
-  if (trustFile) chosenTrust = readTrust(trustFile);
+  if (trustFile) chosenTrust = orUnreadable(() => readTrust(trustFile));
   const trust = chosenTrust ?? (ownOrigin && (await fetchTrust(ownOrigin)));
   if (!trust) throw new Unreadable("choose trust.json together with the statement");
   const opened = withTrust(trust, chosenTrust ? undefined : ownOrigin, opening);

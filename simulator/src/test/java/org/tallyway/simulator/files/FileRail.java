@@ -3,7 +3,6 @@ package org.tallyway.simulator.files;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -111,16 +110,7 @@ public final class FileRail implements Simulation.Defect, AutoCloseable {
             outbox,
             reference -> receiptOf(reference, referee));
     transport = new Transport(http, gateways, dice.split(), folder, bank);
-    teller =
-        new Teller(
-            http,
-            gateways,
-            dice.split(),
-            journal,
-            folder,
-            bank,
-            this::concerns,
-            new LinkedHashMap<>());
+    teller = new Teller(http, gateways, dice.split(), journal, folder, bank, this::concerns);
     journal.note(outbox ? "files leave by an outbox" : "files are fetched", gatherPeriod);
     bank.setFaulty(true);
     folder.startFaults(journal);

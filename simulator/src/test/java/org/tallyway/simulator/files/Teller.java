@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -28,7 +27,6 @@ import org.tallyway.simulator.Journal;
  * has had it, which may take overruling.
  *
  * @param concerns what {@code tallyway status} would say of the bank
- * @param noted the doubts that are still to be settled. Those of a deleted file leave the list.
  */
 record Teller(
     HttpClient http,
@@ -37,8 +35,7 @@ record Teller(
     Journal journal,
     Folder folder,
     ReportingBank bank,
-    Supplier<List<String>> concerns,
-    Map<AttemptId, DoubtPage.Listed> noted) {
+    Supplier<List<String>> concerns) {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
   private static final Pattern STUCK = Pattern.compile("no gateway will send, first (\\S+)\\. ");
@@ -50,13 +47,13 @@ record Teller(
     http.send(
         Request.get(gateway.url(), "/v1/doubts", TIMEOUT),
         result -> {
-          if (result instanceof HttpResult.Answered(Response page) && page.status() == 200) {
-            DoubtPage.read(Json.parse(page.body())).doubts().stream()
-                .filter(this::isOwn)
-                .forEach(listed -> noted.put(attemptOf(listed), listed));
-          }
+          List<DoubtPage.Listed> doubts =
+              result instanceof HttpResult.Answered(Response page) && page.status() == 200
+                  ? DoubtPage.read(Json.parse(page.body())).doubts().stream()
+                      .filter(this::isOwn)
+                      .toList()
+                  : List.of();
           deleteStuckFiles();
-          List<DoubtPage.Listed> doubts = List.copyOf(noted.values());
           Runnable ruled = Countdown.of(doubts.size() + 1, done);
           doubts.forEach(listed -> settle(gateway, listed, ruled));
           ruled.run();
@@ -138,9 +135,6 @@ record Teller(
           journal.note(
               (ended ? "ruled " : "could not rule ") + outcome + " on a filed payment",
               listed.reference() + " " + answer);
-          if (ended) {
-            noted.remove(attemptOf(listed));
-          }
           taken.accept(ended);
         });
   }

@@ -95,6 +95,7 @@ final class Fetching {
   void confirm(String messageId) throws IOException {
     Files.deleteIfExists(records.draftOf(messageId));
     Marks.sync(records.folderOf(messageId));
+    stuck.remove(messageId);
   }
 
   /** What is amiss with the transport, to follow the bank's name in a sentence. */

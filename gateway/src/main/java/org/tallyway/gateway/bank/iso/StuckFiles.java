@@ -10,16 +10,19 @@ import java.util.function.Consumer;
 
 /**
  * The released files that no gateway will send. They are listed in the directory, so that every
- * gateway calls their payments in doubt, until a person has moved or deleted them. Calls block.
+ * gateway calls their payments in doubt, until a person has moved them on. Whether a deleted one
+ * was sent by hand, only its bank can say. Calls block.
  */
 final class StuckFiles {
   private final Path directory;
   private final Path folder;
+  private final Path vanished;
   private final Consumer<String> warnings;
 
   StuckFiles(Path directory, Consumer<String> warnings) {
     this.directory = directory;
     folder = directory.resolve("records/stuck");
+    vanished = directory.resolve("records/vanished");
     this.warnings = warnings;
   }
 
@@ -42,11 +45,18 @@ final class StuckFiles {
     return Folders.has(folder.resolve(messageId));
   }
 
-  void remove(String messageId) throws IOException {
-    Files.deleteIfExists(folder.resolve(messageId));
+  /** Whether it was stuck, and then went with no sign that it left for the bank. */
+  boolean hasVanished(String messageId) throws IOException {
+    return Folders.has(vanished.resolve(messageId));
   }
 
-  /** Gives those that are still there, and forgets the others. */
+  /** It is on its way again. */
+  void remove(String messageId) throws IOException {
+    Files.deleteIfExists(folder.resolve(messageId));
+    Files.deleteIfExists(vanished.resolve(messageId));
+  }
+
+  /** Gives those that are still there, and takes the others off the list. */
   List<Path> review() throws IOException {
     var files = new ArrayList<Path>();
     for (String messageId : Folders.names(folder, "TW*")) {
@@ -56,10 +66,17 @@ final class StuckFiles {
               .map(directory::resolve);
       if (file.isPresent() && Folders.has(file.get())) {
         files.add(file.get());
-      } else {
+      } else if (liesIn(Share.READY, messageId) || liesIn(Share.OUTBOX, messageId)) {
         remove(messageId);
+      } else if (has(messageId)) {
+        Folders.write(vanished, messageId, "");
+        Files.deleteIfExists(folder.resolve(messageId));
       }
     }
     return files;
+  }
+
+  private boolean liesIn(String name, String messageId) throws IOException {
+    return !Folders.names(directory.resolve(name), "*" + messageId + ".xml").isEmpty();
   }
 }

@@ -110,7 +110,7 @@ final class Tracing {
           records.isReleased(messageId) || (fence && records.release(messageId, false));
       FileReports reports = inbox.reportsOn(messageId);
       disputes.noteDamage(reports);
-      known = new Progress(reports, standingOf(messageId, released));
+      known = new Progress(reports, standingOf(reports, released));
       files.put(messageId, known);
     }
     return known;
@@ -120,16 +120,19 @@ final class Tracing {
    * No other gateway finishes the move of a released draft: a power cut can undo one that the bank
    * has already seen.
    */
-  private BankAnswer standingOf(String messageId, boolean released) throws IOException {
+  private BankAnswer standingOf(FileReports file, boolean released) throws IOException {
     if (!released) {
       return BankAnswer.NOT_SEEN;
     }
+    String messageId = file.messageId();
     Path draft = records.draftOf(messageId);
     if (Folders.has(draft)
         && Gathering.hasPassed(
             Gathering.ABANDONED, records.touchedAt(messageId), share.clock().instant())) {
       stuck.add(messageId, draft, "was released and has not reached the outbox. " + Joining.ADVICE);
     }
-    return stuck.has(messageId) ? BankAnswer.DISPUTED : BankAnswer.PENDING;
+    return stuck.has(messageId) || (file.reports().isEmpty() && stuck.hasVanished(messageId))
+        ? BankAnswer.DISPUTED
+        : BankAnswer.PENDING;
   }
 }

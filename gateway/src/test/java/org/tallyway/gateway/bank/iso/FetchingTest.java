@@ -330,6 +330,39 @@ class FetchingTest {
   }
 
   @Test
+  void aTransferIsNotFlatlyCalledUnsentOnceBothRecordsOfItsFetchAreLost() throws IOException {
+    site.handOver(gateway, 1);
+    Runnable rollBack = ledger.backUp();
+    site.copyTo(home.resolve("backup"));
+    assertThat(referencesIn(fetchThrough(gateway))).containsExactly(attempt(1).reference());
+    rollBack.run();
+    site.restoreFrom(home.resolve("backup"));
+    assertThat(fetchAll(gateway)).isEmpty();
+
+    var forgotten = new Attempt(attempt(1).reference(), 0);
+    assertThat(rule(gateway, forgotten, Ending.EXECUTED, false).orElseThrow())
+        .contains("as far as this directory shows", "Ask the bank", "only if it never had it");
+    assertThat(rule(gateway, forgotten, Ending.EXECUTED, true)).isEmpty();
+  }
+
+  @Test
+  void aStuckFileThatIsDeletedStaysInDoubtUntilItsBankReportsOnIt() throws IOException {
+    site.handOver(gateway, 1);
+    var lost = (Fetched.File) gateway.fetch(() -> true);
+    site.roundAfter(6, gateway);
+    assertThat(ask(gateway, 1)).containsExactly(BankAnswer.DISPUTED);
+
+    Files.delete(transferFiles().getFirst());
+    site.roundAfter(1, gateway);
+    assertThat(ask(site.gateway(0), 1)).containsExactly(BankAnswer.DISPUTED);
+    assertThat(gateway.concerns("east")).isEmpty();
+    assertThat(rule(gateway, attempt(1), Ending.RELEASED, true)).isPresent();
+
+    site.report(gateway, lost.xml(), "ACTC");
+    assertThat(ask(gateway, 1)).containsExactly(BankAnswer.PENDING);
+  }
+
+  @Test
   void noRulingFreesWhatARolledBackLedgerKnowsToBeFetched() throws IOException {
     site.handOver(gateway, 1);
     site.copyTo(home.resolve("backup"));

@@ -194,20 +194,27 @@ test("a repeated reference can get no tick on any of its lines", () => {
   assert.deepEqual(comparable(`${reference} 125.50\n${reference.toLowerCase()} 125.50`), [false]);
 });
 
-test("no cut of a listed reference is red, whatever follows it", () => {
-  const { statement, entry } = paidEntry();
-  const reference = referenceOf(statement.genesis, entry.window.lane, entry.leaf.slot);
-  for (let at = 1; at < reference.length; at++)
-    for (const rest of ["", " 101 dinars\n", " kr. 7 "])
-      for (const line of findLines(reference.slice(0, at) + rest, statement, true))
-        assert.notEqual("fault" in line && line.fault.tone, "bad", line.text);
-});
-
-test("a listed reference is not red when an amount's digits run into it", () => {
-  const statement = cases
+/** Only a whole statement can show red. */
+function wholeStatement(): Statement {
+  return cases
     .filter((each: { verdict?: object }) => each.verdict)
     .map((each: { file: object }) => openStatement(each.file, readTrust(trust)))
     .find((each: Statement) => verdictOn(each).whole && entriesOf(each).length > 2);
+}
+
+test("no cut of a listed reference is red, whatever follows it", () => {
+  const statement = wholeStatement();
+  for (const { window, leaf } of entriesOf(statement)) {
+    const reference = referenceOf(statement.genesis, window.lane, leaf.slot);
+    for (let at = 1; at < reference.length; at++)
+      for (const rest of ["", " 101 dinars\n", " 9999 dinars\n", " kr. 7 ", "\n19 Jan"])
+        for (const line of findLines(reference.slice(0, at) + rest, statement, true))
+          assert.notEqual("fault" in line && line.fault.tone, "bad", line.text);
+  }
+});
+
+test("a listed reference is not red when an amount's digits run into it", () => {
+  const statement = wholeStatement();
   const [entry] = entriesOf(statement);
   assert.ok(entry);
   // The vectors' own slots are too long to take more digits inside their few windows.

@@ -76,7 +76,13 @@ final class StuckFiles {
     return files;
   }
 
+  /** A person may have renamed it. */
   private boolean liesIn(String name, String messageId) throws IOException {
-    return !Folders.names(directory.resolve(name), "*" + messageId + ".xml").isEmpty();
+    for (Path file : Folders.files(directory.resolve(name), "*.xml")) {
+      if (Folders.read(file).filter(text -> text.contains(">" + messageId + "<")).isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

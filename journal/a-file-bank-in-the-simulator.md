@@ -24,11 +24,15 @@ Over a hundred seeds ran while the simulated person was being written. None paid
 **Two showed a false sentence.** The folder was restored to before a file was fetched, and the ledger was then rolled back. A ruling of `executed` on a transfer that the bank had paid was declined with "never left for the bank … Say not_executed".
 A person who believed that would have paid it twice. The directory cannot know, so the refusal now says only what its records show, and to ask the bank.
 
-Every other failure was a payout left unfinished by the simulated person, engine or transport:
+Every other failure seemed to be a payout left unfinished by the simulated person, engine or transport:
 
 - After a rollback, the person must rule `rejected` on what the bank rejected, and must overrule either way if the folder has lost the file's records.
 - A return after a rollback reads `unknown` until the person confirms it.
-- Once a stuck file is deleted, its payments read `at_bank` and leave `tallyway doubts`, though the bank may never have had them. The person must keep the list from before. The product cannot tell a file that was deleted from one that was sent by hand.
+- A forgotten transfer whose file never reached the bank cannot be freed. The person must rule it `rejected`, as the refusal says.
+
+**One of those was the product's after all.** Once a stuck file was deleted, as the manual says, its payments read `at_bank` and left `tallyway doubts` for a week, though the bank may never have had them.
+The first cure was a person who kept the list from before, on the ground that a deleted file cannot be told from one that was sent by hand. But that is what a doubt is.
+Such a file now gets a mark in `records/vanished`, and its payments stay in doubt until the bank reports on it. The price is an alert between a file's being sent by hand and its first report.
 
 One false alarm is the product's. After a rollback, a report that settles a forgotten attempt gets a note saying that its transfers were "called both settled and rejected", though nobody rejected them.
 

@@ -25,6 +25,19 @@ Red needs proof of a wrong. What the page could not read, or could read in two w
 
 The rule also made amber a damaged link, a statement that is not complete, and the labels of cancelled, rejected and returned payments. None shows that anybody broke a rule.
 
+### What a second try found
+
+| Given | Was | Now |
+| --- | --- | --- |
+| A reference that breaks just before its slot, with a bare number next | Red. The number was read as the slot. | Red needs a reference that is unbroken up to its slot's first digits. |
+| A reference with an amount's digits run into it | Red | Amber, if it begins with a listed slot |
+| Two SEPA bookings, copied by columns so that no amount parts them | One booking, which could get a tick | A repeated field begins a new booking. |
+| A statement of another deployment or a newer version, any other JSON file, or a network's sign-in page | Red | Amber |
+
+The first had escaped a test that cuts a reference at every place, because that test's statement was not whole, and so could show no red at all.
+
+A receipt whose private part was changed can get a tick, where it was red. The card shows only the statement's own details for the public part, which are true.
+
 ## One watch chose the others
 
 With a link alone, a saved copy of the page took the list of watches from the watch that the link names. That watch could list only itself.

@@ -26,6 +26,8 @@ The plan was to drop the 14 days. They stay, because a doubt has no fact, and th
 The cursor is read before the scans, and kept only by a run that can remember an open payment. Otherwise a camt.054, which covers no day, would use the news up.
 Writing the test showed a second hole: a late payment that a person ruled executed after a rollback has no bank, and was looked for at no distance at all.
 
+On real processes with two lanes, payments that were executed 20 and 21 statement days after their seal became `awaited` and then `missing`, also across a restart.
+
 A new memory reads all facts once, since the list has no cursor for "now". That is one page for each 1,024 facts. It was not timed on an old ledger.
 
 ## A bare sum

@@ -1,5 +1,7 @@
 package org.tallyway.simulator.clients;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
@@ -201,7 +203,31 @@ public final class Steward {
             });
 
     String path = "/v1/doubts/" + slot.lane() + "/" + slot.slot();
-    send(Request.post(gateway.url(), path, body, PERIOD), answered);
+    http.send(
+        Request.post(gateway.url(), path, body, PERIOD),
+        result -> {
+          if (result instanceof HttpResult.Answered(Response response)) {
+            if (response.status() == 200) {
+              answered.accept(Json.parse(response.body()));
+            } else if (outcome == Ruling.NOT_EXECUTED
+                && new String(response.body(), UTF_8).contains("went in the file")) {
+              ruleLost(gateway, path, attempt);
+            }
+          }
+        });
+  }
+
+  /** What has left in a file is never freed, so the refusal asks for this if the bank lacks it. */
+  private void ruleLost(Node gateway, String path, String attempt) {
+    journal.note("ruled a forgotten transfer lost", path);
+    byte[] body =
+        Json.object(
+            out -> {
+              out.writeStringField("attempt", attempt);
+              out.writeStringField("outcome", Codes.of(Ruling.REJECTED));
+              out.writeBooleanField(Ruling.OVERRULE_BANK, true);
+            });
+    send(Request.post(gateway.url(), path, body, PERIOD), _ -> {});
   }
 
   private void send(Request request, Consumer<JsonValue> answered) {

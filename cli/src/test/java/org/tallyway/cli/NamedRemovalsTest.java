@@ -119,6 +119,21 @@ class NamedRemovalsTest {
   }
 
   @Test
+  void aSavedResultWithNoDateIsResumedAsABareId() throws IOException {
+    Path saved = dir.resolve("results.jsonl");
+    Files.writeString(
+        saved,
+        """
+        {"id":"first","status":"pending","needs_person":true,"outcome_at_ms":0}
+        {"id":"repeat","status":"pending","needs_person":true,"outcome_at_ms":7}
+        """);
+
+    order(0, "payout --resume " + saved);
+
+    assertThat(resumed).containsExactly("first", "repeat at 7");
+  }
+
+  @Test
   void aStoreIsLeftOutOnlyIfItIsNamed() {
     assertThat(order(1, "stores set https://two.example/log")).contains("https://one.example/log");
     assertThat(stores).containsExactly("https://one.example/log");
@@ -175,7 +190,10 @@ class NamedRemovalsTest {
       case "/v1/payouts/resume" -> {
         JsonValue order = body.orElseThrow();
         List<String> ids = order.list("ids", JsonValue::text);
-        ids.forEach(id -> resumed.add(id + " at " + order.get(PayoutQueries.SEEN).number(id)));
+        for (String id : ids) {
+          boolean dated = order.has(PayoutQueries.SEEN) && order.get(PayoutQueries.SEEN).has(id);
+          resumed.add(dated ? id + " at " + order.get(PayoutQueries.SEEN).number(id) : id);
+        }
         yield new Resumed(ids.size(), List.of())::writeFields;
       }
       default -> {

@@ -58,8 +58,13 @@ class NeedsPersonTest {
 
       String shown = cluster.run("payout", "--resume", "--bank", "bank-3").expect(1).err();
       String confirmed =
-          "payout --resume --bank bank-3 " + shown.lines().toList().getLast().strip();
+          "payout --resume --bank bank-3 --reason FIN-2041 "
+              + shown.lines().toList().getLast().strip();
       assertThat(cluster.run(confirmed.split(" ")).expect(0).json().number("resumed")).isEqualTo(8);
+      assertThat(cluster.run("audit-events").out().lines())
+          .filteredOn(act -> act.contains("resume_payouts") && act.contains("FIN-2041"))
+          .singleElement()
+          .matches(act -> listed.stream().skip(4).allMatch(id -> act.contains('"' + id + '"')));
       Web.until(
           "all are paid", () -> cluster.paidIds().size() >= ids.size() && gauge(cluster) == 0);
       assertThat(cluster.paidIds()).containsExactlyInAnyOrderElementsOf(ids);

@@ -24,12 +24,9 @@ final class ResumeFile {
     while (lines.advance()) {
       try {
         JsonValue line = lines.json().sound();
-        all.add(
-            new Line(
-                line.text("id"),
-                line.has("outcome_at_ms")
-                    ? OptionalLong.of(line.number("outcome_at_ms"))
-                    : OptionalLong.empty()));
+        // A payout's first result has 0, which is older than the listing that it reports.
+        long atMs = line.has("outcome_at_ms") ? line.number("outcome_at_ms") : 0;
+        all.add(new Line(line.text("id"), atMs > 0 ? OptionalLong.of(atMs) : OptionalLong.empty()));
       } catch (JsonException unreadable) {
         throw new Failure(
             Exit.USAGE,

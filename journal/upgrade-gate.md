@@ -15,17 +15,28 @@ The manual moved `/opt/tallyway` when a release was installed, and systemd resta
 
 ## How it works
 
-A log or ledger node whose data directory has a `raft` folder, and no file `peer-version-N` for its own version, holds its ports and greets the others of its group. Nodes of those roles connect only within one peer version, so an authenticated connection in either direction is the proof. With a majority, itself included, it writes the empty file and starts. Any other node writes the file at once.
+A log or ledger node whose data directory has a `raft` folder, and no file `peer-version-N` for its own version, holds its ports and greets the others of its group. Nodes of those roles connect only within one peer version, so an authenticated connection in either direction is the proof. Once it hears a majority at one time, itself included, it writes the empty file and starts. Any other node writes the file at once.
 
 - **The file is in the data, not beside it,** so it goes with a backup. A restored older backup waits too, and passes as soon as it reaches its upgraded peers.
 - **It waits in a context of its own, and closes that.** The first plan was to wait on the node's real transport. But a connection is given to the loop of its first method when it is accepted, so those made meanwhile would have stayed on the wrong loop until the next restart.
-- **A majority stays up to 10 s for the rest.** At first it left at once. On a loaded machine the third replica then came too late, heard nobody until the others had loaded their data, and lost 9 s. A restarted group needs it, so the pause outlasted an engine's patience.
+- **It goes on greeting while it loads its data.** Its port is closed then, but it can still call. This was the third design:
+
+  | Design | Fault |
+  | --- | --- |
+  | A majority leaves at once, in silence. | On a loaded machine the third replica came too late, heard nobody until the others had loaded their data, and lost 9 s. The pause outlasted an engine's patience. |
+  | A majority stays up to 10 s for the rest. | Whenever a member was dead, every replica with older data lost the whole 10 s, even beside a group that was serving. |
+  | **A majority leaves at once, and keeps calling until it serves.** | Chosen. Nobody waits for a member that is not needed. |
+
+- **A member counts for 2 s after it was last heard.** At first it counted for ever. In a group of five, one replica could then wait unnoticed, hear a second that was taken back, and days later hear a third. It upgraded as one of two, and could serve on neither release.
 - **It answers 503 on every path.** With no routes it would have said 404, which an engine takes as final.
-- **The group is what the trust file lists.** The true members are in the data that it must not open. Removed nodes that are still listed can hold it up, and dropping them from the file ends that with no restart.
+- **It refuses a backup at once.** `backup` asks a running node for a snapshot, and at first got no answer for as long as it waited.
+- **The group is what the trust file lists.** The true members are in the data that it must not open. Removed nodes that are still listed can hold it up, so its health names those that it does not hear. Dropping them from the file ends that with no restart.
 - **`status` does not count a waiting node as upgraded,** so it no longer tells the operator to upgrade the sound ones.
 
 ## What it does not do
 
 A group of one is its own majority, and upgrades when it starts. Making it wait for another role was rejected: a lane that waits cannot seal, and that costs the bond, while a lane on the wrong release only delays payments. For the same reason two of three replicas that restart early do upgrade. They then are the lane's majority, and the way on is to finish the upgrade.
 
-`UpgradeTest` starts a log and a ledger replica early beside 0.4.0, takes both back, and then upgrades.
+A replica that dies in the pause keeps its group down, but not through the gate: the others pass it, and then wait for the roll call, as after any restart of a whole group. That was tried from 0.4.0 with a log and a ledger replica dead. `recover --force` brought both groups back, and the dead ones then rejoined from backups of 0.4.0.
+
+`UpgradeGateTest` forces the late third replica, and the one that was taken back. `UpgradeTest` starts a log and a ledger replica early beside 0.4.0, takes both back, and then upgrades.

@@ -28,11 +28,12 @@ public final class NodeProcess {
     watchForSnapshots();
     HeapBacking.fillIfAsked();
     try (var _ = NodeLock.acquire(config.files(), config.name())) {
-      UpgradeGate.pass(config);
+      Runnable endGreetings = UpgradeGate.pass(config);
       var context = new NodeContext(config);
       var node = new CompletableFuture<RunningNode>();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopWithLeave(context, node), "stop"));
       node.complete(role.apply(context));
+      endGreetings.run();
       note(config.name() + " is serving " + config.self().url());
       new CompletableFuture<Void>().join();
     }

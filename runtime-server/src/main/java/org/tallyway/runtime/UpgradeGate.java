@@ -5,20 +5,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.http.SameRelease;
+import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;
-import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.runtime.rpc.TlsRpc;
+import org.tallyway.runtime.store.BackupSnapshot;
 
 /**
  * Keeps a log or ledger node from touching an older release's data until most of its group runs
@@ -34,94 +35,106 @@ public final class UpgradeGate {
   private static final RpcMethod HELLO = RpcMethod.of("upgrade.hello", Role.LOG, Role.LEDGER);
   private static final Duration PERIOD = Duration.ofMillis(25);
 
-  /**
-   * How long a majority stays for the others. One that comes after it has gone hears nobody until
-   * they have loaded their data, and the group would then wait for two starts in a row.
-   */
-  private static final Duration GRACE = Duration.ofSeconds(10);
+  /** A member that is silent for this long may have gone back to the older release. */
+  private static final Duration MEMORY = Duration.ofSeconds(2);
 
   private static final String WAITING =
       "It has an older release's data, and leaves it alone until most of its group runs this release. "
           + "Finish the upgrade, or restart this node on the older release.";
 
   private final NodeContext context;
+  private final Loop loop;
+  private final Rpc calls;
   private final Map<String, RpcPeer> peers = new HashMap<>();
-  private final Set<String> upgraded = new HashSet<>();
+  private final Map<String, Long> heardAtNanos = new ConcurrentHashMap<>();
   private final CompletableFuture<Boolean> open = new CompletableFuture<>();
-  private boolean leaving;
 
-  private UpgradeGate(NodeContext context) {
+  /** It greets on that loop, which outlives the context. */
+  private UpgradeGate(NodeContext context, Loop loop) {
     this.context = context;
-    upgraded.add(context.config().name());
+    this.loop = loop;
+    calls = new TlsRpc(context.config().role(), loop, null, context::trust, context.credentials());
   }
 
-  /** Blocks until the node may open its data. Meanwhile it holds the node's ports. */
-  static void pass(NodeConfig config) {
+  /**
+   * Blocks until the node may open its data. Meanwhile it holds the node's ports.
+   *
+   * @return ends its greetings. Run it once the node serves, since a member that comes while this
+   *     one loads its data cannot hear it otherwise.
+   */
+  static Runnable pass(NodeConfig config) {
     Path mark = config.dataDir().resolve(MARK);
     if (!config.role().replicated() || !config.role().isUpgradedTogether() || Files.exists(mark)) {
-      return;
+      return () -> {};
     }
+    var loops = new EventLoops();
     if (Files.exists(config.dataDir().resolve(REPLICA_LOG)) && config.members().size() > 1) {
       System.getLogger(UpgradeGate.class.getName()).log(Level.INFO, WAITING);
       try (var context = new NodeContext(config)) {
-        new UpgradeGate(context).awaitMajority();
+        new UpgradeGate(context, loops.newLoop("upgrade-greetings")).awaitMajority();
       }
     }
     PrivateFiles.write(mark, "");
+    return loops::close;
   }
 
   /** Whether a node with this health has yet to take up the release that it runs. */
   public static boolean holds(Health health) {
-    return health.detail().equals(WAITING);
+    return health.detail().startsWith(WAITING);
   }
 
   private void awaitMajority() {
-    context.serveHttp(
-        Token.ADMIN,
-        () -> new Health(false, false, WAITING),
-        routes -> routes.unavailable(WAITING));
-    context
-        .rpc()
-        .serve(
-            HELLO,
-            context.loop(),
-            hello -> {
-              upgraded.add(hello.caller());
-              hello.reply(new byte[0]);
-            });
-    context.loop().execute(() -> context.loop().every(PERIOD, this::greet));
+    context.serveHttp(Token.ADMIN, this::health, routes -> routes.unavailable(WAITING));
+    context.rpc().serve(HELLO, context.loop(), hello -> hear(hello.caller()));
+    // Or `backup` would wait minutes for an answer.
+    BackupSnapshot.serve(
+        context.config().dataDir(),
+        context.loop(),
+        Runnable::run,
+        _ -> CompletableFuture.completedFuture(false));
+    loop.execute(() -> loop.every(PERIOD, this::greet));
     open.join();
+  }
+
+  private Health health() {
+    return new Health(
+        false,
+        false,
+        "%s It does not hear %s. Drop any that you have removed from its trust file."
+            .formatted(WAITING, String.join(", ", unheard())));
   }
 
   /** Nodes of these roles connect only within one release, so a connection is proof enough. */
   private void greet() {
-    NodeConfig config = context.config();
-    List<String> group =
-        context.trust().group(config.role(), config.group()).stream().map(Node::name).toList();
-    for (String name : group) {
-      if (!name.equals(config.name())) {
-        RpcPeer peer =
-            peers.computeIfAbsent(name, _ -> context.rpc().connect(name, context.loop()));
-        peer.call(
-            HELLO,
-            new byte[0],
-            GRACE,
-            result -> {
-              if (result instanceof RpcResult.Reply) {
-                upgraded.add(name);
-              }
-            });
-        if (peer.connected()) {
-          upgraded.add(name);
-        }
+    List<String> others = others();
+    for (String name : others) {
+      RpcPeer peer = peers.computeIfAbsent(name, _ -> calls.connect(name, loop));
+      peer.send(HELLO, new byte[0]);
+      if (peer.connected()) {
+        hear(name);
       }
     }
-    long heard = group.stream().filter(upgraded::contains).count();
-    if (heard == group.size()) {
+    if (2 * unheard().size() < others.size() + 1) {
       open.complete(true);
-    } else if (heard > group.size() / 2 && !leaving) {
-      leaving = true;
-      context.loop().schedule(GRACE, () -> open.complete(true));
     }
+  }
+
+  private void hear(String name) {
+    heardAtNanos.put(name, loop.nanoTime());
+  }
+
+  private List<String> unheard() {
+    long since = loop.nanoTime() - MEMORY.toNanos();
+    return others().stream()
+        .filter(name -> heardAtNanos.getOrDefault(name, since) - since <= 0)
+        .toList();
+  }
+
+  private List<String> others() {
+    NodeConfig config = context.config();
+    return context.trust().group(config.role(), config.group()).stream()
+        .map(Node::name)
+        .filter(name -> !name.equals(config.name()))
+        .toList();
   }
 }

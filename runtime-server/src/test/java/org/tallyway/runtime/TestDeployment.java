@@ -32,12 +32,14 @@ public final class TestDeployment implements AutoCloseable {
   private final Trust trust;
   private final List<NodeContext> started = new ArrayList<>();
 
-  public TestDeployment(Path directory) {
+  public TestDeployment(Path directory, String... moreNodes) {
     this.directory = directory;
     List<Seat> seats =
-        Stream.concat(
+        Stream.of(
                 IntStream.range(0, 7).mapToObj(i -> "board-" + i),
-                Stream.of("log-0-a", "ledger-0-a", "ledger-0-b", "gateway-0", "watch-0"))
+                Stream.of("log-0-a", "ledger-0-a", "ledger-0-b", "gateway-0", "watch-0"),
+                Stream.of(moreNodes))
+            .flatMap(names -> names)
             .map(name -> Seat.of(name, freeAddress(), freeAddress().port()))
             .toList();
     trust = Rehearsal.run(directory, seats, Terms.standard(Timing.DEFAULT), _ -> {});

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,6 +19,7 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.store.BackupSnapshot;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UpgradeGateTest {
@@ -26,7 +28,7 @@ class UpgradeGateTest {
       @TempDir Path directory) throws Exception {
     try (var deployment = new TestDeployment(directory)) {
       NodeConfig early = withData(deployment.config("ledger-0-a"));
-      CompletableFuture<Void> passed = passing(early);
+      CompletableFuture<Runnable> passed = passing(early);
       NodeContext gateway = deployment.start("gateway-0");
       HttpClient client = gateway.httpClient(gateway.loop());
 
@@ -37,15 +39,79 @@ class UpgradeGateTest {
       assertThat(passed).isNotDone();
       assertThat(early.dataDir().toFile().list()).containsExactly("raft");
 
-      CompletableFuture<Void> second = passing(withData(deployment.config("ledger-0-b")));
-      CompletableFuture.anyOf(passed, second).join();
-      // Whichever passes first goes on to serve, and the other may hear it only then.
-      serve(deployment.start(passed.isDone() ? "ledger-0-a" : "ledger-0-b"));
-      CompletableFuture.allOf(passed, second).join();
+      CompletableFuture<Runnable> second = passing(withData(deployment.config("ledger-0-b")));
+      List<Runnable> greetings = List.of(passed.join(), second.join());
+      serve(deployment.start("ledger-0-a"));
+      greetings.forEach(Runnable::run);
       deployment.close();
 
-      UpgradeGate.pass(early);
+      UpgradeGate.pass(early).run();
       assertThat(early.dataDir().toFile().list()).hasSize(2);
+    }
+  }
+
+  @Test
+  void aMajorityWaitsForNobodyAndIsHeardByALateReplicaWhileItLoadsItsData(@TempDir Path directory)
+      throws IOException {
+    try (var deployment = new TestDeployment(directory, "ledger-0-c")) {
+      CompletableFuture<Runnable> first = passing(withData(deployment.config("ledger-0-a")));
+      Runnable second = UpgradeGate.pass(withData(deployment.config("ledger-0-b")));
+      List<Runnable> loading = List.of(first.join(), second);
+      NodeConfig late = withData(deployment.config("ledger-0-c"));
+
+      UpgradeGate.pass(late).run();
+
+      assertThat(late.dataDir().toFile().list()).hasSize(2);
+      loading.forEach(Runnable::run);
+    }
+  }
+
+  @Test
+  void aReplicaThatWentBackToTheOlderReleaseNoLongerCounts(@TempDir Path directory)
+      throws Exception {
+    try (var deployment = new TestDeployment(directory, "ledger-0-c", "ledger-0-d", "ledger-0-e")) {
+      NodeConfig early = withData(deployment.config("ledger-0-a"));
+      CompletableFuture<Runnable> passed = passing(early);
+      NodeContext gateway = deployment.start("gateway-0");
+      HttpClient client = gateway.httpClient(gateway.loop());
+
+      try (var takenBack = new NodeContext(deployment.config("ledger-0-b"))) {
+        serve(takenBack);
+        awaitUnheard(client, early, "ledger-0-c, ledger-0-d, ledger-0-e");
+      }
+      awaitUnheard(client, early, "ledger-0-b, ledger-0-c, ledger-0-d, ledger-0-e");
+      serve(deployment.start("ledger-0-c"));
+      awaitUnheard(client, early, "ledger-0-b, ledger-0-d, ledger-0-e");
+      assertThat(passed).isNotDone();
+
+      serve(deployment.start("ledger-0-d"));
+      passed.join().run();
+    }
+  }
+
+  @Test
+  void aReplicaThatWaitsRefusesABackup(@TempDir Path directory) throws Exception {
+    try (var deployment = new TestDeployment(directory)) {
+      NodeConfig early = withData(deployment.config("ledger-0-a"));
+      CompletableFuture<Runnable> passed = passing(early);
+
+      try (var snapshot = BackupSnapshot.request(early.dataDir())) {
+        while (!snapshot.isRefused()) {
+          Thread.sleep(20);
+        }
+        assertThat(snapshot.isMade()).isFalse();
+      }
+
+      serve(deployment.start("ledger-0-b"));
+      passed.join().run();
+    }
+  }
+
+  private static void awaitUnheard(HttpClient client, NodeConfig node, String names)
+      throws InterruptedException {
+    String words = "does not hear " + names + ".";
+    while (!Json.parse(get(client, node, "/health").body()).text("detail").contains(words)) {
+      Thread.sleep(20);
     }
   }
 
@@ -55,7 +121,7 @@ class UpgradeGateTest {
       serve(deployment.start("ledger-0-b"));
       NodeConfig restored = withData(deployment.config("ledger-0-a"));
 
-      UpgradeGate.pass(restored);
+      UpgradeGate.pass(restored).run();
 
       assertThat(restored.dataDir().toFile().list()).hasSize(2);
     }
@@ -67,9 +133,9 @@ class UpgradeGateTest {
       NodeConfig alone = withData(deployment.config("log-0-a"));
       NodeConfig empty = deployment.config("ledger-0-a");
 
-      UpgradeGate.pass(alone);
-      UpgradeGate.pass(empty);
-      UpgradeGate.pass(withData(empty));
+      UpgradeGate.pass(alone).run();
+      UpgradeGate.pass(empty).run();
+      UpgradeGate.pass(withData(empty)).run();
 
       assertThat(alone.dataDir().toFile().list()).hasSize(2);
       assertThat(empty.dataDir().toFile().list()).hasSize(2);
@@ -81,8 +147,8 @@ class UpgradeGateTest {
     return node;
   }
 
-  private static CompletableFuture<Void> passing(NodeConfig node) {
-    return CompletableFuture.runAsync(
+  private static CompletableFuture<Runnable> passing(NodeConfig node) {
+    return CompletableFuture.supplyAsync(
         () -> UpgradeGate.pass(node), Thread.ofPlatform().daemon()::start);
   }
 

@@ -68,6 +68,8 @@ public final class RecoverCommand extends Subcommand {
                 new Failure(
                     Exit.UNKNOWN,
                     name + " does not answer",
-                    "Start it with `tallyway node " + name + "`, and try again."));
+                    "Start it with `tallyway node "
+                        + name
+                        + "`, and try again. If it runs, `tallyway status` says what it waits for."));
   }
 }

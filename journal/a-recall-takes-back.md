@@ -43,8 +43,21 @@ They were weighed by reading, and only the last was built.
 ## Cost
 
 Nothing for a plain payout. A `pay` that is taken back and does not fit now goes to a person, like any other unsent `pay`, where it was cancelled. A sound payout that has lain in its file beyond its age limit goes to a person too.
-If one of two rivals comes back well before the other, it is cancelled though it came first, and the other is paid if it fits. A file that is fetched before the review still leaves.
-An acceptance that the ledger recorded before the upgrade has no fact.
+A file that is fetched before the review still leaves.
+
+## What a second reading found
+
+**The guess had only moved.** "What does not come back counts as having left" was applied at once, to a rival that was merely slow. With room for 30, a release of 10 that came back before one of 40 was cancelled for it, and then the 40 was cancelled too. Nothing was paid.
+Now an unsent part waits, if it would fit once all rivals that are `at_bank` were back (`Standings.judge`). A decision behind it waits too, as `pending`, since `retry` for days would hold up an engine's list.
+
+| Option | Why not |
+| --- | --- |
+| Wait a minute for the other | A gateway can be down for longer. |
+| Wait for a rival in doubt too | A rollback casts doubt on rivals that were waiting for this one, so each could wait for the other. Such a rival still counts as having left. |
+| Wait until the rival is back or settled | Chosen. If the rival has left, the cancellation comes only with its bank's report, and the age limit may hand the payout to a person first. |
+
+**An acceptance from before the upgrade has no fact,** so its replacement stayed in its file. The ledger could announce those once, but 0.4.0 also left releases in files after an undo. So the log marks every follower that is at a bank for one review (`FollowersAtBanks`).
+The book records that, since doing it at each change of leader would queue an urgent review behind all of them.
 
 ## Tests
 

@@ -28,4 +28,9 @@ It is stored as reservations are, under keys that no slot has, so it needs no ne
 
 Nothing for a plain payout. Each judgement of followers asks one more question of each lane concerned, and an early payout costs two writes. The founding lanes answer those questions however many lanes are added. Nothing was timed.
 
-A payout gets no turn if the lane does not answer within the door's patience, or if an older release logged it. It then reserves once the named decision is executed, as before. No sum is ever exceeded either way.
+## Turns that the door could not give
+
+At first a payout got no turn if the lane did not answer within the door's patience, or if an older release had logged it. On real processes, a claw-back that waited through the upgrade was cancelled for one that came after it.
+Each leader now goes once through its unsent followers that are over 10 s old, and does for them what sending them again would do (`LateTurns`). Doing it where they are judged before a trip would miss those that await an approval, which wait longest.
+
+A rival that comes in the seconds before that still gets ahead, and such payouts in different lanes have no order among themselves. Only acknowledging no follower while a lane is slow or silent would end that, and a slow lane would then stop whole lists. No sum is ever exceeded either way.

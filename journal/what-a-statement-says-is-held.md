@@ -24,6 +24,14 @@ These were weighed by reading.
 - **The flat claim would still be unsafe.** No verifier can tell that an entry is missing, as for an old hold that the one pass has not reached or cannot open, or a `pay` that the log did not mirror. So the words would need the bound anyway.
 - **It reaches everything that reads a kind:** both verifiers, the saved statement, the feed and its generated clients, the index, limits and batches. A watch of 0.4.0 serves a page that would call such an entry unreadable.
 
+## What a second reading found
+
+The first objection is to one design, and not to all. Each entry has its own key, so `moved` could carry the key of the payment that it names. The verifier would then read that payment's `ref` and amount, and get its outcome from a watch. No "paid" could be forged.
+It would show the new account to whoever holds the old passbook, unless the payment committed to its `ref` and amount apart from its account.
+
+The second objection stands: nothing proves that no such entry is missing, so the words need the bound under any design. But with an honest log the number would fall to zero, and today it stays at 60.00 for ever.
+A program that reads `still_held` or adds up `held`, and not the manual, gets too much. That is an open bug and no limit, so `ChangedOutcomesTest.aHoldThatIsPaidToAnotherAccountIsNoLongerHeld` is still expected to fail. The entry was not built, for the third reason.
+
 ## Cost
 
 The field `still_held` and the column `held` keep their names and values, so programs and older verifiers go on working. The manual defines both as sums over one account. A platform that needs the exact figure has it in its own records, which have both accounts.

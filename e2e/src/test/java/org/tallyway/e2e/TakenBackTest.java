@@ -98,9 +98,15 @@ class TakenBackTest {
 
     cluster.run("returned", referenceOf("a-first"), "--undo").expect(0);
 
-    awaitOutcome("a-earlier", "cancelled");
+    awaitOutcome("a-earlier", "not_sent");
     assertThat(fetch(bank)).isEmpty();
     assertThat(lookUp("a-later").text("outcome")).isEqualTo("at_bank");
+
+    Path outbox = cluster.file(OUTBOX_BANK).resolve("outbox");
+    String name = requireNonNull(outbox.toFile().list((_, each) -> each.endsWith(".xml")))[0];
+    report(OUTBOX_BANK, Files.readString(outbox.resolve(name)), "a-later", "ACSC");
+    awaitOutcome("a-earlier", "cancelled");
+    assertThat(fetch(bank)).isEmpty();
   }
 
   @Test

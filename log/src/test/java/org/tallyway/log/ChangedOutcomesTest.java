@@ -1,9 +1,11 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.log.RefRig.decision;
 import static org.tallyway.log.RefRig.successor;
 
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,16 +19,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.ref.TurnOrder;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.statement.Holds;
 import org.tallyway.protocol.wire.Decoder;
 
 /** What may still be taken of a wage, and what a person is told, as money comes back. */
@@ -166,7 +171,7 @@ class ChangedOutcomesTest {
   @Test
   void ofTwoHoldsInABatchThatReserveOutOfOrderOnlyOneIsPresentedWhileItCanBePaid() {
     var batch = new Origin("engine", "b");
-    // It gets no turn, like one that an older release logged.
+    // It gets no turn, and its rival comes before its leader has made up for that.
     log.rig.commands = ChangedOutcomesTest::storingNoTurn;
     RigNode node = log.rig.node(2);
     node.core
@@ -178,8 +183,7 @@ class ChangedOutcomesTest {
             Priority.BULK.urgency(),
             Duration.ZERO,
             (_, _) -> {});
-    log.rig.run(20);
-    log.rig.commands = command -> command;
+    log.rig.run(2);
     log.engine().send(batch, List.of(decision("bonus", Kind.PAY, 100, null)));
     log.engine().send(batch, List.of(decision("second", Kind.HOLD, 100, "bonus")));
     List<String> payable = new ArrayList<>();
@@ -202,7 +206,9 @@ class ChangedOutcomesTest {
 
   private static byte[] storingNoTurn(byte[] command) {
     return Decoder.parse(command, Command::decode)
-            instanceof Command.Dated(long at, Command.Reserve _)
+                instanceof Command.Dated(long at, Command.Reserve(var all))
+            && all.stream()
+                .anyMatch(each -> each.key() == TurnOrder.keyOf(Decision.hashOfId("bonus")))
         ? new Command.Dated(at, new Command.Reserve(List.of())).toBytes()
         : command;
   }
@@ -348,6 +354,29 @@ class ChangedOutcomesTest {
 
     assertThat(log.pay(BACK)).isEqualTo("paid");
     assertThat(log.outcome("large")).isEqualTo("cancelled");
+  }
+
+  /** Expected to fail: a statement adds up one account, and the release is in another. */
+  @Test
+  void aHoldThatIsPaidToAnotherAccountIsNoLongerHeld() {
+    Decision hold = decision("hold", Kind.HOLD, 60, null);
+    log.pay(hold);
+    assertThat(
+            log.pay(
+                new Decision("out", "w", Kind.PAY, 60, "EUR", Rig.BANK, "A2", null, null, "hold")))
+        .isEqualTo("paid");
+    log.rig.run(5);
+    var held = new Holds();
+    for (PayoutEvent event : log.engine().events()) {
+      Decision entry = event.particulars().decision().orElseThrow();
+      if (entry.account().equals(hold.account())) {
+        var _ = held.add(entry, event.outcome(), 0);
+      }
+    }
+
+    assertThatThrownBy(() -> assertThat(held.left().get("EUR")).contains(BigInteger.ZERO))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("60");
   }
 
   @ParameterizedTest

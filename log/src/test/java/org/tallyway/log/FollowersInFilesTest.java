@@ -93,6 +93,24 @@ class FollowersInFilesTest {
     assertIsLeftToAPerson("again");
   }
 
+  /** Release 0.4.0 made no fact of a late acceptance. */
+  @Test
+  void aReplacementIsRecalledThoughItsFirstWasAcceptedBeforeTheUpgrade() {
+    log.end(WAGE, PaymentOutcome.REJECTED);
+    putInFile(successor("again", WAGE));
+    log.rig.gateway.reports.put(log.keyOf("wage"), PaymentReport.UNKNOWN);
+    log.rig.run(30);
+
+    log.rig.gateway.ledgerDown = true;
+    log.withUsualAgeLimit();
+    log.rig.run(10);
+    log.rig.replaceLeader(0);
+    log.rig.gateway.ledgerDown = false;
+    log.rig.run(30);
+
+    assertThat(log.outcome("again")).isEqualTo("not_sent");
+  }
+
   @Test
   void aReplacementThatWasTakenBackIsPaidIfItsFirstFailsAfterAll() {
     replaceAndReopenTheWage();

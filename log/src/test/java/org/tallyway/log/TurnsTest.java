@@ -55,6 +55,25 @@ class TurnsTest {
     assertThat(log.pay("second", Kind.HOLD, 100, "wage")).isEqualTo("over_ref");
   }
 
+  /** It then has no turn, like one that release 0.4.0 logged. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClawBackGetsItsTurnOnceTheLaneOfItsPaymentAnswers(boolean inBatch) {
+    log.withUsualAgeLimit();
+    String wage = idInLane(0, 1);
+    log.rig.network.setReachable(
+        (from, to) -> !isAcrossLanes(from, to) && !isAcrossLanes(to, from));
+    Decision first = decision(idInLane(1, 0), Kind.CLAWBACK, 100, wage);
+    assertThat(notLogged(inBatch ? BATCH : Origin.OPERATOR, List.of(first))).isEmpty();
+    log.rig.run(30);
+    log.rig.network.setReachable((_, _) -> true);
+    log.rig.run(30);
+    log.turnedAway.add(wage);
+    log.pay(wage, Kind.PAY, 100, null);
+
+    assertThat(log.pay("second", Kind.CLAWBACK, 100, wage)).isEqualTo("over_ref");
+  }
+
   @Test
   void aTurnOutlastsARestartAndHoldsInEitherUnicodeForm() {
     log.engine().send(BATCH, List.of(decision("first", Kind.CLAWBACK, 100, "cafe\u0301")));
@@ -174,7 +193,13 @@ class TurnsTest {
     sendTwoReleasesInPlaceOfOne(30, 30);
     log.rig.gateway.inUnfetchedFile.add(log.keyOf("earlier"));
 
-    assertThat(outcomesAfterTheUndo()).containsExactly("cancelled", "at_bank");
+    assertThat(outcomesAfterTheUndo()).containsExactly("not_sent", "at_bank");
+
+    log.rig.gateway.recordExecution(log.keyOf("later"));
+    log.rig.run(30);
+    assertThat(log.outcome("earlier")).isEqualTo("cancelled");
+    assertThat(log.executed).doesNotContain("earlier");
+    assertThat(log.listed()).isEmpty();
   }
 
   @ParameterizedTest
@@ -187,19 +212,42 @@ class TurnsTest {
     assertThat(outcomesAfterTheUndo()).containsExactly(ofEarlier, ofLater);
   }
 
-  @Test
-  void oneOfTwoReleasesIsPaidThoughTheRecallOfTheLaterTakesTime() {
-    sendTwoReleasesInPlaceOfOne(30, 30);
+  @ParameterizedTest
+  @CsvSource({
+    "30, 30, earlier, later, earlier",
+    "30, 30, later, earlier, earlier",
+    "20, 40, earlier, later, earlier",
+    "40, 10, later, earlier, later"
+  })
+  void theSameReleaseIsPaidHoweverLongTheOtherTakesToComeBack(
+      long earlier, long later, String quick, String slow, String paid) {
+    sendTwoReleasesInPlaceOfOne(earlier, later);
+    log.rig.gateway.inUnfetchedFile.add(log.keyOf(quick));
+    outcomesAfterTheUndo();
+    assertThat(log.rig.gateway.wantedBack).contains(log.keyOf(slow));
+
+    log.rig.gateway.inUnfetchedFile.add(log.keyOf(slow));
+    log.rig.gateway.takeBack(log.keyOf(slow));
+    log.rig.run(2 * FollowersInFilesTest.UNTIL_IT_GOES_ON);
+
+    assertThat(log.executed).containsExactly("hold", "first", paid);
+    assertThat(log.outcome(paid.equals(quick) ? slow : quick)).isEqualTo("cancelled");
+    assertThat(log.listed()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PAID, cancelled, paid", "REJECTED, paid, cancelled"})
+  void aFurtherReleaseWaitsWithOneThatMayYetFit(PaymentOutcome ofLater, String own, String third) {
+    sendTwoReleasesInPlaceOfOne(30, 20);
     log.rig.gateway.inUnfetchedFile.add(log.keyOf("earlier"));
     outcomesAfterTheUndo();
-    assertThat(log.rig.gateway.wantedBack).contains(log.keyOf("later"));
 
-    log.rig.gateway.inUnfetchedFile.add(log.keyOf("later"));
-    log.rig.gateway.takeBack(log.keyOf("later"));
-    log.rig.run(FollowersInFilesTest.UNTIL_IT_GOES_ON);
+    assertThat(log.pay("third", Kind.RELEASE, 10, "hold")).isEqualTo("not_sent");
+    log.rig.run(20);
+    log.rig.gateway.reports.put(log.keyOf("later"), PaymentReport.of(ofLater));
+    log.rig.run(2 * FollowersInFilesTest.UNTIL_IT_GOES_ON);
 
-    assertThat(log.executed).containsExactly("hold", "first", "later");
-    assertThat(log.listed()).isEmpty();
+    assertThat(List.of("earlier", "third")).map(log::outcome).containsExactly(own, third);
   }
 
   /** Both read as at the bank. */
@@ -259,12 +307,15 @@ class TurnsTest {
 
   /** Those that an engine would send again. */
   private List<Decision> notLogged(List<Decision> rows) {
+    return notLogged(Origin.OPERATOR, rows);
+  }
+
+  private List<Decision> notLogged(Origin origin, List<Decision> rows) {
     Map<Integer, PayoutResult> results = new TreeMap<>();
     RigNode node = log.rig.node(2);
     node.core
         .payouts()
-        .pay(
-            node.loop, Origin.OPERATOR, rows, Priority.BULK.urgency(), Duration.ZERO, results::put);
+        .pay(node.loop, origin, rows, Priority.BULK.urgency(), Duration.ZERO, results::put);
     assertThat(log.rig.clock.runUntil(() -> results.size() == rows.size(), Duration.ofSeconds(60)))
         .isTrue();
     return IntStream.range(0, rows.size())

@@ -123,7 +123,7 @@ final class StatementCsv implements StatementSink {
     return LocalDate.ofInstant(entry.sealedAt(), ZoneId.systemDefault()).toString();
   }
 
-  /** Below zero for what ends a hold, so the column adds up to what is still held. */
+  /** Below zero for what ends a hold, so the column adds up to the most that is still held. */
   private static Object cellOf(Holds.Change held) {
     if (held.minor().isEmpty()) {
       return "unknown";

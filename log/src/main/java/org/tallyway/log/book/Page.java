@@ -484,6 +484,11 @@ final class Page implements Wire {
     return from(fromSlot).filter(this::isOpen).mapToObj(this::tracked);
   }
 
+  /** Those that are unfinished, and may name another decision. */
+  Stream<Tracked> followers(long fromSlot) {
+    return from(fromSlot).filter(at -> isUnfinished(at) && !plain.get(at)).mapToObj(this::tracked);
+  }
+
   /** Those that were cancelled by their ids, and have not ended. */
   Stream<Tracked> cancelledById(long fromSlot) {
     return from(fromSlot).filter(cancelling::get).mapToObj(this::tracked);

@@ -25,6 +25,9 @@ import org.tallyway.runtime.store.KeyValue;
 
 /** The book as far as it has been written out. It holds no state, and any thread may read it. */
 public final class StoredBook {
+  /** Older releases' returns have been marked for a review, and so has what they left at banks. */
+  public static final long ALL_REVIEWED = Decoder.MAX_NUMBER;
+
   /** Bounds the time that one search takes. */
   static final int PAGES_IN_SEARCH = 64;
 
@@ -92,6 +95,16 @@ public final class StoredBook {
     return search(openPages(fromSlot, _ -> true), page -> page.cancelledById(fromSlot), limit);
   }
 
+  /**
+   * Up to {@code limit} wanted payouts that are unfinished and may name another, from a slot on.
+   */
+  public Found followers(long fromSlot, Predicate<Tracked> wanted, int limit) {
+    return search(
+        openPages(fromSlot, _ -> true),
+        page -> page.followers(fromSlot).filter(Tracked::asked).filter(wanted),
+        limit);
+  }
+
   private List<Long> openPages(long fromSlot, Predicate<byte[]> listed) {
     List<Long> pages = new ArrayList<>();
     Keys.UNFINISHED.scan(
@@ -146,8 +159,7 @@ public final class StoredBook {
    * Such a release marked no return for a review. See {@link Book#reviewOlder}.
    */
   public Found olderReturns(int limit) {
-    byte[] reached = store.get(Keys.UNREVIEWED_FROM.of(0));
-    long from = reached == null ? 0L : Decoder.parse(reached, Decoder::number);
+    long from = unreviewedFrom();
     long end = reservingFrom();
     return search(
         pagesFrom(from).stream().filter(page -> page * Page.SLOTS < end).toList(),
@@ -157,6 +169,12 @@ public final class StoredBook {
                 .mapToObj(page::get)
                 .flatMap(Optional::stream),
         limit);
+  }
+
+  /** Where {@link #olderReturns} goes on, or {@link #ALL_REVIEWED}. */
+  public long unreviewedFrom() {
+    byte[] reached = store.get(Keys.UNREVIEWED_FROM.of(0));
+    return reached == null ? 0L : Decoder.parse(reached, Decoder::number);
   }
 
   private List<Long> pagesFrom(long slot) {

@@ -62,6 +62,7 @@ final class OverturnedOutcomes implements Errand {
   private boolean olderAreMarked;
   private boolean searchHadTurn;
   private boolean olderAreSearched;
+  private final FollowersAtBanks leftAtBanks;
 
   OverturnedOutcomes(PayoutWorld world, Lane lane, Notes notes, RefLookUp refs) {
     this.world = world;
@@ -69,6 +70,7 @@ final class OverturnedOutcomes implements Errand {
     this.notes = notes;
     questions = refs.questions();
     recall = new FollowerRecall(world, refs);
+    leftAtBanks = new FollowersAtBanks(world, lane, notes);
   }
 
   @Override
@@ -76,9 +78,9 @@ final class OverturnedOutcomes implements Errand {
     if (!olderAreMarked) {
       return markOlder();
     }
-    searchHadTurn = !olderAreSearched && !searchHadTurn;
+    searchHadTurn = !leftAtBanks.areMarked() && !searchHadTurn;
     if (searchHadTurn) {
-      return searchOlder();
+      return olderAreSearched ? leftAtBanks.markNext() : searchOlder();
     }
     listedHadTurn = nextListed.isPresent() && !listedHadTurn;
     return listedHadTurn ? reviewListed(nextListed.getAsLong()) : reviewMarked(nextSlot);
@@ -146,7 +148,8 @@ final class OverturnedOutcomes implements Errand {
                               ? CompletableFuture.completedFuture(false)
                               : notes.submit(new Command.EndReviews(ended)))
                   .thenApply(
-                      entered -> new Step(entered, lot.next().isPresent() || !olderAreSearched));
+                      entered ->
+                          new Step(entered, lot.next().isPresent() || !leftAtBanks.areMarked()));
             },
             world.loop());
   }

@@ -165,6 +165,7 @@ final class Reconciler {
                   inheritedUtcMs = world.rules().clock().millis();
 
                   run(new Try(beat, new OldReturns(world, lane, notes), 0, term));
+                  run(new Try(beat, new LateTurns(world, lane, sifting.refs()), 0, term));
                   run(
                       new Try(
                           beat,

@@ -85,6 +85,9 @@ final class Reserving {
     boolean mayLackParts;
     boolean needsStaleParts;
 
+    /** Whether what is contested stays so until a bank has answered, which can take days. */
+    boolean waitsForABank;
+
     /** Empty unless the lane answered the last order. */
     Optional<List<ReservedPart>> held = Optional.empty();
 
@@ -212,6 +215,9 @@ final class Reserving {
     source.wanted.add(want);
     return () -> {
       RefVerdict known = verdict(source, want);
+      if (source.waitsForABank && known.equals(CONTESTED)) {
+        return Standings.RIVAL_AT_BANK;
+      }
       return known instanceof RefVerdict.Go && source.mayLackParts
           ? RefVerdict.Wait.BESIDE_LOSS
           : known;
@@ -484,7 +490,7 @@ final class Reserving {
       return RefRule.overRef(0, true);
     }
     if (!want.isHold()) {
-      var standings = new Standings(source.limit, parts);
+      var standings = new Standings(source.limit, parts, atBanks(source, logged));
       return rivalsHaveLeft
           ? standings.judgeLast(want, CONTESTED)
           : standings.judge(want, CONTESTED);
@@ -495,6 +501,16 @@ final class Reserving {
     return own != null && own.asked() && own.outcome() == PaymentOutcome.IN_DOUBT
         ? holds.judgeInTurn(wanted, CONTESTED)
         : holds.judge(wanted, CONTESTED);
+  }
+
+  /** The rivals that {@link FollowerRecall} can ask back, and that no bank has settled. */
+  private static Set<String> atBanks(Source source, Map<String, Payout> logged) {
+    return source.rivals().stream()
+        .flatMap(rival -> Stream.ofNullable(logged.get(rival.id())))
+        .filter(rival -> rival.asked() && rival.outcome() == PaymentOutcome.AT_BANK)
+        .filter(rival -> rival.decision().filter(its -> its.kind().paysWorker()).isPresent())
+        .map(Payout::id)
+        .collect(Collectors.toSet());
   }
 
   /** A payment's holds share it among themselves, as its claw-backs do. */
@@ -592,7 +608,9 @@ final class Reserving {
     if (ReservedPart.sum(source.rivals()) > source.limit && isContested(source)) {
       List<Standings.Part> parts =
           source.rivals().stream().map(each -> standing(source, each, logged)).toList();
-      ids.addAll(new Standings(source.limit, parts).misfits());
+      var standings = new Standings(source.limit, parts, atBanks(source, logged));
+      ids.addAll(standings.misfits());
+      source.waitsForABank = standings.anyWaitsForABank();
     }
     if (source.wanted.stream()
         .anyMatch(want -> want.isHold() && verdict(source, want).equals(CONTESTED))) {

@@ -1,15 +1,29 @@
 package org.tallyway.log.ref;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Says which parts of one decision may be used when they come to more than it has, as after a
  * return. Money that has left counts first, and then each part in the order of its reservation.
+ *
+ * @param atBanks the parts that are out of reach for now, but may yet be taken back from a file
  */
-public record Standings(long limit, List<Part> parts) {
+public record Standings(long limit, List<Part> parts, Set<String> atBanks) {
+  public static final RefVerdict RIVAL_AT_BANK =
+      new RefVerdict.Wait(
+          "Whether it fits depends on another payout that names the same decision, and is at its bank.",
+          RefVerdict.Cause.UNDER_WAY);
+
+  public Standings(long limit, List<Part> parts) {
+    this(limit, parts, Set.of());
+  }
+
   /** How far a part has got, in the order in which they count. */
   public enum Progress {
     EXECUTED,
@@ -23,11 +37,54 @@ public record Standings(long limit, List<Part> parts) {
 
   /**
    * A part that fits only without an earlier one that does not waits until that has ended.
-   * Otherwise both could go, should a third be cancelled meanwhile.
+   * Otherwise both could go, should a third be cancelled meanwhile. An unsent part that would fit
+   * if the banks gave its rivals back waits too, since a cancellation is for ever.
    *
    * @param contested the verdict for one that waits so, or has yet to get its place
    */
   public RefVerdict judge(ReservedPart want, RefVerdict contested) {
+    RefVerdict now = judgeAsThingsStand(want, contested);
+    boolean mayYetFit =
+        now instanceof RefVerdict.Never
+            && !atBanks.isEmpty()
+            && parts.stream().anyMatch(part -> part.id().equals(want.id()) && isUnsent(part))
+            && !(ifAllCameBack().judgeAsThingsStand(want, contested) instanceof RefVerdict.Never);
+    return mayYetFit ? RIVAL_AT_BANK : now;
+  }
+
+  /** Whether a part waits for a rival's bank. Those behind it then wait as long. */
+  public boolean anyWaitsForABank() {
+    return !atBanks.isEmpty() && verdictsOnUnsent().containsValue(RIVAL_AT_BANK);
+  }
+
+  private Map<String, RefVerdict> verdictsOnUnsent() {
+    Map<String, RefVerdict> verdicts = new LinkedHashMap<>();
+    for (Part part : parts) {
+      if (isUnsent(part)) {
+        verdicts.put(
+            part.id(), judge(new ReservedPart(part.id(), part.minor()), new RefVerdict.Go()));
+      }
+    }
+    return verdicts;
+  }
+
+  private static boolean isUnsent(Part part) {
+    return part.progress() == Progress.UNSENT && part.doubt().isEmpty();
+  }
+
+  private Standings ifAllCameBack() {
+    return new Standings(
+        limit,
+        parts.stream()
+            .map(
+                part ->
+                    atBanks.contains(part.id())
+                        ? new Part(part.id(), part.minor(), Progress.UNSENT, part.doubt())
+                        : part)
+            .toList());
+  }
+
+  private RefVerdict judgeAsThingsStand(ReservedPart want, RefVerdict contested) {
     long left = limit;
     long leftAtWorst = limit;
     RefVerdict waiting = contested;
@@ -77,13 +134,9 @@ public record Standings(long limit, List<Part> parts) {
 
   /** The ids that are logged and unsent, and can never go as things stand. */
   public List<String> misfits() {
-    return parts.stream()
-        .filter(part -> part.progress() == Progress.UNSENT && part.doubt().isEmpty())
-        .filter(
-            part ->
-                judge(new ReservedPart(part.id(), part.minor()), new RefVerdict.Go())
-                    instanceof RefVerdict.Never)
-        .map(Part::id)
+    return verdictsOnUnsent().entrySet().stream()
+        .filter(each -> each.getValue() instanceof RefVerdict.Never)
+        .map(Map.Entry::getKey)
         .toList();
   }
 }

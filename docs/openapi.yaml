@@ -205,7 +205,7 @@ paths:
       operationId: findRespeltIds
       tags: [engine, log]
       summary: Which of these new ids the log holds in another spelling
-      description: It changes nothing, and needs the scope `pay`. While a lane has old entries without marks, it reads the newest ones of a row's `bank` and `account`. Ask about 250 such rows at a time. `keep` is ignored.
+      description: It changes nothing, and needs the scope `pay`. Give each row's `bank` and `account`, by which it finds an id whose worker is changed too, or whose old entry has no marks yet. Ask about 250 rows at a time. `keep` is ignored.
       security: [log: []]
       requestBody:
         required: true

@@ -21,6 +21,7 @@ An id is **regular** if it is its own bare form, in small letters or in capitals
 | Mark | Left by | Sought by |
 | --- | --- | --- |
 | bare form and worker | a decision | a table's row |
+| bare form and account | a decision | a table's row |
 | bare form, as logged | a decision | a cancellation |
 | bare form, as barred | a bar | a table's row |
 
@@ -37,7 +38,8 @@ The figures are arithmetic, for the design's 150 billion ids in ten years.
 | Keep marks in RocksDB, with the slot as their value | One record would serve every question, and a refusal could name the logged id. But it takes about 25 local bytes an id, or 3.75 TB, in the store that ids were moved out of. |
 | One mark, with the worker | This was the first design. A cancellation has no worker, so `po_1nv0fgq9rkhg` would still have been barred beside `po_1Nv0FGq9RKhg`. |
 | One mark, without the worker | A table of ids in base 62 would refuse most of its own rows. |
-| **Two marks, stored like bars** | Chosen. An irregular id takes three entries of the index, and so 12 more local bytes. |
+| Both of those | It was built, and [paid twice](#what-a-second-look-found) when the worker was changed too. |
+| **Those two and one with the account, stored like bars** | Chosen. An irregular id takes four entries of the index, and so 18 more local bytes. |
 
 A regular id costs one pass over its characters. Its command has the same bytes as before, and a test holds that. Nothing here was timed.
 
@@ -59,12 +61,28 @@ One thing was missed, and showed on real processes. With accents dropped, an id 
 `MarkingPass` opens old entries by their locked keys, a thousand at a time. It goes newest first, because those are the ones that a person runs again or cancels. It rests in a pause, so that the lane can be backed up.
 Its progress is in the machine's marker, and a lane that is restored only marks some entries again.
 
-The old search could not simply be deleted, since any deployment may yet be upgraded. It moved from the command into the log, which alone knows when it is needed. Accounts are read while a lane has unmarked entries.
+The old search could not simply be deleted, since any deployment may yet be upgraded. It moved from the command into the log, which alone knows when it is needed. While a lane has unmarked entries, `UnmarkedEntries` reads all those of a row's account, and a cancellation waits.
 The guesses are tried while it has any unmarked id. A deployment that is founded with marks uses neither. Keeping spellings is gone, and with it a table's wait for a watch.
+
+## What a second look found
+
+**The marks caught less than the guesses had.** A guess needed no worker, and a mark did. So `Wage-Jan-18` for `Łukasz`, saved again as `WAGE-JAN-18` for `?ukasz`, was refused by 0.4.0 and paid again by the first marks.
+Workers such as `MAR-01` and `7.10` change in the same way. Teaching the worker's mark each such change would be one more guess. Seeking the mark with no worker would refuse two people's sound ids. A second payment to one person goes to one account, so that became the third mark.
+
+**Until the pass had ended, the old holes were open.** The search read an account's newest 32 entries, and only for ids that looked random. For a decision of 0.1.0 that was the wrong end, and for good.
+
+| Option | Result |
+| --- | --- |
+| Make every new row wait for the pass | One entry that cannot be read would stop every table until it is written off. |
+| **Read all of the account's unmarked entries, or wait** | Chosen. They are its oldest, so they get fewer as the pass goes on. Beyond 256 in a lane, or while the last is unsealed, the row gets `retry`. The guess at what looks random is deleted. |
+| The same for a cancellation | It names no account. So it gets `retry` until the pass has ended, unless it is called exact. |
+
+The lane is told how far it had marked when the marks were sought. Its own figure may have moved since, and the entries between would then be in neither search.
+The price falls on a lane with decisions of 0.1.0: each new row reads its account's first 16 entries for good. If an account has more than 256 of that release, or has lost one of those read, its rows must be sent as JSON lines.
 
 ## What remains
 
-- **Hashes cannot be marked.** An old bar, or an entry that was lost before the pass, has no text left. A decision of release 0.1.0 opens only to its account. The guesses stay for those.
+- **Hashes cannot be marked.** An old bar, or an entry that was lost before the pass, has no text left. A decision of release 0.1.0 opens only to its account. The guesses stay for those. To refuse there would be to refuse every new id for good.
 - **JSON ids are exact,** so an engine that sends two spellings pays twice. Refusing them is the first option above. For the same reason, two tables that bring two spellings in one instant can both pass, and a bar does not stop another spelling that is still on its way.
 - **A mark cannot name its id.** A refused cancellation names the logged id only if that is regular.
 

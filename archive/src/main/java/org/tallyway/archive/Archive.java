@@ -531,10 +531,14 @@ public final class Archive implements AutoCloseable {
     }
   }
 
-  /** See {@link OrdinalIndex#newest}. It is empty while the tag's count is being repaired. */
-  public Optional<List<Entry>> newestEntries(Hash tag, int most) {
+  /**
+   * See {@link OrdinalIndex#entries}. It is empty while the tag's count is being repaired, or if
+   * the way to them leads through an entry that was given up.
+   */
+  public Optional<List<Entry>> sealedEntries(Hash tag, long first, long last) {
     requireAnchors();
-    return unlessUnderRepair(() -> Optional.of(byOrdinal.newest(tag, most)));
+    return unlessUnderRepair(
+        () -> NotFetched.unlessGivenUp(() -> byOrdinal.entries(tag, first, last)));
   }
 
   /**

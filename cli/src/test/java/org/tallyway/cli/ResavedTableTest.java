@@ -17,6 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ResavedTableTest {
+  private static final String WRAPPED =
+      """
+      {"ids": ["007"], "unchecked": [], "held_as": [{"id": "007", "as": "'007"}]}""";
+
   @ParameterizedTest
   @ValueSource(strings = {"decide", "payout"})
   void aTableIsLookedUpBeforeAnyOfItIsSent(String command, @TempDir Path dir) throws IOException {
@@ -27,9 +31,10 @@ class ResavedTableTest {
         "/",
         exchange -> {
           asked.add(exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath());
-          boolean wrapped =
-              new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("'007");
-          byte[] answer = (wrapped ? "{\"ids\": [\"'007\"]}" : "{\"ids\": []}").getBytes(UTF_8);
+          boolean respelt =
+              exchange.getRequestURI().getPath().endsWith("/spellings")
+                  && new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("007");
+          byte[] answer = (respelt ? WRAPPED : "{\"ids\": []}").getBytes(UTF_8);
           exchange.sendResponseHeaders(
               exchange.getRequestMethod().equals("POST") ? 200 : 503, answer.length);
           exchange.getResponseBody().write(answer);
@@ -56,6 +61,7 @@ class ResavedTableTest {
     } finally {
       log.stop(0);
     }
-    assertThat(asked).containsOnly("POST /v1/payouts/logged", "GET /v1/payouts");
+    assertThat(asked)
+        .containsOnly("POST /v1/payouts/spellings", "POST /v1/payouts/logged", "GET /v1/payouts");
   }
 }

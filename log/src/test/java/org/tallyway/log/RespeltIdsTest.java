@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.json.Json;
 
@@ -45,6 +47,24 @@ class RespeltIdsTest {
     assertThat(respelt(RANDOM, "w")).isEmpty();
     assertThat(respelt(capitals(RANDOM), "another")).isEmpty();
     assertThat(respelt(List.of("PO_1NV0FGQ9RKHG-40"), "w")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Wage-Jan-18,Łukasz,WAGE-JAN-18,?ukasz",
+    "po_1Nv0FGq9RKhg,MAR-01,po_1nv0fgq9rkhg,1-Mar",
+    "#1001,7.10,1001,7.1"
+  })
+  void anIdIsFoundByItsAccountIfItsWorkerIsChangedToo(
+      String id, String worker, String respelt, String changed) {
+    assertThat(rig.decide(decision(id, worker, "0012345"))).isInstanceOf(Issued.class);
+
+    for (String account : List.of("0012345", "12345")) {
+      assertThat(ask(List.of(Spelling.of(decision(respelt, changed, account)))).found())
+          .containsExactly(respelt);
+    }
+    assertThat(ask(List.of(Spelling.of(decision(respelt, changed, "12346")))))
+        .isEqualTo(Respelt.NONE);
   }
 
   @Test
@@ -273,6 +293,70 @@ class RespeltIdsTest {
   }
 
   @Test
+  void untilThenARowIsClearedOnlyByAllOfItsAccountsUnmarkedEntries() {
+    asAnEarlierRelease(1);
+    log(List.of("payoutID-17", "po_1Nv0FGq9RKhg"));
+    log(numbered("later-", 100));
+    log(List.of("payoutID-18"));
+    List<String> ids = List.of("PAYOUTID-17", "PO_1NV0FGQ9RKHG", "payoutid-18", "payoutid-19");
+    var exact = new Respelt(Set.copyOf(ids.subList(0, 3)), Map.of(), Set.of());
+    assertThat(inAccount("A1", ids)).isEqualTo(exact);
+
+    log(numbered("more-than-are-read-", 200));
+    assertThat(inAccount("A1", ids)).matches(answer -> ids.stream().noneMatch(answer::clears));
+    assertThat(inAccount("A2", List.of("payoutid-19"))).isEqualTo(Respelt.NONE);
+
+    upgrade();
+    rig.run(5);
+    assertThat(inAccount("A1", ids)).isEqualTo(exact);
+  }
+
+  @Test
+  void anOldEntryThatIsNotSealedYetLetsNoRowPass() {
+    asAnEarlierRelease(1);
+    assertThat(rig.decide(Rig.decision("po_1Nv0FGq9RKhg"))).isInstanceOf(Issued.class);
+
+    assertThat(inAccount("A1", List.of("PO_1NV0FGQ9RKHG")).clears("PO_1NV0FGQ9RKHG")).isFalse();
+  }
+
+  @Test
+  void untilThenOnlyAnExactIdIsBarred() {
+    asAnEarlierRelease(1);
+    log(List.of("payoutID-17", "wk-1"));
+
+    assertThat(cancel("payoutid-17"))
+        .isInstanceOfSatisfying(
+            PaymentResult.Retry.class, retry -> assertThat(retry.detail()).contains("exact"));
+    assertThat(cancel("wk-1")).isInstanceOf(PaymentResult.Cancelled.class);
+    assertThat(cancelExactly("wk-2")).isEqualTo(BARRED);
+
+    upgrade();
+    rig.run(5);
+    assertThat(cancel("payoutid-17")).isInstanceOf(PaymentResult.Refused.class);
+    assertThat(cancel("wk-3")).isEqualTo(BARRED);
+  }
+
+  @Test
+  void aLaneThatIsRestoredFromBeforeTheUpgradeMarksWhatCameOnEitherSide() {
+    asAnEarlierRelease(1);
+    log(List.of("payoutID-1"));
+    var backups = new Backups(rig);
+    List<RigNode> old = backups.take();
+    log(List.of("payoutID-2"));
+    rig.pause();
+    upgrade();
+    rig.run(3);
+    assertThat(cancelExactly("payoutID-3")).isEqualTo(BARRED);
+
+    backups.restore(old);
+    rig.order(rig.node(0), Control.Order.RESUME);
+    rig.run(8);
+
+    List<String> ids = List.of("PAYOUTID-1", "PAYOUTID-2", "PAYOUTID-3");
+    assertThat(respelt(ids, "w")).isEqualTo(ids);
+  }
+
+  @Test
   void aSpellingThatAnEarlierReleaseKeptIsStillFound() {
     asAnEarlierRelease(1);
     for (String kept :
@@ -325,9 +409,11 @@ class RespeltIdsTest {
     new Caller(rig).issueUnchecked(Rig.decision("po_1Nv0FGq9RKhg"));
     upgrade();
     rig.run(8);
+    log(numbered("later-", 300));
 
     assertThat(unmarked()).isEqualTo(new Unmarked(0, false, true));
-    assertThat(inAccount("A1", List.of("PO_1NV0FGQ9RKHG")).found()).hasSize(1);
+    assertThat(inAccount("A1", List.of("PO_1NV0FGQ9RKHG", "new")))
+        .isEqualTo(new Respelt(Set.of("PO_1NV0FGQ9RKHG"), Map.of(), Set.of()));
   }
 
   @ParameterizedTest
@@ -459,6 +545,10 @@ class RespeltIdsTest {
 
   private Respelt ask(List<Spelling> rows) {
     return rig.clock.await(rig.node(1).core.payouts().respeltAmong(rows));
+  }
+
+  private static Decision decision(String id, String worker, String account) {
+    return Decision.of(id, worker, Kind.PAY, 100, "EUR", Rig.BANK, account, null, null, null);
   }
 
   private static List<String> numbered(String prefix, int count) {

@@ -62,19 +62,6 @@ public final class OrdinalIndex {
     }
   }
 
-  /** Up to so many of the newest sealed entries. It stops short of one that was given up. */
-  public List<Entry> newest(Hash tag, int most) {
-    long count = counts.latest(tag).count();
-    for (long wanted = Math.min(most, count); wanted > 0; wanted--) {
-      long first = count - wanted + 1;
-      Optional<List<Entry>> found = NotFetched.unlessGivenUp(() -> entries(tag, first, count));
-      if (found.isPresent()) {
-        return found.get();
-      }
-    }
-    return List.of();
-  }
-
   private List<Entry> follow(Hash tag, long first, long last, Latest latest) {
     var found = new ArrayList<Entry>();
     long link =

@@ -120,7 +120,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   private boolean hasNamedIds;
 
   /** The id of one row, as it stands in its cell. */
-  record Id(long line, String text, String worker) {}
+  record Id(long line, String text, String worker, String bank, String account) {}
 
   DecisionTable(Path path, TableOptions.Given options) throws IOException {
     file = new Snapshot(path);
@@ -158,7 +158,11 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
             doubts.requireValues(whole, names);
           }
           hasNamedIds |= !whole.cell("ref").isBlank() || !whole.cell("replaces").isBlank();
-          twins.add(whole.line(), whole.cell("id").strip(), whole.cell("worker").strip());
+          twins.add(
+              whole.line(),
+              whole.cell("id").strip(),
+              whole.cell("worker").strip(),
+              Cells.word(whole.cell(ACCOUNT)));
         }
       }
       file.requireAtRest();
@@ -210,7 +214,14 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   /** Reads the file once more, and passes over totals and notes. Close the stream. */
   Stream<Id> ids() throws IOException {
     return decisions()
-        .map(row -> new Id(row.line(), row.cell("id").strip(), row.cell("worker").strip()));
+        .map(
+            row ->
+                new Id(
+                    row.line(),
+                    row.cell("id").strip(),
+                    row.cell("worker").strip(),
+                    row.cell("bank"),
+                    row.cell(ACCOUNT)));
   }
 
   /** The same for each id that a row names by {@code ref} or {@code replaces}, and no row has. */
@@ -219,7 +230,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         .flatMap(
             row ->
                 Stream.of("ref", "replaces")
-                    .map(column -> new Id(row.line(), row.cell(column).strip(), "")))
+                    .map(column -> new Id(row.line(), row.cell(column).strip(), "", "", "")))
         .filter(named -> !named.text().isEmpty() && !twins.has(named.text()));
   }
 

@@ -112,7 +112,7 @@ final class ResavedRows implements Rows<Decision> {
       return new Row.Settled<>(
           ResultLine.notSent(
               row,
-              "The log cannot read all that may hold this id in another spelling. See `tallyway status` and `tallyway stores show`, and run the file again."));
+              "The log cannot read all that may hold this id in another spelling. After an upgrade, that ends once its lanes have marked their old ids. Otherwise see `tallyway status` and `tallyway stores show`. Run the file again."));
     } else if (page.own().contains(id) || Slips.inId(id).isPresent()) {
       // The log gives neither a new slot, and names a slip better than this could.
       return row;
@@ -128,7 +128,7 @@ final class ResavedRows implements Rows<Decision> {
             line,
             id,
             id,
-            "An earlier decision for this worker, or a cancellation, had this id with other capitals, accents, dashes, marks or encoding, so it may be paid. Run the file as it first was, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line.")
+            "An earlier decision for this worker or account, or a cancellation, had this id with other capitals, accents, dashes, marks or encoding, so it may be paid. Run the file as it first was, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line.")
         : conflicts.refusal(
             line,
             id,

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
+import org.tallyway.csv.Cells;
 import org.tallyway.csv.UnusableFileException;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.InvalidException;
@@ -181,10 +183,19 @@ final class TableIdCheck {
   private static Stream<Spelling> spelling(DecisionTable.Id id) {
     try {
       return Stream.of(
-          new Spelling(
-              Decision.checkId(id.text()), Decision.checkId(id.worker()), Optional.empty()));
+          new Spelling(Decision.checkId(id.text()), Decision.checkId(id.worker()), payee(id)));
     } catch (InvalidException malformed) {
       return Stream.empty();
+    }
+  }
+
+  private static Optional<Spelling.Payee> payee(DecisionTable.Id id) {
+    try {
+      return Optional.of(
+          Spelling.Payee.of(
+              Cells.word(id.bank()).toLowerCase(Locale.ROOT), Cells.account(id.account())));
+    } catch (InvalidException malformed) {
+      return Optional.empty();
     }
   }
 

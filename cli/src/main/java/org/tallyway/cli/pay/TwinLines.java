@@ -3,7 +3,6 @@ package org.tallyway.cli.pay;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.tallyway.client.log.DecisionResult;
-import org.tallyway.client.payout.BareIds;
 import org.tallyway.client.payout.IdMarks;
 import org.tallyway.client.payout.IdTwins;
 import org.tallyway.protocol.decision.Decision;
@@ -20,7 +19,7 @@ final class TwinLines {
 
   private final IdNumbers twinOfLine = new IdNumbers();
 
-  void add(long line, String id, String worker) {
+  void add(long line, String id, String worker, String account) {
     // The log gives no slot to an id with a slip, so that row cannot be paid beside another.
     if (firstLines.putIfAbsent(id, line).isPresent() || Slips.inId(id).isPresent()) {
       return;
@@ -29,9 +28,7 @@ final class TwinLines {
     IdTwins.of(id).forEach(form -> pair(line, firstLines.get(form)));
     IdTwins.asNumberOrDate(id).forEach(form -> pair(line, plainerForms.get(form)));
     IdTwins.plainer(id).forEach(form -> plainerForms.putIfAbsent(form, line));
-    // Short random ids of two workers may differ in nothing but some letter's case.
-    BareIds.of(id)
-        .map(form -> IdMarks.ofWorker(form, worker))
+    IdMarks.sharedBySpellings(id, worker, account)
         .forEach(form -> pair(line, plainerForms.putIfAbsent(form, line)));
   }
 

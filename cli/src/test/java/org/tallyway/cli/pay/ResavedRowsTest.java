@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.http.Problem;
 
 @SuppressWarnings("NullAway.Init")
@@ -243,6 +244,19 @@ class ResavedRowsTest {
             .contains("id_conflict");
       }
     }
+  }
+
+  @Test
+  void twoIdsInMixedCaseAreTwinsIfTheyShareAWorkerOrAnAccount() {
+    var twins = new TwinLines();
+    twins.add(2, "Wage-Jan-18", "Łukasz", "0012345");
+    twins.add(3, "Wage-jan-18", "?ukasz", "12345");
+    twins.add(4, "wAge-jan-18", "Ana", "777");
+
+    assertThat(Stream.of("Wage-Jan-18", "Wage-jan-18", "wAge-jan-18"))
+        .map(id -> Decision.of(id, "w", Kind.PAY, 1, "EUR", "bank-0", "A1", null, null, null))
+        .map(row -> twins.refusalOf(new Row.Send<>(0, row.id(), row)).isPresent())
+        .containsExactly(true, true, false);
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.tallyway.client.payout.IdMarks;
@@ -18,7 +19,7 @@ record StandInLog(Set<String> logged, Set<String> marks) {
     return new StandInLog(
         ids,
         ids.stream()
-            .flatMap(id -> IdMarks.leftByDecision(id, "w1").stream())
+            .flatMap(id -> IdMarks.leftByDecision(id, "w1", "A1").stream())
             .collect(Collectors.toSet()));
   }
 
@@ -35,7 +36,8 @@ record StandInLog(Set<String> logged, Set<String> marks) {
           .findFirst()
           .ifPresent(twin -> heldAs.put(row.id(), twin));
       if (heldAs.containsKey(row.id())
-          || IdMarks.soughtByRow(row.id(), row.worker()).stream().anyMatch(marks::contains)) {
+          || IdMarks.soughtByRow(row.id(), row.worker(), Optional.empty()).stream()
+              .anyMatch(marks::contains)) {
         found.add(row.id());
       }
     }

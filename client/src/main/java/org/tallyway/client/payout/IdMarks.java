@@ -3,6 +3,7 @@ package org.tallyway.client.payout;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  * the stored format (journal/irregular-ids-leave-marks.md).
  */
 public final class IdMarks {
-  /** What a spreadsheet may add to a worker's name, or take from it. */
+  /** What a spreadsheet may add to a worker's name or an account, or take from it. */
   private static final Pattern LOOSE = Pattern.compile("^[^\\p{L}1-9]+|[^\\p{L}\\p{N}]");
 
   /** Bounds a command's size. The readings that take the fewest steps come first. */
@@ -24,10 +25,13 @@ public final class IdMarks {
   private IdMarks() {}
 
   /** Those of a decision that gets its slot. A regular id has none. */
-  public static List<String> leftByDecision(String id, String worker) {
+  public static List<String> leftByDecision(String id, String worker, String account) {
     return isPlainlyRegular(id)
         ? List.of()
-        : formsToMark(id).flatMap(bare -> Stream.of(ofWorker(bare, worker), logged(bare))).toList();
+        : formsToMark(id)
+            .flatMap(
+                bare -> Stream.of(ofWorker(bare, worker), ofAccount(bare, account), logged(bare)))
+            .toList();
   }
 
   /** Those of an id that is barred, and so has no worker. */
@@ -35,9 +39,27 @@ public final class IdMarks {
     return isPlainlyRegular(id) ? List.of() : formsToMark(id).map(IdMarks::barred).toList();
   }
 
-  /** Short random ids of two workers may differ in nothing but some letter's case. */
-  public static List<String> soughtByRow(String id, String worker) {
-    return BareIds.of(id).flatMap(bare -> Stream.of(ofWorker(bare, worker), barred(bare))).toList();
+  /**
+   * Short random ids of two people may differ in nothing but some letter's case. Either the worker
+   * or the account shows that it is one person, since a spreadsheet may change the other.
+   */
+  public static List<String> soughtByRow(String id, String worker, Optional<String> account) {
+    return BareIds.of(id)
+        .flatMap(
+            bare ->
+                Stream.concat(
+                    Stream.of(ofWorker(bare, worker), barred(bare)),
+                    account.stream().map(its -> ofAccount(bare, its))))
+        .toList();
+  }
+
+  /** Those of {@link #leftByDecision} by which another row would find it. */
+  public static List<String> sharedBySpellings(String id, String worker, String account) {
+    return isPlainlyRegular(id)
+        ? List.of()
+        : formsToMark(id)
+            .flatMap(bare -> Stream.of(ofWorker(bare, worker), ofAccount(bare, account)))
+            .toList();
   }
 
   /** A cancellation names no worker, and another spelling's bar is nothing to it. */
@@ -45,8 +67,7 @@ public final class IdMarks {
     return BareIds.of(id).map(IdMarks::logged).toList();
   }
 
-  /** The one mark that a row shares with each other spelling of its worker's id. */
-  public static String ofWorker(String bare, String worker) {
+  private static String ofWorker(String bare, String worker) {
     // Misreading makes text longer, so the shortest reading is the same before and after it.
     String original =
         BareIds.originals(worker)
@@ -54,6 +75,10 @@ public final class IdMarks {
             .min(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
             .orElseThrow();
     return "worker\n" + bare + "\n" + LOOSE.matcher(original).replaceAll("");
+  }
+
+  private static String ofAccount(String bare, String account) {
+    return "account\n" + bare + "\n" + LOOSE.matcher(BareIds.plain(account)).replaceAll("");
   }
 
   private static String logged(String bare) {

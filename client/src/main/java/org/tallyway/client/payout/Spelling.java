@@ -13,11 +13,17 @@ import org.tallyway.runtime.json.JsonValue;
 /**
  * The spelling in which a table is about to send a worker's id.
  *
- * @param payee whose entries may be read, while a lane has some that have left no marks
+ * @param payee finds the id if the worker was changed too, or if its decision has left no marks
  */
 public record Spelling(String id, String worker, Optional<Payee> payee) {
   /** Whom the row pays. */
-  public record Payee(String bank, String account) {}
+  public record Payee(String bank, String account) {
+    /** Refuses one that no decision could have. */
+    public static Payee of(String bank, String account) {
+      require(bank.getBytes(UTF_8).length <= Decision.MAX_BANK_BYTES, "'bank' is too long.");
+      return new Payee(bank, Decision.canonicalAccount(account));
+    }
+  }
 
   public static Spelling of(Decision row) {
     return new Spelling(row.id(), row.worker(), Optional.of(new Payee(row.bank(), row.account())));
@@ -28,9 +34,7 @@ public record Spelling(String id, String worker, Optional<Payee> payee) {
     JsonValue row = json.only(Set.of("id", "worker", "keep", "bank", "account"));
     Optional<Payee> payee = Optional.empty();
     if (row.has("bank") || row.has("account")) {
-      String bank = row.text("bank");
-      require(bank.getBytes(UTF_8).length <= Decision.MAX_BANK_BYTES, "'bank' is too long.");
-      payee = Optional.of(new Payee(bank, Decision.canonicalAccount(row.text("account"))));
+      payee = Optional.of(Payee.of(row.text("bank"), row.text("account")));
     }
     String worker = row.text("worker");
     require(worker.getBytes(UTF_8).length <= Decision.MAX_ID_BYTES, "'worker' is too long.");

@@ -3,6 +3,7 @@ package org.tallyway.client.payout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Locale;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -23,15 +24,15 @@ class IdMarksTest {
         "зп-7"
       })
   void aRegularIdLeavesNone(String id) {
-    assertThat(IdMarks.leftByDecision(id, "w")).isEmpty();
+    assertThat(IdMarks.leftByDecision(id, "w", "A1")).isEmpty();
     assertThat(IdMarks.leftByBar(id)).isEmpty();
   }
 
   /** Lanes have stored the hashes of such text for good. */
   @Test
   void theirTextNeverChanges() {
-    assertThat(IdMarks.leftByDecision("> PayRün–7", "007 Søren"))
-        .containsExactly("worker\npayrun-7\n7soren", "logged\npayrun-7");
+    assertThat(IdMarks.leftByDecision("> PayRün–7", "007 Søren", "00 12/AB"))
+        .containsExactly("worker\npayrun-7\n7soren", "account\npayrun-7\n12ab", "logged\npayrun-7");
     assertThat(IdMarks.leftByBar("payRun-7")).containsExactly("barred\npayrun-7");
   }
 
@@ -51,11 +52,13 @@ class IdMarksTest {
         continue;
       }
 
-      assertThat(IdMarks.leftByDecision(id, worker))
+      assertThat(IdMarks.leftByDecision(id, worker, "A1"))
           .as("%s as %s", id, changed)
-          .containsAnyElementsOf(IdMarks.soughtByRow(changed, worker))
+          .containsAnyElementsOf(IdMarks.soughtByRow(changed, worker, Optional.empty()))
+          .containsAnyElementsOf(IdMarks.soughtByRow(changed, "v", Optional.of("a1")))
           .containsAnyElementsOf(IdMarks.soughtByCancellation(changed));
-      assertThat(IdMarks.leftByBar(id)).containsAnyElementsOf(IdMarks.soughtByRow(changed, "v"));
+      assertThat(IdMarks.leftByBar(id))
+          .containsAnyElementsOf(IdMarks.soughtByRow(changed, "v", Optional.empty()));
     }
   }
 

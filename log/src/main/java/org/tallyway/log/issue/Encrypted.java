@@ -34,7 +34,8 @@ record Encrypted(Draft draft, Handling handling, Amount amount, List<IdKey> mark
             wish(purpose, priority),
             !decision.follows(),
             origin);
-    List<IdKey> marks = IdKey.ofMarks(IdMarks.leftByDecision(decision.id(), decision.worker()));
+    List<IdKey> marks =
+        IdKey.ofMarks(IdMarks.leftByDecision(decision.id(), decision.worker(), decision.account()));
     return new Encrypted(draft, handling, Amount.of(decision), marks, body);
   }
 

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
@@ -58,7 +59,7 @@ record HeldNames(Questions questions, WorkingLanes working, Genesis genesis) {
   }
 
   /** With what each lane had yet to mark before it looked. */
-  record Held(Map<String, State> states, List<Unmarked> unmarked) {
+  record Held(Map<String, State> states, Map<Integer, Unmarked> unmarked) {
     State of(String name) {
       return states.getOrDefault(name, State.FREE);
     }
@@ -81,7 +82,7 @@ record HeldNames(Questions questions, WorkingLanes working, Genesis genesis) {
     }
   }
 
-  private record Answered(List<Name> names, Page page) {}
+  private record Answered(int lane, List<Name> names, Page page) {}
 
   CompletableFuture<Held> among(Collection<String> ids, Collection<String> marks) {
     List<Name> names =
@@ -103,12 +104,15 @@ record HeldNames(Questions questions, WorkingLanes working, Genesis genesis) {
                 .ask(
                     lane, HOLDS, out -> out.list(some, (to, name) -> to.put(IdKey.of(name.hash()))))
                 .thenApply(
-                    reply -> new Answered(some, Decoder.parse(reply.bytes(PAGE), Page::decode))));
+                    reply ->
+                        new Answered(lane, some, Decoder.parse(reply.bytes(PAGE), Page::decode))));
   }
 
   private static Held joined(List<Answered> answers) {
     Map<String, State> states = new HashMap<>();
+    Map<Integer, Unmarked> unmarked = new TreeMap<>();
     for (Answered answer : answers) {
+      unmarked.putIfAbsent(answer.lane(), answer.page().unmarked());
       for (int i = 0; i < answer.names().size(); i++) {
         states.merge(
             answer.names().get(i).text(),
@@ -116,7 +120,7 @@ record HeldNames(Questions questions, WorkingLanes working, Genesis genesis) {
             BinaryOperator.maxBy(Comparator.naturalOrder()));
       }
     }
-    return new Held(states, answers.stream().map(its -> its.page().unmarked()).toList());
+    return new Held(states, unmarked);
   }
 
   /** The leader's side. */

@@ -3,19 +3,13 @@ package org.tallyway.log.payout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The letter cases under which {@link OldSpellings} looks for an id that has left no mark. */
 final class LetterCases {
   private static final int WORDS_RECASED_ALONE = 3;
-  private static final int RANDOM_LETTERS = 4;
-  private static final Pattern DIGIT = Pattern.compile("[0-9]");
 
   /** A UUID counts as one. */
   private static final Pattern WORD =
@@ -25,43 +19,7 @@ final class LetterCases {
   private static final Pattern COMPOUND =
       Pattern.compile("(?<![a-z])(?![a-f]++(?![a-z]))[a-z]{4,20}+(?![a-z])");
 
-  /** Letters and digits that are not just hex, which nobody writes in mixed case. */
-  private static final Pattern RUN =
-      Pattern.compile("(?<!\\p{Alnum})(?!\\p{XDigit}++(?!\\p{Alnum}))\\p{Alnum}{5,}+");
-
-  /** Three letters, of which one follows a digit. */
-  private static final Pattern JUMBLED =
-      Pattern.compile("(?=(?:[0-9]*+\\p{Alpha}){3}).*[0-9]\\p{Alpha}.*");
-
   private LetterCases() {}
-
-  /**
-   * Tells which of a table's ids may be random ones whose mixed case was lost, so that no guess
-   * finds them. They have a run in one case that is jumbled with digits, or is mostly letters and
-   * no other id's. A run that ids share is a word.
-   */
-  static Predicate<String> mayHaveBeenRandom(List<String> ids) {
-    Map<String, Long> uses =
-        ids.stream()
-            .flatMap(LetterCases::runsIn)
-            .collect(Collectors.groupingBy(LetterCases::lettersOf, Collectors.counting()));
-    return id ->
-        runsIn(id)
-            .filter(run -> casesOf(run.toLowerCase(Locale.ROOT)).contains(run))
-            .anyMatch(
-                run ->
-                    JUMBLED.matcher(run).matches()
-                        || (lettersOf(run).length() >= RANDOM_LETTERS
-                            && uses.getOrDefault(lettersOf(run), 0L) <= 1));
-  }
-
-  private static Stream<String> runsIn(String id) {
-    return RUN.matcher(id).results().map(MatchResult::group);
-  }
-
-  private static String lettersOf(String run) {
-    return DIGIT.matcher(run).replaceAll("");
-  }
 
   static Stream<String> guessedFrom(String id) {
     return Stream.concat(recased(id), inCamelCase(id)).filter(twin -> !twin.equals(id));

@@ -28,7 +28,7 @@ import org.tallyway.runtime.metrics.Metrics;
 /**
  * Has a leader open the entries of earlier releases, and store their {@link IdMarks}. It goes from
  * the newest back, since those are the ones that are run again or cancelled. It waits at an entry
- * that it cannot read for now, and {@link OldSpellings} serves until it has ended.
+ * that it cannot read for now, and {@link UnmarkedEntries} serves until it has ended.
  */
 final class MarkingPass {
   private static final int ENTRIES_IN_STEP = 1000;
@@ -138,7 +138,9 @@ final class MarkingPass {
     }
     if (opened.isPresent()) {
       Decision decision = opened.get();
-      return new Old(Reading.OPENED, IdMarks.leftByDecision(decision.id(), decision.worker()));
+      return new Old(
+          Reading.OPENED,
+          IdMarks.leftByDecision(decision.id(), decision.worker(), decision.account()));
     } else if (store.handlings().around(slot).isEmpty()) {
       return new Old(Reading.KEYLESS, List.of());
     }

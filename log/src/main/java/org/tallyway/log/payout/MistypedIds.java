@@ -53,7 +53,8 @@ record MistypedIds(Respellings respellings, IdSearch search) {
             id,
             new PaymentResult.Retry(
                 PaymentResult.Delay.OVERLOADED,
-                "The log cannot yet read whether a decision has this id in another spelling. See `tallyway stores show`.",
+                "The log cannot yet read whether a decision has this id in another spelling. After an upgrade, that lasts until every lane has run long enough to mark its old ids. Otherwise see `tallyway stores show`."
+                    + WAY_ON,
                 RETRY_MILLIS));
       }
     }

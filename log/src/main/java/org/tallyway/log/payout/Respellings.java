@@ -28,7 +28,7 @@ import org.tallyway.log.payout.HeldNames.State;
  *
  * @param workers spell the ids out, which is too long a job for a loop
  */
-record Respellings(HeldNames names, RecentSpellings accounts, Executor workers) {
+record Respellings(HeldNames names, UnmarkedEntries accounts, Executor workers) {
   private static final Set<State> TAKEN = EnumSet.of(State.LOGGED, State.BARRED);
 
   private static final Set<State> LOGGED = EnumSet.of(State.LOGGED);
@@ -60,7 +60,9 @@ record Respellings(HeldNames names, RecentSpellings accounts, Executor workers) 
 
   private static Signs signsOf(Spelling row) {
     return new Signs(
-        row.id(), IdTwins.of(row.id()).toList(), IdMarks.soughtByRow(row.id(), row.worker()));
+        row.id(),
+        IdTwins.of(row.id()).toList(),
+        IdMarks.soughtByRow(row.id(), row.worker(), row.payee().map(Spelling.Payee::account)));
   }
 
   private static Signs signsOf(String id) {
@@ -83,7 +85,7 @@ record Respellings(HeldNames names, RecentSpellings accounts, Executor workers) 
               Respelt marked = judge(fresh, held, counting);
               Set<String> open = new HashSet<>();
               fresh.stream().map(Signs::id).filter(marked::clears).forEach(open::add);
-              if (open.isEmpty() || held.unmarked().stream().noneMatch(Unmarked::hasAny)) {
+              if (open.isEmpty() || held.unmarked().values().stream().noneMatch(Unmarked::hasAny)) {
                 return completedFuture(marked);
               }
               List<Spelling> openRows =
@@ -95,12 +97,19 @@ record Respellings(HeldNames names, RecentSpellings accounts, Executor workers) 
                               fresh.stream().map(Signs::id).filter(open::contains).toList(),
                               openRows,
                               counting),
-                          held.unmarked().stream().anyMatch(Unmarked::hasEntries)
-                              ? accounts.respeltAmong(openRows)
-                              : completedFuture(Respelt.NONE)))
+                          rows.isEmpty()
+                              ? completedFuture(untilMarked(open, held))
+                              : accounts.respeltAmong(openRows, held.unmarked())))
                   .thenApply(Respelt::all);
             },
             workers);
+  }
+
+  /** A cancellation names no account whose entries could be read, so it waits for the marks. */
+  private static Respelt untilMarked(Set<String> ids, Held held) {
+    return held.unmarked().values().stream().anyMatch(lane -> lane.below() > 0)
+        ? new Respelt(Set.of(), Map.of(), ids)
+        : Respelt.NONE;
   }
 
   /** See {@link OldSpellings}. */

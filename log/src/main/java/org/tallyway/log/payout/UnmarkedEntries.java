@@ -9,56 +9,84 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.window.OrdinalIndex;
 import org.tallyway.client.payout.BareIds;
 import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.log.ids.Unmarked;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
-import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Lane;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcMethod;
 
 /**
- * Finds another spelling of an id among its account's newest sealed entries in every lane. It
- * serves while a lane has entries that are {@link Unmarked}. A future fails as those of {@link
- * Questions} do.
+ * Finds another spelling of an id among those of its account's entries that are {@link Unmarked}.
+ * It reads them all, or leaves the row unchecked until {@link MarkingPass} has made them fewer. A
+ * future fails as those of {@link Questions} do.
  */
-record RecentSpellings(Questions questions, WorkingLanes working) {
+record UnmarkedEntries(Questions questions) {
   /** Of one account in one lane. Each may be a request to an object store. */
-  static final int ENTRIES_READ = 32;
+  private static final int MOST_READ = 256;
+
+  /** These are read first, which shows whether the others need be. */
+  private static final int OLDEST = OrdinalIndex.ANCHOR_EVERY;
 
   private static final RpcMethod SEARCH = RpcMethod.of("log.payouts.spellings", Role.LOG);
   private static final int ROWS_IN_PAGE = 32;
 
+  /** What a page counts for in a leader's admission. */
+  private static final int PAGE_ITEMS = 1024;
+
   private record Row(String id, String bank, String account) {}
 
-  /** It passes over a row with no payee, and one whose id the guesses would find. */
-  CompletableFuture<Respelt> respeltAmong(List<Spelling> spellings) {
-    Predicate<String> mayBeRandom =
-        LetterCases.mayHaveBeenRandom(spellings.stream().map(Spelling::id).toList());
+  private record Question(Unmarked unmarked, List<Row> rows) implements Wire {
+    static Question decode(Decoder in) {
+      return new Question(Unmarked.decode(in), in.list(ROWS_IN_PAGE, UnmarkedEntries::row));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.put(unmarked).list(rows, (to, row) -> to.text(row.id).text(row.bank).text(row.account));
+    }
+  }
+
+  /**
+   * It passes over a row with no payee.
+   *
+   * @param byLane as it was before the marks were sought, so that what is marked since is read
+   */
+  CompletableFuture<Respelt> respeltAmong(List<Spelling> spellings, Map<Integer, Unmarked> byLane) {
     List<Row> rows =
         spellings.stream()
-            .filter(its -> mayBeRandom.test(its.id()))
             .flatMap(
                 its -> its.payee().stream().map(to -> new Row(its.id(), to.bank(), to.account())))
             .toList();
-    return EveryLane.ask(
-            working, lane -> EveryLane.inPages(rows, ROWS_IN_PAGE, page -> ask(lane, page)))
+    return Questions.all(
+            byLane.entrySet().stream()
+                .filter(lane -> lane.getValue().hasEntries())
+                .map(lane -> ask(lane.getKey(), lane.getValue(), rows))
+                .toList())
         .thenApply(Respelt::all);
   }
 
-  private CompletableFuture<Respelt> ask(int lane, List<Row> page) {
-    Wire question =
-        out -> out.list(page, (to, row) -> to.text(row.id).text(row.bank).text(row.account));
-    return questions.ask(lane, SEARCH, question).thenApply(Respelt::read);
+  private CompletableFuture<Respelt> ask(int lane, Unmarked unmarked, List<Row> rows) {
+    return EveryLane.inPages(
+            rows,
+            ROWS_IN_PAGE,
+            page ->
+                questions.ask(lane, SEARCH, new Question(unmarked, page)).thenApply(Respelt::read))
+        .thenApply(Respelt::all);
   }
 
   /** The leader's side. */
@@ -67,29 +95,32 @@ record RecentSpellings(Questions questions, WorkingLanes working) {
         SEARCH,
         new BoundedReads(
             leaders.loop(),
-            _ -> ROWS_IN_PAGE * ENTRIES_READ,
+            _ -> PAGE_ITEMS,
             request -> {
-              List<Row> rows =
-                  Decoder.parse(request.body(), in -> in.list(ROWS_IN_PAGE, RecentSpellings::row));
+              Question question = Decoder.parse(request.body(), Question::decode);
               answers.whenWhole(
                   request,
                   _ -> true,
                   (_, _) -> true,
                   _ ->
-                      Questions.all(rows.stream().map(row -> search(lane, world, row)).toList())
+                      Questions.all(
+                              question.rows.stream()
+                                  .map(row -> search(lane, world, question.unmarked, row))
+                                  .toList())
                           .thenApply(Respelt::all)
                           .thenAccept(found -> answers.reply(request, found::writeFields)));
             }));
   }
 
   /** Each row has a read of its own, so that an account that cannot be read holds up no other. */
-  private static CompletableFuture<Respelt> search(Lane lane, PayoutWorld world, Row row) {
+  private static CompletableFuture<Respelt> search(
+      Lane lane, PayoutWorld world, Unmarked unmarked, Row row) {
     var read = new CompletableFuture<Optional<Boolean>>();
     var deadline = world.loop().schedule(HeldNames.PATIENCE, () -> read.complete(Optional.empty()));
     var _ =
         lane.readBook(
                 _ -> true,
-                (store, _) -> isRespelt(store.archive(), world.operator().banksNow(), row),
+                (store, _) -> isRespelt(store, world.operator().banksNow(), unmarked, row),
                 world.readers())
             .thenAcceptAsync(
                 found -> {
@@ -112,20 +143,43 @@ record RecentSpellings(Questions questions, WorkingLanes working) {
   }
 
   /** Empty if this node cannot tell. A bank that it has never heard of has no entries. */
-  private static Optional<Boolean> isRespelt(Archive archive, Banks banks, Row row) {
+  private static Optional<Boolean> isRespelt(
+      LaneStore store, Banks banks, Unmarked unmarked, Row row) {
     Optional<Passbook> passbook = banks.key(row.bank).map(key -> key.passbook(row.account));
     if (passbook.isEmpty()) {
       return Optional.of(false).filter(_ -> banks.turnOf(row.bank) % 2 == 0);
     }
     Set<String> bare = BareIds.of(row.id).collect(Collectors.toSet());
-    return archive
-        .newestEntries(passbook.get().tag(), ENTRIES_READ)
+    return entriesOf(passbook.get().tag(), store, unmarked)
         .map(
             entries ->
                 idsIn(entries, passbook.get())
                     .filter(id -> !id.equals(row.id))
                     .flatMap(BareIds::of)
                     .anyMatch(bare::contains));
+  }
+
+  /** At least all that are unmarked, which are an account's oldest. Empty if it cannot give all. */
+  private static Optional<List<Entry>> entriesOf(Hash tag, LaneStore store, Unmarked unmarked) {
+    Archive archive = store.archive();
+    long below = Math.min(unmarked.below(), archive.nextSlot());
+    if (below > 0 && Windows.windowOf(below - 1) >= archive.sealedWindows()) {
+      return Optional.empty();
+    }
+    Predicate<Entry> isUnmarked =
+        entry ->
+            entry.leaf().slot() < below
+                || (unmarked.keyless() && store.handlings().around(entry.leaf().slot()).isEmpty());
+    return archive
+        .sealedEntries(tag, 1, OLDEST)
+        .flatMap(
+            oldest ->
+                oldest.size() < OLDEST || !isUnmarked.test(oldest.getLast())
+                    ? Optional.of(oldest)
+                    : archive
+                        .sealedEntries(tag, MOST_READ + 1, MOST_READ + 1)
+                        .filter(beyond -> beyond.stream().noneMatch(isUnmarked))
+                        .flatMap(_ -> archive.sealedEntries(tag, 1, MOST_READ)));
   }
 
   private static Stream<String> idsIn(List<Entry> entries, Passbook passbook) {

@@ -25,7 +25,8 @@ The first pass asks of each row whether it casts doubt on the file (`TableDoubts
 | Take the row if a count and a total agree | This was the first design. But both agree with a cut account, which was the very case that lost money. |
 | **Refuse, unless the last cell cannot be longer** | Chosen. The way on is a line break, or `--whole`. |
 
-A cell cannot be longer if it is quoted, or is a whole IBAN, kind or currency. An empty one was first thought safe too. But a cut just after the separator drops a `ref` or `replaces`, and with it the check against paying twice. So those two and `payee_bank` count as doubtful.
+A cell cannot be longer if it is quoted, or is a whole IBAN, kind or currency. An empty one was first thought safe too. But a cut just after the separator drops a `ref` or `replaces`, and with it the check against paying twice. Only those two and `payee_bank` counted as doubtful at first.
+Then a cut before `payee_name` paid its row with no name and exit 0, and the right file could not mend it. So every empty last cell is now doubtful.
 
 ### The unit
 
@@ -49,7 +50,7 @@ An unknown column still refuses the file, since it may be a misspelt `ref`, or s
 
 ## What remains
 
-A right table can look exactly like one with bare whole euros under `amount_minor`, or cents under `amount`. So can one that is cut just after a row, or just before a last cell that is optional text. Those cuts pay no wrong amount or account.
+A right table can look exactly like one with bare whole euros under `amount_minor`, or cents under `amount`. So can one that is cut just after a row, or between the two halves of a doubled quotation mark in a row's last cell. Those cuts pay no wrong amount or account.
 Only a total from elsewhere can tell, and a batch's approval asks for one.
 
 ## Tests

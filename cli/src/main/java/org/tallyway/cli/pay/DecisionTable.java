@@ -300,11 +300,6 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
             && Stream.of(AMOUNT, AMOUNT_MINOR).map(row::cell).noneMatch(Amounts::isNumber));
   }
 
-  /** Whether a row may be unable to do without its cell in this column. */
-  static boolean isNeeded(String column) {
-    return REQUIRED.contains(column) || column.equals(AMOUNT) || column.equals(AMOUNT_MINOR);
-  }
-
   static boolean isCurrency(String cell) {
     return Cells.isCurrency(cell.toUpperCase(Locale.ROOT));
   }

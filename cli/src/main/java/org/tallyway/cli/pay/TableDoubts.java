@@ -47,9 +47,6 @@ record TableDoubts(TableOptions.Given options, Amounts amounts) {
   /** NA is also Namibia, and Naples. */
   private static final Set<String> PLACES = Set.of("payee_country", "payee_region");
 
-  /** What these lack when they are empty changes whether or where money goes. */
-  private static final Set<String> BINDING = Set.of("ref", "replaces", "payee_bank");
-
   /** With an {@code amount} beside it, a row's two must agree. */
   void requireMinorUnits(CsvTable row) {
     String cell = row.cell(DecisionTable.AMOUNT_MINOR);
@@ -94,11 +91,8 @@ record TableDoubts(TableOptions.Given options, Amounts amounts) {
     }
   }
 
-  /** Whether no longer cell of the column begins like this one, or nothing rests on it. */
+  /** Whether no longer cell of the column begins like this one. */
   private static boolean isComplete(String column, String cell) {
-    if (cell.isEmpty()) {
-      return !BINDING.contains(column) && !DecisionTable.isNeeded(column);
-    }
     return switch (column) {
       case "kind" -> DecisionTable.isKind(cell);
       case "currency" -> DecisionTable.isCurrency(cell);

@@ -37,9 +37,9 @@ class TableDoubtsTest {
   void noCutOfATableGivesARowThatTheWholeTableLacks() throws IOException {
     List<List<String>> lines =
         Stream.of(
-                HEADER + ",ref,replaces",
-                "wk-101,w-11,hold,125.50,EUR,bank-12,NL91ABNA0417164300,wk-17,",
-                "wk-102,w-12,pay,1310.25,USD,bank-14,123456780/5550003333,,wk-18")
+                HEADER + ",ref,replaces,payee_name,reason",
+                "wk-101,w-11,hold,125.50,EUR,bank-12,NL91ABNA0417164300,wk-17,,Ann Lee,",
+                "wk-102,w-12,pay,1310.25,USD,bank-14,123456780/5550003333,,wk-18,Bo Li,tips")
             .map(line -> List.of(line.split(",", -1)))
             .toList();
     var random = new Random(1);
@@ -68,7 +68,7 @@ class TableDoubtsTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"''|''", ",reason|,", ",reason|,\"tips, week 1\"", ",|,", ",Remarks|,any"})
+      value = {"''|''", ",reason|,\"tips, week 1\"", ",|,", ",Remarks|,any"})
   void aLastRowThatCannotBeLongerNeedsNoLineBreak(String heading, String cell) throws IOException {
     String text = HEADER + heading + "\n" + ROW + cell;
 
@@ -80,7 +80,7 @@ class TableDoubtsTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {",payee_name|,Ann Le", ",ref|,", ",reason,ref|,\"tips\""})
+      value = {",payee_name|,Ann Le", ",ref|,", ",reason|,", ",reason,ref|,\"tips\""})
   void anyOtherNeedsAPersonsWord(String heading, String cell) throws IOException {
     String text = HEADER + heading + "\n" + ROW + cell;
 

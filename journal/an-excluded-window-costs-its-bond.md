@@ -93,6 +93,11 @@ With the power cuts restored, seed 53 failed, alone among the first 400. The wat
 
 `LostEntryTest.aWatchThatCrashesAfterEachLateAnswerGetsPastTheLoss` fails without it. After each restart the watch still waits two deadlines or for a person, and reads every window since the loss again, so it must live that long.
 
+### A count below a served leaf went unproven
+
+Seeds 923 and 1071 failed, with or without the changes above. A leaf had taken a withheld ordinal again, and a later bond counted below that leaf.
+Such a leaf raises no count in the mirror, so it is in no chain, and the search for a witness missed it. The search now also looks among the account's first 4,096 misnumbered leaves. `CheatingTest` runs both seeds.
+
 ### A lowered count cannot be closed
 
 The first window may just lower a withheld ordinal's count, and reuse the ordinal later. Take two pasts. In one, the lost slot held that entry. In the other it held junk, and the old bond's count was false, perhaps sealed with a stolen key.

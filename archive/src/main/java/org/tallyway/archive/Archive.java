@@ -503,6 +503,20 @@ public final class Archive implements AutoCloseable {
     return byOrdinal.entries(tag, ordinal, ordinal).stream().findFirst();
   }
 
+  /**
+   * The first few sealed slots that may hold a leaf of this tag with an ordinal out of turn. After
+   * a crash, some may hold another.
+   */
+  public List<Long> misnumberedSlots(Hash tag, int most) {
+    var slots = new ArrayList<Long>();
+    misnumbered.visit(
+        tag,
+        0,
+        Windows.firstSlot(sealedWindows()),
+        item -> slots.add(item.slot()) && slots.size() < most);
+    return slots;
+  }
+
   /** See {@link CutChains#entry}. */
   public Optional<Entry> entryBehindLoss(Hash tag, long ordinal) {
     return cutChains.flatMap(chains -> chains.entry(tag, ordinal));

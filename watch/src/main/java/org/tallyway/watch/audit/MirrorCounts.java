@@ -96,6 +96,19 @@ record MirrorCounts(
         .limit(MAX_LOST_IN_A_ROW)
         .mapToObj(ordinal -> Witnesses.entry(archive, tag, ordinal))
         .flatMap(Optional::stream)
+        .findFirst()
+        .or(() -> reuseAbove(tag, floor));
+  }
+
+  /** A leaf that took a lost ordinal again is in no chain, and may be the only one that is held. */
+  private Optional<Witness.SealedLeaf> reuseAbove(Hash tag, long floor) {
+    return archive.misnumberedSlots(tag, MAX_LOST_IN_A_ROW).stream()
+        .flatMap(slot -> Witnesses.leaf(archive, slot).stream())
+        .filter(
+            held ->
+                Leaf.wellFormed(held.leafBytes(), held.slot())
+                    .filter(leaf -> leaf.tag().equals(tag) && leaf.ordinal() > floor)
+                    .isPresent())
         .findFirst();
   }
 

@@ -70,9 +70,31 @@ An order that no watch has is [lost with the shard](../docs/limits.md#an-order-c
 
 `KeptOrdersTest` runs real ledgers, watches' files and a board with no log. `OrderFileTest` and `FreezesTest` in `ledger-api` are seeded. In the simulator, the person who rules now knows of no cancellation, and vouches for the freezes only while none is missing.
 
-Of 340 seeds of `--site`, `--freezes`, `--brakes` and `--anew`, with about 170 resumptions, none paid twice or under a freeze. Two stalled, and each was a fault of a simulated client:
+Of 340 seeds of `--site`, `--freezes`, `--brakes` and `--anew`, with about 170 resumptions, none paid twice or under a freeze. Two stalled:
 
-| Seed | What happened | The client now |
+| Seed | What happened | Whose fault |
 | --- | --- | --- |
-| 19 `--brakes` | A shard that was not sure cancelled a reissue, and the engine issued it again under the same id. | makes a new id. |
-| 73 `--freezes` | An order to freeze timed out at a node that was cut off. Its repeat was lifted, and the first then froze again under a new id. A node cannot tell that from a new order which races a lifting, and must stop the money. | lists the freezes at the end, and lifts any that it was never told of. One that it had lifted is still a breach. |
+| 19 `--brakes` | A shard that was not sure cancelled a reissue, and the engine issued it again under the same id. | The simulated engine's. It now makes a new id. Since that stall was all that showed a cancelled reissue, each must now follow a ruling of `not_executed` in a window that may have lost cancellations. |
+| 73 `--freezes` | An order to freeze timed out at a node that was cut off. Its repeat was lifted, and the first then froze again under a new id. | The log's. See below. |
+
+## What a second look found
+
+**A replayed cancellation could read `cancelled` of a payment that was made.** A bank that takes files may execute an attempt after it was released and its receipt cancelled. A resumed shard therefore hides unpaid endings until each such bank has told it again.
+But it waited only for the banks that its backup knew. That was enough while every ending came from the backup, and not once the chain brought later ones. The chain now names each such bank as the shard first hears of it.
+
+**A late order froze again.** At first the simulated person was made to lift such strays, on the argument that a node cannot tell a late order from a new one. It can tell that it has itself held the order for seconds.
+
+| When an order finds its id lifted | Result |
+| --- | --- |
+| Always freeze under a new id | It stops payments that a person has just let go, and tells nobody. |
+| Always answer `unknown` | A node that merely missed a lifting no longer stops the money at the first order. |
+| Freeze only if the caller is still connected | A cut hides that the caller has gone. |
+| **Freeze if the order is under 1 s old, and else answer `unknown`** | Chosen. The node keeps what it learnt, so a repeat freezes however slow it is. |
+
+An order that is held up before it reaches a node still looks new. The freeze that it makes is in `status` and `freeze --list`.
+
+**A killed gateway's last word kept a bank waiting for the seal.** The watches' new calls shifted the schedule of `EnrolmentsTest`, and it failed, as it already did for 17 of 60 other seeds. Moving its restart by 500 ms only hid that.
+A dead gateway's enrolment can overtake its successor's, which takes it back a second later, and the others took another second to hear. A gateway that waits only on another's word now asks four times as often. The overtaking itself remains, since nothing orders two processes of one name.
+
+On real processes, a ledger of 0.5.0 paid, cancelled in 0.13 s and froze beside watches and a board of 0.4.0. A backup from before the upgrade got the later freeze back, and granted nothing until a person had checked.
+With all seven board nodes stopped, a payment that was sent 70 ms after a freeze was refused, and the freeze was answered `unknown` after 3 s.

@@ -20,8 +20,11 @@ import org.tallyway.client.control.Freeze;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerActs;
+import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.ShardFreezes;
+import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
@@ -125,6 +128,28 @@ class KeptOrdersTest extends WitnessedShard {
     claimForLog(1);
     pause();
     assertThat(look(1)).isEqualTo(CANCELLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancellationWaitsForWhatABankPaidLateThoughTheBackupIsOlderThanThatBank(boolean paidLate) {
+    retell(Retelling.offer("east"));
+    assertThat(present(1, new Presentation.Claim("east", 7))).isEqualTo(GRANTED);
+    settle(new Settlement(slot(1), 7, Ending.RELEASED));
+    assertThat(cancel(1)).isEqualTo(CANCELLED);
+    List<LateExecution> words =
+        paidLate ? List.of(new LateExecution(slot(1), 7, "east", true)) : List.of();
+    retell(new Retelling("east", words, Retelling.NONE));
+    pause();
+    Optional<SlotState> truth = look(1);
+    assertThat(truth).contains(new SlotState.Settled(paidLate ? Fate.EXECUTED : Fate.CANCELLED));
+
+    rollBackAndResume();
+
+    assertThat(look(1)).isEqualTo(UNWITNESSED);
+    retell(new Retelling("east", words, retell(Retelling.offer("east"))));
+    pause();
+    assertThat(look(1)).isEqualTo(truth);
   }
 
   @Test
@@ -410,6 +435,10 @@ class KeptOrdersTest extends WitnessedShard {
       settle(Settlement.ofForgotten(slot(number), Ending.RELEASED));
     }
     pause();
+  }
+
+  private long retell(Retelling told) {
+    return this.<Optional<Long>>await(done -> gateway.retell(0, told, done)).orElseThrow();
   }
 
   private void park(List<SlotId> slots, boolean parked) {

@@ -192,6 +192,43 @@ class OrdersTest {
     assertThat(rig.gateway.freezes.standing()).hasSize(1);
   }
 
+  @Test
+  void anOrderThatOutlastsTheLiftingOfItsRepeatFreezesAgainOnlyIfItIsSentAgain() {
+    String json = "{'reason': 'x'}";
+    rig.network.setReachable((from, to) -> !List.of(from, to).contains(rig.node(1).name));
+    var late = order("POST", "/v1/freezes", json);
+    rig.node(1).loop.pause();
+    rig.run(3);
+    Response repeat = http.call(rig.node(0), "POST", "/v1/freezes", RigHttp.OPERATOR, json);
+    String path = "/v1/freezes/" + Json.parse(repeat.body()).text("id");
+    assertThat(http.call(rig.node(0), "DELETE", path, RigHttp.OPERATOR, "").status())
+        .isEqualTo(200);
+    rig.node(1).loop.resume();
+
+    assertThat(rig.clock.await(late).status()).isEqualTo(503);
+    assertThat(rig.gateway.freezes.standing()).isEmpty();
+
+    var again = order("POST", "/v1/freezes", json);
+    rig.node(1).loop.pause();
+    rig.run(3);
+    rig.node(1).loop.resume();
+    assertThat(rig.clock.await(again).status()).as("however slow it is").isEqualTo(200);
+    assertThat(rig.gateway.freezes.standing()).hasSize(1);
+  }
+
+  @Test
+  void aPromptOrderFreezesAtOnceAtANodeThatMissedTheLiftingOfALikeOne() {
+    String json = "{'reason': 'x'}";
+    Response first = rig.clock.await(order("POST", "/v1/freezes", json));
+    rig.network.setReachable((from, to) -> !List.of(from, to).contains(rig.node(1).name));
+    String path = "/v1/freezes/" + Json.parse(first.body()).text("id");
+    assertThat(http.call(rig.node(0), "DELETE", path, RigHttp.OPERATOR, "").status())
+        .isEqualTo(200);
+
+    assertThat(rig.clock.await(order("POST", "/v1/freezes", json)).status()).isEqualTo(200);
+    assertThat(rig.gateway.freezes.standing()).hasSize(1);
+  }
+
   /** The call for its record is lost, and is repeated only to the next leader. */
   private CompletableFuture<Response> slowOrder(String method, String path, String json) {
     rig.network.setReachable((_, to) -> !to.equals(rig.node(0).name));

@@ -80,7 +80,6 @@ class Freezing implements Simulation.Defect {
     private final Loop loop;
     private final HttpClient http;
     private final long endsAt;
-    private final List<String> lifted = new ArrayList<>();
     private final List<String> revoked = new ArrayList<>();
 
     /** From its answer until the first order to lift it. So with the token. */
@@ -129,37 +128,13 @@ class Freezing implements Simulation.Defect {
                       "",
                       _ -> {
                         journal.note("lifted", answer.text("id"));
-                        lifted.add(answer.text("id"));
                         if (last) {
-                          liftStrays(done);
+                          done.run();
                         } else {
                           freeze(done);
                         }
                       });
                 });
-          });
-    }
-
-    /** An order that got no answer can outlast the lifting of its repeat, and freeze again. */
-    private void liftStrays(Runnable done) {
-      insist(
-          Duration.ZERO,
-          "GET",
-          Freeze.PATH,
-          "",
-          list -> {
-            List<String> standing = list.list("freezes", each -> each.text("id"));
-            if (standing.isEmpty()) {
-              done.run();
-            } else {
-              journal.check(
-                  standing.stream().noneMatch(lifted::contains),
-                  Promise.PROGRESS,
-                  () -> "a lifted freeze stands again among " + standing);
-              journal.note("lifted a stray", standing.getFirst());
-              String path = Freeze.PATH + "/" + standing.getFirst();
-              insist(PAUSE, "DELETE", path, "", _ -> liftStrays(done));
-            }
           });
     }
 

@@ -46,7 +46,9 @@ public final class FreezeCommand extends ControlCommand {
         }
       }
       if (!listing.complete()) {
-        err().println("A ledger shard gave no answer or the log is behind, so more may be frozen.");
+        err()
+            .println(
+                "A ledger shard gave no answer, or none is sure of its freezes, so more may be frozen.");
       }
       return listing.complete() ? Exit.DONE : Exit.UNKNOWN;
     }

@@ -209,7 +209,7 @@ public final class ResumeShardCommand extends Subcommand {
                         : "Receipts are paid as usual once the log has sealed the windows that are open now.",
                 doubts.cancellations()
                     ? "It may have lost cancellations, so a ruling of not_executed cancels an earlier payout. Issue that anew, unless it was cancelled before."
-                    : "It has all of its cancellations and other orders back."));
+                    : "It has got back every cancellation and other order that this rollback took."));
   }
 
   private Request question(Node node) {

@@ -257,7 +257,7 @@ public final class SettleCommand extends Subcommand {
     return switch (status) {
       case EXECUTED -> "executed.";
       case BANK_REJECTED -> "rejected by the bank. The payment may be issued anew.";
-      case CANCELLED -> "cancelled. The payment may be issued anew.";
+      case CANCELLED -> "cancelled. The payment may be issued anew, if it has not been already.";
       case UNCLAIMED -> "not executed. Pay the same receipt again, or cancel it.";
       case IN_DOUBT ->
           "still in doubt: another attempt holds it, this one is under 10 s old, or the bank has it or does not answer (see --overrule-bank). Run `tallyway doubts` again. If that says that it came back, confirm that with `tallyway returned`, or take it back with --undo.";

@@ -28,6 +28,9 @@ public final class Enrolments {
 
   private static final int CALLS_PER_SHORTEST_PERIOD = 10;
 
+  /** How many times as often a gateway asks while a bank waits only because another says so. */
+  private static final int HASTE = 4;
+
   /** What a shard says of one rail. */
   private record Said(
       long rail,
@@ -163,7 +166,22 @@ public final class Enrolments {
       renew(shard, _ -> {});
     }
     int periods = Math.max(1, Math.ceilDiv(gateways.get().size(), CALLS_PER_SHORTEST_PERIOD));
-    loop.schedule(SHORTEST_PERIOD.multipliedBy(periods), this::renewAll);
+    Duration period = SHORTEST_PERIOD.multipliedBy(periods);
+    for (int step = 1; step < HASTE; step++) {
+      loop.schedule(period.multipliedBy(step).dividedBy(HASTE), this::renewWhereOthersWait);
+    }
+    loop.schedule(period, this::renewAll);
+  }
+
+  /** That may be the last word of a killed gateway, which its successor is about to take back. */
+  private void renewWhereOthersWait() {
+    for (int number = 0; number < ledger.shards(); number++) {
+      int shard = number;
+      if (banks.values().stream()
+          .anyMatch(bank -> !bank.waitForSeal() && waitsForSeal(bank, shard))) {
+        renew(shard, _ -> {});
+      }
+    }
   }
 
   private void keep(Shard shard, List<Enrolment> own, List<Enrolment.Answer> answers) {

@@ -128,13 +128,26 @@ class EnrolmentsTest {
 
   @Test
   void aBankWaitsNoMoreOnceEveryGatewayHasTheSettingOff() {
-    // Gateways enrol on the second, and a killed one's call could overtake its successor's.
-    side.runFor(Duration.ofMillis(500));
     side.patientBanks.clear();
     IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
     side.runFor(Duration.ofSeconds(2));
 
     assertThat(side.pay(0, side.issue(Kind.PAY, PaymentSide.PATIENT_BANK))).isEqualTo("executed");
+  }
+
+  /** They are killed as they enrol, so a dead one's call can overtake its successor's. */
+  @Test
+  void norWhenAKilledGatewayHasTheLastWord() {
+    for (long seed = 2; seed <= 20; seed++) {
+      var other = new PaymentSide(seed);
+      other.patientBanks.clear();
+      IntStream.range(0, PaymentSide.GATEWAYS).forEach(other::startGateway);
+      other.runFor(Duration.ofSeconds(2));
+
+      assertThat(other.pay(0, other.issue(Kind.PAY, PaymentSide.PATIENT_BANK)))
+          .as("seed %d", seed)
+          .isEqualTo("executed");
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import org.tallyway.ledger.store.OrderResult;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.Keeping.Page;
 import org.tallyway.ledgerapi.Keeping.Place;
+import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Bytes;
@@ -74,6 +75,7 @@ public record Replaying(ClaimStore store, Spending spending, OrderLink.Cipher ci
     switch (result) {
       case OrderResult.Begun _ -> {}
       case OrderResult.ActRecorded(var placed) -> store.restore(placed);
+      case OrderResult.LatePayerAdded(var bank) -> store.latePayers().heard(Retelling.offer(bank));
       case OrderResult.SomeLost lost -> store.doubtOrders(lost);
       case OrderResult.FreezesTaken(var offer) ->
           store.takeFreezes(found.hasFreezes() ? offer : standingOnly(offer));

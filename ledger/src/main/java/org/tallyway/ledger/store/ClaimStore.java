@@ -115,7 +115,7 @@ public final class ClaimStore {
     takeBacks = new TakeBacks(store);
     freezes = new StoredFreezes(store);
     acts = new ActList(store, Keys.ACTS.first()[0]);
-    latePayers = new LatePayers(store, history);
+    latePayers = new LatePayers(store, history, orders);
     lateAcceptances = new LateAcceptances(store);
   }
 

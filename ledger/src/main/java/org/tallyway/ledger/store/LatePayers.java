@@ -17,11 +17,13 @@ import org.tallyway.runtime.store.KeyValue;
  */
 public final class LatePayers {
   private final History history;
+  private final OrderChain orders;
   private final Map<String, Long> generations = new TreeMap<>();
   private boolean changed;
 
-  LatePayers(KeyValue store, History history) {
+  LatePayers(KeyValue store, History history, OrderChain orders) {
     this.history = history;
+    this.orders = orders;
     byte[] stored = store.get(Keys.LATE_PAYERS.first());
     if (stored != null) {
       Decoder.parse(stored, in -> in.list(in.remaining(), LatePayers::readBank))
@@ -36,6 +38,9 @@ public final class LatePayers {
 
   /** Call it once the words themselves are applied. */
   public void heard(Retelling told) {
+    if (!generations.containsKey(told.bank())) {
+      orders.add(new OrderResult.LatePayerAdded(told.bank()));
+    }
     generations.merge(told.bank(), Math.min(told.answers(), history.generation()), Math::max);
     changed = true;
   }

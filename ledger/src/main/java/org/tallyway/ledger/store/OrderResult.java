@@ -36,6 +36,12 @@ public sealed interface OrderResult extends Wire {
    */
   record SomeLost(boolean freezes, List<Long> windows) implements OrderResult {}
 
+  /**
+   * The shard has first heard of one of the {@link LatePayers}. A replayed cancellation must wait
+   * for that bank's word, also on a backup from before.
+   */
+  record LatePayerAdded(String bank) implements OrderResult {}
+
   /** {@code slots} are in order. */
   record SlotsChanged(Change change, List<SlotId> slots) implements OrderResult {}
 
@@ -53,7 +59,7 @@ public sealed interface OrderResult extends Wire {
     return switch (this) {
       case Begun _, FreezesTaken _ -> true;
       case SomeLost lost -> lost.freezes();
-      case ActRecorded _, SlotsChanged _ -> false;
+      case ActRecorded _, SlotsChanged _, LatePayerAdded _ -> false;
     };
   }
 
@@ -67,6 +73,7 @@ public sealed interface OrderResult extends Wire {
       case SomeLost(var freezes, var windows) ->
           out.u8(3).bool(freezes).list(windows, Encoder::number);
       case SlotsChanged(var change, var slots) -> writeStretches(out.u8(4).choice(change), slots);
+      case LatePayerAdded(var bank) -> out.u8(5).text(bank);
     }
   }
 
@@ -82,6 +89,7 @@ public sealed interface OrderResult extends Wire {
                       RecordCipher.unpadded(in.bytes(in.remaining()).array()), Act::decode)));
       case 3 -> new SomeLost(in.bool(), in.list(Genesis.MAX_LANES, Decoder::number));
       case 4 -> new SlotsChanged(in.choice(Change.values()), readStretches(in));
+      case 5 -> new LatePayerAdded(in.text(Genesis.MAX_NAME_BYTES));
       default -> throw new InvalidException("unknown result of an order");
     };
   }

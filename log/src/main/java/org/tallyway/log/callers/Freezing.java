@@ -45,6 +45,9 @@ final class Freezing {
   /** For each caller, so that one which runs away does not take another's room. */
   private static final int MAX_STANDING = 100;
 
+  /** The caller of an older order may have given up, sent it elsewhere, and lifted that freeze. */
+  private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
+
   private record Read(Settings heard, Settings inLane, Freezes freezes) {}
 
   private final Lane lane;
@@ -60,6 +63,9 @@ final class Freezing {
   private final Queue<String> lifting = new ConcurrentLinkedQueue<>();
 
   private volatile Read read = new Read(Settings.NONE, Settings.NONE, Freezes.NONE);
+
+  /** What the last order that was too old had learnt, so that its repeat takes a new id at once. */
+  private volatile Freezes learntLate = Freezes.NONE;
 
   Freezing(Controls.Parts parts, SettingsExchange settings, Acts acts) {
     lane = parts.lane();
@@ -123,9 +129,12 @@ final class Freezing {
           "This log node has the key of no bank with that name, so nothing is frozen.");
     }
     world.gateways().require();
+    long since = world.loop().nanoTime();
+    Freezes before = known().with(learntLate);
     Controls.answer(
         call,
-        isSiteBehind().thenCompose(behind -> freeze(call.caller(), bank, reason, known(), behind)));
+        isSiteBehind()
+            .thenCompose(behind -> freeze(call.caller(), bank, reason, before, behind, since)));
   }
 
   /**
@@ -149,7 +158,7 @@ final class Freezing {
   }
 
   private CompletableFuture<Json.Fields> freeze(
-      Caller caller, String bank, String reason, Freezes before, boolean behind) {
+      Caller caller, String bank, String reason, Freezes before, boolean behind, long since) {
     String id = idOf(caller, bank, reason, before, behind);
     boolean whole = lane.isWhole();
     if (before.find(id).isEmpty()
@@ -177,13 +186,19 @@ final class Freezing {
         .thenCompose(
             answer -> {
               Freezes after = before.with(known()).with(answer.freezes());
-              if (isLifted(id, after)) {
-                return freeze(caller, bank, reason, after, behind);
+              if (isLifted(id, after) && world.loop().nanoTime() - since < FRESH_NANOS) {
+                return freeze(caller, bank, reason, after, behind, since);
+              } else if (isLifted(id, after)) {
+                learntLate = after;
+                throw new Problem(
+                    503,
+                    LogControls.UNKNOWN,
+                    "A like freeze has been lifted, so money may still leave. Send the same order again.");
               } else if (!answer.everywhere() || (answer.partial() && !whole && !behind)) {
                 throw new Problem(
                     503,
                     LogControls.UNKNOWN,
-                    "A ledger shard has not confirmed freeze "
+                    "A ledger shard or the board has not confirmed freeze "
                         + id
                         + ", so money may still leave. Send the same order again.");
               }

@@ -117,11 +117,10 @@ public final class Transfers {
   }
 
   /** Whether a ruling of not executed had to cancel it, since its shard could not know better. */
-  public boolean wasCancelledToBeSafe(Receipt receipt) {
-    PublicPart part = receipt.publicPart();
-    return wasRuledNotExecuted(receipt)
-        && part.lane() < doubtedWindows.size()
-        && part.window() < doubtedWindows.get(part.lane());
+  public boolean wasCancelledToBeSafe(SlotId slot) {
+    return ruledNotExecuted.contains(slot.reference(deployment.genesis()))
+        && slot.lane() < doubtedWindows.size()
+        && Windows.windowOf(slot.slot()) < doubtedWindows.get(slot.lane());
   }
 
   /** Of two receipts for a paid slot that a resumption barred, only the sealed one is known. */

@@ -19,6 +19,7 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
@@ -265,7 +266,7 @@ public final class Engine {
                     || referee.transfers.wasRuledRejected(receipt);
             case CANCELLED ->
                 cancelled.contains(decision.id())
-                    || referee.transfers.wasCancelledToBeSafe(receipt);
+                    || referee.transfers.wasCancelledToBeSafe(SlotId.of(receipt.publicPart()));
             default -> false;
           };
       journal.check(

@@ -20,6 +20,7 @@ import org.tallyway.client.control.NamedToken;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
@@ -205,6 +206,7 @@ public final class Payroll {
       batch(row.batch).paid++;
       finish(row);
     } else if (field.apply("outcome").equals("cancelled")) {
+      checkCancelled(row, said.orElseThrow());
       payAnew(row);
     } else if (field.apply("reason").equals("over_limit")) {
       boolean resume = row.decision.amountMinor() % 2 == 0;
@@ -224,8 +226,19 @@ public final class Payroll {
     }
   }
 
+  /** Nobody cancels a reissue, which is in no batch and under no limit. */
+  private void checkCancelled(Row row, JsonValue said) {
+    if (!row.decision.id().equals(row.wage)) {
+      var slot = new SlotId(Math.toIntExact(said.number("lane")), said.number("slot"));
+      journal.note("a reissue was cancelled", row.decision.id());
+      journal.check(
+          referee.transfers.wasCancelledToBeSafe(slot),
+          Promise.PAYOUTS_FINISH,
+          () -> row.decision.id() + " was cancelled unasked");
+    }
+  }
+
   private void payAnew(Row row) {
-    // A reissue is cancelled too if a rollback may have lost its cancellation.
     String suffix = row.decision.id().substring(row.wage.length()) + "-anew";
     begin(row.wage, suffix, "EUR", "", "/v1/payouts");
     finish(row);

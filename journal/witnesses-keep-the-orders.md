@@ -91,6 +91,7 @@ But it waited only for the banks that its backup knew. That was enough while eve
 | Freeze only if the caller is still connected | A cut hides that the caller has gone. |
 | **Freeze if the order is under 1 s old, and else answer `unknown`** | Chosen. The node keeps what it learnt, so a repeat freezes however slow it is. |
 
+With the board down, a shard also withheld its word that an id was lifted, so a node that had missed the lifting stopped nothing. That word now waits for no block.
 An order that is held up before it reaches a node still looks new. The freeze that it makes is in `status` and `freeze --list`.
 
 **A killed gateway's last word kept a bank waiting for the seal.** The watches' new calls shifted the schedule of `EnrolmentsTest`, and it failed, as it already did for 17 of 60 other seeds. Moving its restart by 500 ms only hid that.

@@ -77,6 +77,25 @@ class KeptOrdersTest extends WitnessedShard {
     assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
   }
 
+  /** A log node that missed the lifting must hear of it, to freeze under a new id. */
+  @Test
+  void withNoBoardAFreezeStopsTheMoneyUnconfirmedAndALiftedOneIsStillSaidToBeLifted() {
+    offer(FREEZE);
+    offer(FREEZE.liftedAt(2));
+    board.behindUntil = Long.MAX_VALUE;
+    assertThat(claim(1)).isEqualTo(GRANTED);
+
+    offer(FREEZE);
+    var next = new Freeze("g", "", "why", "ann", 3, 0);
+    var offer = new ShardFreezes.Offer(Freezes.of(next), ShardFreezes.Lack.NONE, next.id());
+    var confirmed = new CompletableFuture<Optional<ShardFreezes>>();
+    gateway.freezes(0, offer, confirmed::complete);
+    clock.runFor(Duration.ofMillis(50));
+
+    assertThat(claim(2)).contains(new SlotState.Frozen());
+    assertThat(clock.await(confirmed)).isEmpty();
+  }
+
   @Test
   void theFeedKeepsEveryOrderInItsPlaceThoughNoLogHasCopiedIt() {
     record("before", "");

@@ -15,4 +15,6 @@ A list of open demands has no proof, so the command believes two nodes. A demand
 
 **Cost.** Payments stay stopped for up to one more demand deadline, and only if a demand goes unanswered. A demand that is filed after the command starts can still take the new bond, as any later one can.
 
+**On real processes,** with no watch, no log and one board node dead, the command waited 29 s for a demand with a 25 s deadline. The miss fell on the lost bond, and the new one stood.
+
 **Test.** `OlderDemandsTest`.

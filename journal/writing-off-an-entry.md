@@ -27,7 +27,7 @@ The record is a list of lines (`archive/loss/Loss`) in the lane's book, so it is
 | the lost slots | `give_up_before_window`, which allowed any entry below a window to go, on each node separately |
 | a receipt for a slot | nothing: a block now takes a lost hash from it as it is read |
 | the hashes above a lost leaf | nothing: they mend a window whose upper tiles were lost too |
-| the link of an account's lost newest entry | the search for pairs of links |
+| the link of an account's lost newest entry | the search for links, which finds two at most |
 | the link of each entry that a loss cut off | the wait for a demand to start that search |
 | where the object with the loss ends | the wait for enough later windows to fill it |
 
@@ -46,8 +46,8 @@ A stopped lane applies nothing and so never saves, which packing needs. The lead
 
 **Stand-in links.** A link is part of the next entry's bytes, so all replicas must use the same one. The survey therefore asks every replica, and records any true link that one of them knows. Only a link that nobody knows gets the stand-in.
 
-The plan was to delete both searches in `Relinking`. The one for a single link stays. A replica that replays a decision waits for that account's counts, and could never apply a write-off that comes later in its log.
-The search for pairs had to go: it succeeds or fails by each replica's own key, so one replica might have taken true links while another took stand-ins.
+The plan was to delete both searches in `Relinking`, for one link and for a pair. Both stay. A replica that replays a decision waits for that account's counts, and could never apply a write-off that comes later in its log.
+They run after a write-off too, so that the links do not depend on which came first. The stand-in is among their candidates, since an earlier repair may have taken it.
 
 **Reservations** are encrypted under the bank's key and the slot. They also keep an outline of their decision, with its id, kind, amount and `ref`, so a review goes on past a lost payment. Keeping each taker's outline too would have grown a record of 1,000 parts several times over.
 So a lost taker is listed for a person when its source comes back, and a lost decision is listed whenever its outcome is overturned. That also covers old reservations, which change key only at their next write.
@@ -68,10 +68,23 @@ So the board is unchanged. The command has one range missed for each stretch, ea
 - The same run showed that `status` went on naming the damage. Giving up used to need a restart, which had hidden that.
 - A loss in a lane's newest tile could not be packed, since no later tile said where its entries end. The open window does.
 
+## What a second reading found
+
+Each of the first four was seen in a test before its fix.
+
+- **A wage could be paid twice.** A lost payout that had come back could be reissued twice, since a person's word took a place in its reservations without reading them. They name the first reissue, so the second is now refused as `already_replaced`.
+- **A silent watch passed for an empty one.** After 10 minutes the command said that no watch had the entries, and `--confirm` gave them up. The survey now reports the silence, and going on takes an option of its own. Waiting for ever was no choice, since the operator cannot remove another party's watch.
+- **An old range passed for a paid stretch.** The rise to level 5 read the old convictions again, but compared each with the newest lost bond. A range that was missed for nothing against an earlier one got no stretch, though `Stretches` gave it one. Two entries that were called settled then took two more bonds.
+  A conviction does not show its level, so the command could not tell. From level 6 the board reads them all in order (`StretchReview`), and the command settles only on such a board.
+- **Deleting the search for pairs stopped a lane** that release 0.4.0 would have mended.
+- **A demand could take a bond unasked.** Without `--forfeit`, the command had a range missed against a bond that was lost already. A `bond post` that waits for the same search goes on at the same moment, and the demand could take the new bond. This was found by reading. Every such demand now needs `--forfeit`.
+
 ## What is left
 
 - An entry whose leaf nobody has can cost one bond when its worker demands it, and a bond pays for one stretch. [The limits](../docs/limits.md) have the arguments.
-- `Stretches` takes a range that was missed before the board's fifth level for a paid stretch, since a conviction does not show its level. Such a range paid for its own window only.
-- If two accounts in one tile of the counts lose their newest entries, the watch goes past them, nobody writes them off, and every replica then loses its counts with a decision for that tile unapplied, the lane cannot apply a write-off.
+- Three or more accounts in one tile of the counts lose their newest entries, the watch goes past them, nobody writes them off, and every replica then loses its counts with a decision for that tile unapplied. The lane then cannot apply a write-off, and stays stopped, as it did before. So do two such accounts if the loss is too large for the search.
+  Applying a write-off ahead of the waiting decision would cure it. That is not built.
+- The search for a pair can end in doubt on one replica and not on another, since each has its own key. If neither had finished before the write-off's survey, one then has the true links and the other stand-ins, and their objects differ. By calculation the doubt has a chance of about 1 in 200 for 4 kB of lost entries, and 1 in 10 for 20 kB. No test forces it.
+- A person who resumes a release or claw-back of a lost decision passes over the check of its amount, and the listing says so.
 
-**Tests.** `BesideALostEntryTest`, `CountsRepairTest`, `OneBondTest`, `LostRelativeTest`, `LostHashTest`, `GivingUpTest` and `WriteOffTest`.
+**Tests.** `BesideALostEntryTest`, `CountsRepairTest`, `OneBondTest`, `LostRelativeTest`, `LostHashTest`, `GivingUpTest`, `WriteOffTest` and `WriteOffGuardsTest`.

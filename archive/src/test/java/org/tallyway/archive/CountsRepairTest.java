@@ -245,6 +245,17 @@ class CountsRepairTest {
     neighbours.forEach(tag -> assertThat(log.verifiedStatement(tag)).hasSize(2));
   }
 
+  /** Expected to fail: they wait for a write-off, which a lane that waits for them cannot apply. */
+  @Test
+  void threeNeighboursWhoseNewestEntriesAreLostGetTheirCounts() {
+    List<Hash> neighbours = neighbours(3);
+    Archive past = watchPastTheLossOf(neighbours, 300);
+
+    boolean served = isServedAfterRepair(neighbours.getFirst(), past);
+
+    assertThatThrownBy(() -> assertThat(served).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   /** The write-off has recorded their links, so their chains are whole should the entries be. */
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 40})

@@ -24,6 +24,8 @@ With fences the question does not arise. Without them:
 | Send such a bank one transfer a request | Yes, as the default. A refusal then leaves only its own row in doubt, and needs no promise. |
 
 The cost is requests. A gateway has up to 1,024 out, so a bank that takes a second gets about 1,000 transfers a second from each, by arithmetic. A bank with `requests_per_second` keeps its lists, because at 10 a second a payday of a million would take over a day.
+So does one whose `requests_at_once` was lowered. The first design forgot it: with 8, and answers after 200 ms, 763 of 5,000 payouts were paid in 40 s, where release 0.4.0 paid all in 1.1 s.
+With no limit, that bank got 5,001 requests in 4.7 s, against 265 in 1.8 s.
 There a refused list stays in doubt, and `status` names the bank and the declaration. Every tenth such request in a row pauses the bank, since each needs a person.
 
 408, 409 and 499 free nothing even under the declaration. They can be said while a request is still at work.

@@ -1,6 +1,5 @@
 package org.tallyway.e2e;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -54,8 +53,12 @@ final class ManualsTransport {
                 + DELIVER);
   }
 
-  void letUploadFinish() throws IOException {
+  void letUploadFinish() throws IOException, InterruptedException {
+    long pid = Long.parseLong(Files.readString(host.resolve("out/.lock")));
     Files.createFile(host.resolve("go"));
+    Web.until(
+        "the upload has ended",
+        () -> ProcessHandle.of(pid).flatMap(its -> its.info().command()).isEmpty());
   }
 
   String output() throws IOException {
@@ -83,10 +86,6 @@ final class ManualsTransport {
         .redirectOutput(host.resolve("output").toFile())
         .start()
         .waitFor();
-  }
-
-  int deliveries() {
-    return requireNonNull(host.resolve("delivered").toFile().list()).length;
   }
 
   List<String> delivered() throws IOException {

@@ -338,7 +338,6 @@ class PayrollTest {
     assertThat(transport.run(0)).isEqualTo(3);
     assertThat(transport.output()).contains("still running").doesNotContain("maybe-sent");
     transport.letUploadFinish();
-    Web.until("the upload has gone on", () -> transport.deliveries() == 3);
     assertThat(transport.run(0)).isEqualTo(3);
     assertThat(transport.output()).contains("maybe-sent");
     assertThat(transport.delivered()).hasSize(3).doesNotHaveDuplicates();

@@ -60,13 +60,17 @@ final class SendingLock implements Closeable {
     }
   }
 
-  /** A process that began after the note has only been given the same number. */
+  /**
+   * A process that began after the note has only been given the same number. One without a command
+   * line has ended, and a container may have nobody to collect it.
+   */
   private Optional<ProcessHandle> upload(Instant notedAt) throws IOException {
     var bytes = new byte[LONGEST_PID];
     int length = Math.max(0, channel.read(ByteBuffer.wrap(bytes), 0));
     return Optional.of(new String(bytes, 0, length, US_ASCII))
         .filter(pid -> pid.matches("[0-9]+"))
         .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)))
+        .filter(its -> its.info().commandLine().filter(line -> !line.isEmpty()).isPresent())
         .filter(its -> its.info().startInstant().orElse(notedAt).isBefore(notedAt.plus(SLACK)));
   }
 

@@ -34,6 +34,9 @@ Every other failure seemed to be a payout left unfinished by the simulated perso
 The first cure was a person who kept the list from before, on the ground that a deleted file cannot be told from one that was sent by hand. But that is what a doubt is.
 Such a file now gets a mark in `records/vanished`, and its payments stay in doubt until the bank reports on it. The price is an alert between a file's being sent by hand and its first report.
 
+Two other cures were taken out again, on 12 seeds, to see whether they hid anything. An engine that does not repeat its cancellation hung on four, each time on an id that was rightly barred while the answer was lost.
+Five of 116 returns still read `paid` after the faults had ended, and `status` then named a contradiction at that bank. The simulator does not check that a note names each.
+
 One false alarm is the product's. After a rollback, a report that settles a forgotten attempt gets a note saying that its transfers were "called both settled and rejected", though nobody rejected them.
 
 ## What it cannot see

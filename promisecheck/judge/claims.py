@@ -16,6 +16,8 @@ def judge_claims(
         if story.receipt is None:
             continue
         state = "executed" if story.transfers else "bank_rejected" if story.rejected else None
+        if state is None and story.left_cancelled and not story.never_at:
+            state = "in_doubt"
         right = {claim_code(numbers[story.bank], state) if state else 0}
         if story.closed and story.never_at:
             # A cancellation is answered `cancelled` for a payment that the bank had rejected, too.

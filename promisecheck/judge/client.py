@@ -217,6 +217,7 @@ class _ClientJudge:
     def _finish(self) -> None:
         facts, findings = self._facts, self._tally.findings
         self._receipts.finish(facts.sealed_counts)
+        self._payouts.note_cancelled_doubts(facts.lists, facts.run.keyed_banks)
         pages = play(facts.record.transfers(self._number))
         self._payments.finish(transfer for page in pages for transfer in page.got["transfers"])
         judge_claims(
@@ -224,7 +225,7 @@ class _ClientJudge:
         )
         self._words.finish(self._stories, findings)
         unfenced = facts.trust.unfenced_banks if facts.doubts else []
-        self._payouts.finish(facts.lists, unfenced + banks_overdue(facts.faults), facts.run.keyed_banks)
+        self._payouts.finish(facts.lists, unfenced + banks_overdue(facts.faults))
         left = {
             p["id"] for read in facts.lists if read.got["list"] == NEEDS_PERSON for p in read.got["payouts"]
         }

@@ -138,7 +138,7 @@ class Payments:
             check(
                 Promise.TRUE_ANSWERS, not executed, when, "%s was called unspendable, and was executed", name
             )
-        if story.presented:
+        if story.presented and not (story.left_cancelled and not executed):
             check(
                 Promise.PROGRESS, story.paid_at or story.never_at, when, "%s was never paid or refused", name
             )

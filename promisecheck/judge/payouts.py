@@ -85,13 +85,16 @@ class Payouts:
             if story.is_payout and outcome in FINAL:
                 self._settle(page, name, outcome)
 
-    def finish(
-        self, lists: Iterable[Exchange], needing_persons: Collection[str], keyed_banks: Collection[str] = ()
-    ) -> None:
-        """Only the banks in `needing_persons` may leave a payout to one.
+    def note_cancelled_doubts(self, lists: Iterable[Exchange], keyed_banks: Collection[str]) -> None:
+        """At a bank with keys these rightly wait for a person, since only a resend would end them."""
+        for read in lists:
+            for payout in read.got["payouts"] if read.got["list"] == NEEDS_PERSON else []:
+                story = self._stories.get(payout["id"])
+                if story and story.cancel_sent and story.bank in keyed_banks:
+                    story.left_cancelled = payout.get("reason") == "in_doubt"
 
-        A bank with keys may leave a doubt that somebody cancelled, since only sending it again would end it.
-        """
+    def finish(self, lists: Iterable[Exchange], needing_persons: Collection[str]) -> None:
+        """Only the banks in `needing_persons` may leave any other payout to one."""
         listed = {read.got["list"]: {p["id"]: p for p in read.got["payouts"]} for read in lists}
         for name, story in self._stories.items():
             if story.returned_from:
@@ -101,10 +104,8 @@ class Payouts:
                 continue
             final, when = final_outcomes(story), story.due
             is_over = final != ("not_sent",)
-            listing = listed.get(NEEDS_PERSON, {}).get(name)
-            is_cancelled_doubt = story.cancel_sent and (listing or {}).get("reason") == "in_doubt"
-            may_be_left = story.bank in needing_persons or (is_cancelled_doubt and story.bank in keyed_banks)
-            is_left = not is_over and listing is not None and may_be_left
+            may_be_left = story.bank in needing_persons or story.left_cancelled
+            is_left = not is_over and may_be_left and name in listed.get(NEEDS_PERSON, {})
             if story.is_payout:
                 problem = "the payout %s was acknowledged, and never finished"
                 self._check(Promise.PAYOUTS, is_over or is_left, when, problem, name)

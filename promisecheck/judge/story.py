@@ -32,6 +32,8 @@ class Story:
     may_be_paid: bool = False
     """A request to pay it was answered `executed` or `in_doubt`, or not at all."""
     cancel_sent: bool = False
+    left_cancelled: bool = False
+    """It was cancelled in doubt at a bank with keys, and ended on the list for a person."""
     executed_answers: int = 0
     paid_at: float | None = None
     """When a gateway first said that the bank had it."""

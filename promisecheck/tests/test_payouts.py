@@ -42,11 +42,9 @@ def broken(
         stories["a"].receipt, find = hash("r"), at(3, PENDING | {"outcome": looked_up})
         payouts.on_find(replace(find, sent=[{"id": "a"}]))
     words.finish(stories, findings)
-    payouts.finish(
-        [at(9, {"list": name, "payouts": [PLACE | {"reason": reason}]}) for name in lists],
-        [STORY.bank] * persons_needed,
-        [STORY.bank] * keyed,
-    )
+    read = [at(9, {"list": name, "payouts": [PLACE | {"reason": reason}]}) for name in lists]
+    payouts.note_cancelled_doubts(read, [STORY.bank] * keyed)
+    payouts.finish(read, [STORY.bank] * persons_needed)
     return set(findings.violations)
 
 

@@ -32,6 +32,9 @@ These remain.
 
 | Bug | State |
 | --- | --- |
+| [A first seal that restates too many paid gaps](an-excluded-window-costs-its-bond.md) | Open. A design exists. |
+| [A hold that is paid to another account](what-a-statement-says-is-held.md) | Open. The words are true, and the sum is only a bound. |
+| [Three neighbours' counts, lost before a write-off](writing-off-an-entry.md) | Open. It stops a lane. |
 | [Over 36 gateways at Stripe](bugs/loops-exceed-stripes-transfers.md) | An open delay |
 | [Slow payments beside a stopped watch, in a burst of demands](bugs/payments-slow-beside-a-stopped-watch.md) | An open delay |
 | [A board that makes under a block a second stalls payments](bugs/slow-board-spaces-marks-too-widely.md) | An open delay |
@@ -88,6 +91,14 @@ The first left thousands of payouts unfinished. Load was the wrong guess: the pl
 
 Each was seen once or only read, and has no test.
 
+- At a bank with keys, cancellations of doubts timed out 322 times at 10 s in one run of `keyed-banks`, also after its faults had ended.
+- After a rollback, a report that settles a forgotten attempt gets a note that the bank called it both settled and rejected.
+- A gateway answers a claw-back that moved no money `executed`, with the outcome `recorded`. The log answers `recorded`.
+- Gateways give the reason `ledger_unreachable` while a shard waits for `--freezes-checked`.
+- By reading, after a shard was resumed under 0.4.0, `not_executed` still frees a slot whose cancellation was lost.
+- By reading, a rival that is in doubt counts as having left, so a release can be cancelled for one that proves unsent.
+- By reading, during a write-off the search for a pair of links can succeed on only some replicas.
+- During an early restart, `status` says that the sound peers run an older release.
 - One run of `reconcile` ended without its summary.
 - A cancellation of a doubt at a bank with keys took over 10 s to answer, each time that it was repeated, on a loaded machine.
 - A starved board with four nodes of 0.3.0, one watch down and 10,000 demands changed its leader 12 times. Whether leaders were removed as censors is not known.

@@ -55,6 +55,15 @@ The first four [waits under overload](../docs/performance.md#overload) were not 
 | 0.3.0 | 28.7, 23.4, 22.3 | 129, 58, 65 | 991, 905, 922 |
 | `d8f78f8c` | 23.5, 24.5, 24.3 | 44, 74, 51 | 910, 921, 921 |
 
+## What the fixes of 0.5.0 cost
+
+The same command, on 32 cores, three times for each build in turn. Each run checked 780,000 payouts, with none wrong, refused or unfinished. No cost shows beyond the old build's range. Tables, irregular ids and `reconcile` were not timed.
+
+| Build | p99, ms | Longest, ms | Processor time, s |
+| --- | --- | --- | --- |
+| 0.4.0 | 36.0, 26.2, 24.1 | 148, 56, 49 | 1,052, 984, 940 |
+| `06d84a3f` | 24.6, 25.1, 25.6 | 46, 66, 56 | 978, 983, 962 |
+
 ## Seeds that failed
 
 | Seed | Cause |
@@ -84,7 +93,7 @@ The first four [waits under overload](../docs/performance.md#overload) were not 
 
 At a load average of 350 on 32 cores, eleven jobs of cluster tests timed out, mostly on a board that made no blocks or on nodes that were slow to start. None was traced to its end.
 The plans `mixed-banks` (seed 94164) and `keyed-banks` (seed 94163) failed at a load average of about 400, with waits of 58 and 32 s where there was no fault. Neither paid twice.
-The first left thousands of payouts unfinished. Load was the wrong guess: the plan gave three banks an option that gateways refuse. In the second, five cancellations met doubts, which were listed for a person as designed, and which its judge did not expect. Both plans have been put right.
+The first left thousands of payouts unfinished. Load was the wrong guess: the plan gave three banks an option that gateways refuse. In the second, five cancellations met doubts, which were listed for a person as designed, and which its judge did not expect. The option is gone, and the judge now accepts such a listing if the cancellation was answered `in_doubt`. It was not: the calls timed out, so both plans still fail. A first change to the judge did not ask for that answer, and hid this.
 `StatementOutcomesTest` failed twice so, while a shard's leaders handed over because the board did not take their marks. [A flood](floods-tried-again.md) shows the same.
 
 ## Leads

@@ -38,6 +38,7 @@ class Payments:
         story.presented = True
         if exchange.purpose == "cancel":
             story.cancel_sent = True
+            story.cancel_met_doubt |= status == "in_doubt"
         elif status in ("executed", "in_doubt", "unknown"):
             story.may_be_paid = True
         elif story.bank in self._keyed_banks and not story.may_be_paid:

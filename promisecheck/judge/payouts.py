@@ -90,7 +90,7 @@ class Payouts:
         for read in lists:
             for payout in read.got["payouts"] if read.got["list"] == NEEDS_PERSON else []:
                 story = self._stories.get(payout["id"])
-                if story and story.cancel_sent and story.bank in keyed_banks:
+                if story and story.cancel_met_doubt and story.bank in keyed_banks:
                     story.left_cancelled = payout.get("reason") == "in_doubt"
 
     def finish(self, lists: Iterable[Exchange], needing_persons: Collection[str]) -> None:

@@ -32,6 +32,8 @@ class Story:
     may_be_paid: bool = False
     """A request to pay it was answered `executed` or `in_doubt`, or not at all."""
     cancel_sent: bool = False
+    cancel_met_doubt: bool = False
+    """A cancellation of it was answered `in_doubt`."""
     left_cancelled: bool = False
     """It was cancelled in doubt at a bank with keys, and ended on the list for a person."""
     executed_answers: int = 0

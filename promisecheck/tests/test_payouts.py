@@ -57,7 +57,9 @@ class PayoutsTest(unittest.TestCase):
         self.assertEqual(set(), broken(UNPAID, [], lists=("needs_person",), persons_needed=True))
 
     def test_a_bank_with_keys_may_leave_only_a_cancelled_doubt(self) -> None:
-        cancelled, lists = replace(UNPAID, cancel_sent=True), ("needs_person",)
+        unanswered, lists = replace(UNPAID, cancel_sent=True), ("needs_person",)
+        cancelled = replace(unanswered, cancel_met_doubt=True)
+        self.assertIn(Promise.PAYOUTS, broken(unanswered, [], lists=lists, keyed=True, reason="in_doubt"))
         self.assertEqual(set(), broken(cancelled, [], lists=lists, keyed=True, reason="in_doubt"))
         self.assertIn(Promise.PAYOUTS, broken(UNPAID, [], lists=lists, keyed=True, reason="in_doubt"))
         self.assertIn(Promise.PAYOUTS, broken(cancelled, [], lists=lists, keyed=True, reason="too_old"))

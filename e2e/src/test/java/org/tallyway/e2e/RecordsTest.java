@@ -39,6 +39,12 @@ class RecordsTest {
     try (Cluster cluster = Cluster.up("--index", "--gateways", "1", "--replicas", "1")) {
       pay(cluster, "early", 40);
       cluster.run("up", "--index", "--lanes", "2").expect(0);
+      // An added lane takes ids only after its first seal, which `up` does not wait for.
+      Web.until(
+          "the new lane takes ids",
+          () ->
+              Web.metric(cluster.node("log-1-0").node().url(), "tallyway_log_earlier_lanes_to_copy")
+                  == 0);
       pay(cluster, "late", 40);
       cluster
           .payroll()

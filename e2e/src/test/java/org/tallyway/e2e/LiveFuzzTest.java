@@ -92,7 +92,7 @@ class LiveFuzzTest {
 
         assertThat(reply.status())
             .as("%s with %s", path, new String(body, UTF_8))
-            .isIn(200, 400, 404, 429, 503);
+            .isIn(operation.statuses());
         operation.checkReply(reply);
         if (reply.status() == 200 && operation.toString().equals("PUT /v1/limits")) {
           byte[] none = "{\"limits\": [], \"lift\": [\"all\"]}".getBytes(UTF_8);

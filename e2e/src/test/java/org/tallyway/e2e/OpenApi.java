@@ -41,6 +41,13 @@ final class OpenApi {
       return SPEC.at(pointer() + "/" + field);
     }
 
+    /** The statuses that a request with the right token may get. */
+    List<Integer> statuses() {
+      return at("description").asText().contains("409")
+          ? List.of(200, 400, 404, 409, 429, 503)
+          : List.of(200, 400, 404, 429, 503);
+    }
+
     private Stream<JsonNode> parameters() {
       return at("parameters")
           .valueStream()

@@ -24,6 +24,8 @@
     <module>object-store</module>
     <module>archive</module>
     <module>board</module>
+    <module>lane</module>
+    <module>lane-keeper</module>
     <module>log</module>
     <module>ledger</module>
     <module>gateway</module>
@@ -231,6 +233,16 @@
       <dependency>
         <groupId>org.tallyway</groupId>
         <artifactId>tallyway-migrate</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-lane</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-lane-keeper</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

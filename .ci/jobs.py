@@ -16,6 +16,8 @@ TIMED = 16
 
 # These modules' tests take so long that each class is a job.
 SPLIT_MODULES = ("e2e", "simulator")
+# These have too many classes for that, so their classes are dealt out to this many jobs.
+DEALT_MODULES = {"log": 4}
 # The names that Maven takes for tests.
 TEST_CLASS = re.compile(r"Test.*|.*(Test|Tests|TestCase)")
 
@@ -74,8 +76,7 @@ def checks(wanted: Callable[[str], bool]) -> list[Job]:
             if wanted(module) or wanted(each.name) or (each.marked("SharedCluster") and wanted(shared))
         ]
         if module not in SPLIT_MODULES:
-            if chosen:
-                jobs.append(_junit(module, chosen, ONE_THREAD))
+            jobs += _dealt(module, chosen)
             continue
         sharing = [each for each in chosen if each.marked("SharedCluster")]
         if sharing:
@@ -162,6 +163,14 @@ def _other_tests() -> list[Job]:
         name = f"web.{file.name.removesuffix('.test.ts')}"
         jobs.append(Job(name, command, CLUSTER, ("build.launcher", "build.npm")))
     return jobs
+
+
+def _dealt(module: str, classes: list[TestClass]) -> list[Job]:
+    count = DEALT_MODULES.get(module, 1)
+    return [
+        _junit(module if count == 1 else f"{module}.{part}", classes[part::count], ONE_THREAD)
+        for part in range(min(count, len(classes)))
+    ]
 
 
 def _parts(test: TestClass) -> list[Job]:

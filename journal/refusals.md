@@ -14,7 +14,7 @@ release 0.2.0 found four ways in which those words were false.
 
 Each answer rested on something that one node knew at one moment. So the rule is that only a lane's leader refuses, from the
 decision itself and the lane's log, once it has confirmed that it is current and whole and has looked the id up. What one node knows or
-lacks can only make a decision wait. `issue.Screening` is the one place that judges, and `Issuer.withhold` the one way out.
+lacks can only make a decision wait. `intake.Screening` is the one place that judges, and `Issuer.withhold` the one way out.
 
 The options below were weighed by reasoning. None of the losers was built, so there are no figures to compare.
 

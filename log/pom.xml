@@ -11,15 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>org.tallyway</groupId>
-      <artifactId>tallyway-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tallyway</groupId>
-      <artifactId>tallyway-replication</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.tallyway</groupId>
-      <artifactId>tallyway-archive</artifactId>
+      <artifactId>tallyway-lane-keeper</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tallyway</groupId>

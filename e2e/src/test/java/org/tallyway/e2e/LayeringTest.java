@@ -7,6 +7,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -14,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.runtime.Halt;
 import org.tallyway.sandbox.crooked.Cheat;
@@ -29,6 +31,30 @@ class LayeringTest {
           List.of("board", "log", "ledger", "gateway", "watch", "reconcile", "records"),
           List.of("sandbox", "migrate"),
           List.of("cli"));
+
+  /** The log's packages, from the bottom up. The first two rooms are modules as well. */
+  private static final List<List<String>> LOG_ROOMS =
+      List.of(
+          List.of("state", "book", "clearing", "ids", "journal", "store", "ref"),
+          List.of("windows", "recovery", "lanes"),
+          List.of("link"),
+          List.of("query"),
+          List.of("refs"),
+          List.of("control", "brakes", "callers"),
+          List.of("dispatch"),
+          List.of("intake"),
+          List.of("node", ""));
+
+  /** References that still point to a higher room. None may be added. */
+  private static final Set<String> UPWARD =
+      Set.of(
+          "Cancellations -> Courier",
+          "FirstReceipts -> Courier",
+          "LaneAnswers -> Reconciler",
+          "LostRefs -> Sending",
+          "RefLookUp -> CancelRequest",
+          "RefLookUp -> Cancellations",
+          "RefLookUp -> RefSifting");
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -65,6 +91,18 @@ class LayeringTest {
             .check(PRODUCT);
       }
     }
+  }
+
+  @Test
+  void aRoomOfTheLogUsesNoRoomAboveItsOwn() {
+    assertThat(
+            PRODUCT.stream()
+                .filter(LayeringTest::isOfTheLog)
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .filter(use -> isOfTheLog(use.getTargetClass()))
+                .filter(use -> room(use.getTargetClass()) > room(use.getOriginClass()))
+                .map(use -> file(use.getOriginClass()) + " -> " + file(use.getTargetClass())))
+        .isSubsetOf(UPWARD);
   }
 
   @Test
@@ -105,6 +143,22 @@ class LayeringTest {
         .dependOnClassesThat(
             resideInAPackage(packages("sandbox.crooked")).and(not(equivalentTo(Cheat.class))))
         .check(PRODUCT);
+  }
+
+  private static boolean isOfTheLog(JavaClass type) {
+    return resideInAPackage(packages("log")).test(type);
+  }
+
+  private static int room(JavaClass type) {
+    String name = type.getPackageName().replaceFirst("org\\.tallyway\\.log\\.?(\\w*).*", "$1");
+    return IntStream.range(0, LOG_ROOMS.size())
+        .filter(room -> LOG_ROOMS.get(room).contains(name))
+        .findFirst()
+        .orElseThrow(() -> new AssertionError(type.getPackageName() + " is in no room"));
+  }
+
+  private static String file(JavaClass type) {
+    return type.getBaseComponentType().getName().replaceFirst(".*\\.(\\w+).*", "$1");
   }
 
   private static String packages(String module) {

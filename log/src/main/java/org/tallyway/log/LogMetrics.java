@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResultJson;
-import org.tallyway.log.issue.Decisions;
+import org.tallyway.log.intake.Decisions;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.windows.NewestCertificate;
 import org.tallyway.log.windows.WindowKeeper;

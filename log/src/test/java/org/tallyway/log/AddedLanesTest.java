@@ -24,7 +24,7 @@ import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.PayoutPage;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
-import org.tallyway.log.payout.LookUps;
+import org.tallyway.log.intake.LookUps;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 

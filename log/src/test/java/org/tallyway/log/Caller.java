@@ -14,7 +14,7 @@ import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.ids.IdKey;
-import org.tallyway.log.payout.LookUps;
+import org.tallyway.log.intake.LookUps;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
 import org.tallyway.protocol.decision.Body;

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Origin;
-import org.tallyway.log.issue.BulkAllowance;
-import org.tallyway.log.issue.Intake;
+import org.tallyway.log.intake.Intake;
+import org.tallyway.log.link.BulkAllowance;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 

@@ -15,7 +15,7 @@ import org.tallyway.client.payout.Particulars;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.records.LanePage;
 import org.tallyway.client.records.LoggedDecision;
-import org.tallyway.log.payout.LookUps;
+import org.tallyway.log.intake.LookUps;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Decoder;

@@ -20,7 +20,7 @@ import org.tallyway.client.log.DecisionResult.Refused;
 import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.log.ids.Unmarked;
-import org.tallyway.log.payout.LookUps;
+import org.tallyway.log.intake.LookUps;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.AccountForm;

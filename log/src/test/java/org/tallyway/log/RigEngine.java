@@ -23,7 +23,7 @@ import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.brakes.BrakeRoutes;
-import org.tallyway.log.payout.LookUps;
+import org.tallyway.log.intake.LookUps;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.receipt.Receipt;

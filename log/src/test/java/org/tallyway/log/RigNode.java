@@ -11,7 +11,7 @@ import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.window.Packer;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.ids.IdWorld;
-import org.tallyway.log.payout.PayoutWorld;
+import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;

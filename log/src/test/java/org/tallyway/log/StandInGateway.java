@@ -27,7 +27,7 @@ import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.ShardFreezes;
-import org.tallyway.log.payout.Gateways;
+import org.tallyway.log.link.Gateways;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;

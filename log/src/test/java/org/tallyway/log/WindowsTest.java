@@ -16,7 +16,7 @@ import org.tallyway.client.log.DecisionResult.Delay;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.log.Control.Order;
-import org.tallyway.log.payout.LookUps;
+import org.tallyway.log.intake.LookUps;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;

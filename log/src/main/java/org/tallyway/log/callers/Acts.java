@@ -24,7 +24,7 @@ import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.lanes.Lasting;
 import org.tallyway.log.lanes.Leaders;
-import org.tallyway.log.payout.PayoutWorld;
+import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.wire.Decoder;

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.tallyway.log.book.Calendar;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
-import org.tallyway.log.payout.PayoutWorld;
+import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.wire.Decoder;

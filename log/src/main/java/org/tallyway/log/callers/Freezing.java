@@ -17,7 +17,7 @@ import org.tallyway.client.control.Freeze;
 import org.tallyway.client.control.LogControls;
 import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
-import org.tallyway.log.payout.PayoutWorld;
+import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.state.Terms;

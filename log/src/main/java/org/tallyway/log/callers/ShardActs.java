@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.tallyway.ledgerapi.LedgerActs;
-import org.tallyway.log.payout.PayoutWorld;
+import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.wire.Decoder;

@@ -18,7 +18,7 @@ import org.tallyway.log.Control;
 import org.tallyway.log.LogCore;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.brakes.BrakeRoutes;
-import org.tallyway.log.payout.PayoutRoutes;
+import org.tallyway.log.intake.PayoutRoutes;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.replication.Replica;

@@ -8,7 +8,7 @@ import org.tallyway.archive.Archive;
 import org.tallyway.board.follow.AmendmentFollower;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.log.LogCore;
-import org.tallyway.log.issue.Decisions;
+import org.tallyway.log.intake.Decisions;
 import org.tallyway.log.node.LogNode;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;

@@ -14,7 +14,7 @@ import org.tallyway.client.board.Report;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.log.book.Origin;
-import org.tallyway.log.issue.Decisions;
+import org.tallyway.log.intake.Decisions;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.board.LaneStatus;

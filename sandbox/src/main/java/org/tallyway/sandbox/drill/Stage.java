@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResultJson;
-import org.tallyway.log.payout.PayoutRoutes;
+import org.tallyway.log.intake.PayoutRoutes;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;

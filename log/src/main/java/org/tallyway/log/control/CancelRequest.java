@@ -1,0 +1,69 @@
+package org.tallyway.log.control;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.client.engine.Outcome;
+import org.tallyway.client.engine.Progress;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.runtime.http.Problem;
+
+/**
+ * Gives each receipt of one cancellation its own outcome, even if a gateway refuses this node. That
+ * refusal is not the engine's, and the log may already have barred other ids of the same list.
+ */
+public final class CancelRequest implements Progress<PaymentResult> {
+  /** So few leave in one request, so a refusal of the first attempt shows that nothing was done. */
+  public static final int MAX_RECEIPTS = 2000;
+
+  private final CompletableFuture<List<Outcome<PaymentResult>>> all = new CompletableFuture<>();
+  private final List<Outcome<PaymentResult>> outcomes;
+  private final BitSet ended = new BitSet();
+  private final boolean insists;
+  private boolean sentAgain;
+
+  /** Unless it {@code insists}, a gateway's "in doubt" is the end. */
+  public CancelRequest(int receipts, boolean insists) {
+    this.insists = insists;
+    outcomes = new ArrayList<>(Collections.nCopies(receipts, new Outcome.Unknown<>("no answer")));
+  }
+
+  public CompletableFuture<List<Outcome<PaymentResult>>> outcomes() {
+    return all;
+  }
+
+  @Override
+  public void ended(int index, Outcome<PaymentResult> outcome) {
+    ended.set(index);
+    outcomes.set(index, outcome);
+  }
+
+  @Override
+  public boolean keepsTrying(int index, String reason) {
+    return insists || !reason.equals(PaymentOutcome.IN_DOUBT.code());
+  }
+
+  @Override
+  public void delayed(int index, String reason, boolean mayHaveHappened) {
+    sentAgain = true;
+  }
+
+  @Override
+  public void rejected(Problem problem) {
+    String detail = "A gateway refuses this log node: " + problem.detail();
+    for (int i = ended.nextClearBit(0); i < outcomes.size(); i = ended.nextClearBit(i)) {
+      ended(i, sentAgain ? new Outcome.Unknown<>(detail) : new Outcome.NotSent<>(detail));
+    }
+    caughtUp();
+  }
+
+  @Override
+  public void caughtUp() {
+    if (ended.cardinality() == outcomes.size()) {
+      all.complete(outcomes);
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package org.tallyway.log.dispatch;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.tallyway.log.book.Group;
+import org.tallyway.log.book.Note;
+import org.tallyway.log.book.Stage;
+import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.book.Tracked;
+import org.tallyway.log.link.AwaitedFacts;
+import org.tallyway.log.link.Errand;
+import org.tallyway.log.link.Notes;
+import org.tallyway.log.link.Parking;
+import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.PayerRule.Step;
+
+/**
+ * Goes round one group, asks the ledger about each decision, and enters what the rules make of it.
+ */
+final class Checking implements Errand {
+  private static final int AT_ONCE = 2048;
+  private static final Duration REMINDING = Duration.ofSeconds(5);
+
+  /** Where and when this leader began. */
+  record Takeover(long nextSlot, long utcMs) {
+    /** Two leaders' calendars may differ by this much. */
+    private static final long SLACK_MS = 5_000;
+
+    /** An old slot that was taken in hand later, as from a batch, is not the last leader's. */
+    boolean inherits(long slot, long sinceUtcMs) {
+      return slot < nextSlot && sinceUtcMs < utcMs + SLACK_MS;
+    }
+  }
+
+  private final PayoutWorld world;
+  private final Lane lane;
+  private final Notes notes;
+  private final RefSifting sifting;
+  private final Parking parking;
+  private final Canceller canceller;
+  private final AwaitedFacts awaited;
+  private final Group group;
+  private final Takeover takeover;
+
+  /** The doubts of which the ledger was reminded since {@link #remindedSince}. */
+  private final Set<Long> reminded = new HashSet<>();
+
+  private long remindedSince;
+  private long nextSlot;
+
+  Checking(
+      PayoutWorld world,
+      Lane lane,
+      Notes notes,
+      RefSifting sifting,
+      AwaitedFacts awaited,
+      Group group,
+      Takeover takeover) {
+    this.awaited = awaited;
+    this.sifting = sifting;
+    this.world = world;
+    this.lane = lane;
+    this.notes = notes;
+    this.group = group;
+    parking = new Parking(world.gateways(), world.loop(), lane.number());
+    canceller = new Canceller(world, lane, sifting.courier());
+    this.takeover = takeover;
+    remindedSince = world.loop().nanoTime();
+  }
+
+  @Override
+  public CompletableFuture<Step> step() {
+    if (group.stage().isCarried()
+        && group.stage() != Stage.IN_DOUBT
+        && world.rules().clock().isFrozen(group.bank())) {
+      return FROZEN;
+    }
+    long from = nextSlot;
+    long readUtcMs = world.rules().clock().millis();
+    return lane.consult(
+            book ->
+                book.in(
+                    group,
+                    from,
+                    share -> isDue(share.firstSlot(), share.sinceUtcMs()),
+                    this::isDue,
+                    AT_ONCE),
+            (_, found) -> found,
+            world.loop())
+        .thenComposeAsync(
+            found -> found.map(some -> check(some, readUtcMs)).orElse(NOTHING), world.loop());
+  }
+
+  private boolean isDue(Tracked decision) {
+    return isDue(decision.slot(), decision.sinceUtcMs())
+        && (group.stage() == Stage.EXECUTED || !awaited.has(decision.slot()));
+  }
+
+  private boolean isDue(long slot, long sinceUtcMs) {
+    return takeover.inherits(slot, sinceUtcMs)
+        || !world.rules().isTooNew(group.stage(), sinceUtcMs);
+  }
+
+  private CompletableFuture<Step> check(StoredBook.Found found, long readUtcMs) {
+    nextSlot = found.next().orElse(0);
+    List<Tracked> had = found.items();
+    var heard = new CompletableFuture<List<PaymentReport>>();
+    world
+        .gateways()
+        .reports(
+            world.loop(),
+            had.stream().map(decision -> new SlotId(lane.number(), decision.slot())).toList(),
+            heard::complete);
+    return heard
+        .thenApply(
+            words -> {
+              remind(had, words, readUtcMs);
+              List<Note> news = new ArrayList<>();
+
+              for (int i = 0; i < had.size(); i++) {
+
+                world.rules().review(had.get(i), readUtcMs, words.get(i)).ifPresent(news::add);
+              }
+              return news;
+            })
+        .thenComposeAsync(parking::parkFirst, world.loop())
+        .thenCompose(news -> enter(had, news))
+        .thenApply(
+            entered -> new Step(entered, found.next().isPresent(), nextListing(had, readUtcMs)));
+  }
+
+  private Optional<Duration> nextListing(List<Tracked> had, long readUtcMs) {
+    return had.stream()
+        .flatMap(each -> world.rules().untilListed(each, readUtcMs).stream())
+        .min(Comparator.naturalOrder());
+  }
+
+  /**
+   * Repeats cancellations, but for what is withheld, which has its batch's rounds. After a rollback
+   * the ledger lists for a ruling only what it is reminded of, and the log may be holding a doubt
+   * back. So it names those that last.
+   */
+  private void remind(List<Tracked> had, List<PaymentReport> words, long readUtcMs) {
+    if (world.loop().nanoTime() - remindedSince >= REMINDING.toNanos()) {
+      remindedSince = world.loop().nanoTime();
+      reminded.clear();
+    }
+    List<Tracked> due = new ArrayList<>();
+    List<SlotId> lasting = new ArrayList<>();
+    for (int i = 0; i < had.size(); i++) {
+      Tracked payout = had.get(i);
+      PaymentOutcome heard = words.get(i).outcome();
+      if (payout.cancelling()
+          && !payout.withheld()
+          && (heard == PaymentOutcome.NOT_SENT
+              || (heard == PaymentOutcome.IN_DOUBT && reminded.add(payout.slot())))) {
+        due.add(payout);
+      } else if (payout.asked()
+          && payout.outcome() == PaymentOutcome.IN_DOUBT
+          && heard == PaymentOutcome.IN_DOUBT
+          && readUtcMs - payout.markedUtcMs() >= REMINDING.toMillis()
+          && reminded.add(payout.slot())) {
+        lasting.add(new SlotId(lane.number(), payout.slot()));
+      }
+    }
+    canceller.cancel(due);
+    world.gateways().follow(world.loop(), lasting, _ -> {});
+  }
+
+  private CompletableFuture<Boolean> enter(List<Tracked> had, List<Note> news) {
+    Set<Long> young =
+        had.stream().filter(world.rules()::mayGoOn).map(Tracked::slot).collect(Collectors.toSet());
+    CompletableFuture<Boolean> entering =
+        sifting
+            .withTrueReasons(news, young::contains)
+            .thenCompose(new Unsendable(world, lane, notes)::withReason)
+            .thenCompose(parking::unparkFirst)
+            .thenCompose(
+                sound ->
+                    sound.isEmpty()
+                        ? CompletableFuture.completedFuture(false)
+                        : notes.enter(sound));
+    return entering.thenComposeAsync(
+        entered -> parking.parkStopped(had, entered ? news : List.of()).thenApply(_ -> entered),
+        world.loop());
+  }
+}

@@ -1,0 +1,84 @@
+package org.tallyway.log.intake;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Origin;
+import org.tallyway.log.clearing.Amount;
+import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.RowMarks;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Draft;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Encoder;
+
+/** Decisions that go to the lane together, in a command's bytes. One thread fills it. */
+final class Rows {
+  private static final int USUAL_DRAFT_BYTES = 240;
+  private static final int USUAL_HANDLING_BYTES = 48;
+  private static final int USUAL_AMOUNT_BYTES = 8;
+
+  private final Encoder drafts;
+  private final Encoder handlings;
+  private final Encoder amounts;
+  private final List<Hash> tags;
+  private final RowMarks marks = new RowMarks();
+  private int markBytes;
+
+  /** Of the last row. The first follows some other request in its command. */
+  private @Nullable Origin origin;
+
+  private boolean inBatch;
+  private Hash lastCommitment = Hash.ZERO;
+
+  Rows(int expected) {
+    drafts = new Encoder(expected * USUAL_DRAFT_BYTES);
+    handlings = new Encoder(expected * USUAL_HANDLING_BYTES);
+    amounts = new Encoder(expected * USUAL_AMOUNT_BYTES);
+    tags = new ArrayList<>(expected);
+  }
+
+  static Rows of(List<Ticket> tickets) {
+    var rows = new Rows(tickets.size());
+    tickets.forEach(
+        ticket -> rows.add(ticket.draft(), ticket.handling(), ticket.amount(), ticket.marks()));
+    return rows;
+  }
+
+  void add(Draft draft, Handling handling, Amount amount, List<IdKey> itsMarks) {
+    marks.put(size(), itsMarks);
+    markBytes += itsMarks.size() * IdKey.BYTES;
+    draft.encode(drafts);
+    handling.encodeAfter(origin, handlings);
+    origin = handling.origin();
+    inBatch |= !origin.batch().isEmpty();
+    amount.encode(amounts);
+    tags.add(draft.tag());
+    lastCommitment = draft.commitment();
+  }
+
+  int size() {
+    return tags.size();
+  }
+
+  int bytes() {
+    return drafts.size() + markBytes;
+  }
+
+  RowMarks marks() {
+    return marks;
+  }
+
+  List<Hash> tags() {
+    return tags;
+  }
+
+  boolean anyInBatch() {
+    return inBatch;
+  }
+
+  Command.IssueTracked.Part asPart() {
+    return new Command.IssueTracked.Part(size(), drafts, handlings, amounts, lastCommitment);
+  }
+}

@@ -1,0 +1,109 @@
+package org.tallyway.log.link;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.tallyway.runtime.flow.Pace;
+
+/**
+ * How much bulk work may be between the door and the banks. Cash-outs share every stage with it, so
+ * it shrinks when their wait rises, and grows while it does not (journal/bulk-by-waits.md). Any
+ * thread may use it.
+ */
+public final class BulkAllowance {
+  private static final int ALONE = 8192;
+
+  /** Until a cash-out has been timed. */
+  private static final int FIRST = 1024;
+
+  /** A file moves on however slow cash-outs are. */
+  private static final int LEAST = 512;
+
+  /** Those on their way to a distant quorum delay nobody. This is 40,000 a second more. */
+  private static final int IN_MILLISECOND_OF_DISTANCE = 40;
+
+  /** With these two, one round of cash-outs in about twenty is late. */
+  private static final int GAIN = 16;
+
+  private static final int PARTS_IN_CUT = 7;
+
+  /** A cut takes this long to show. */
+  private static final long BETWEEN_CUTS_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** A wait is late if it is over twice the shortest of late, and this much more. */
+  private static final long SLACK_NANOS = Pace.BEAT.toNanos();
+
+  /**
+   * Bulk work that has lasted lengthens the shortest wait too. So a wait is also late if it is over
+   * this, beyond the round trips between sites (journal/bugs/file-outlasts-the-shortest-wait.md).
+   */
+  private static final long LONGEST_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final int ROUND_TRIPS = 2;
+
+  private static final long INSTANT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long SHORTEST_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final LongSupplier nanoTime;
+  private final Supplier<Duration> quorumDistance;
+  private volatile long lastInstantAt;
+  private volatile int besideInstant = FIRST;
+  private long cutAt;
+  private long spanBegan;
+  private long shortestInSpan = Long.MAX_VALUE;
+  private long shortestBefore = Long.MAX_VALUE;
+
+  public BulkAllowance(LongSupplier nanoTime, Supplier<Duration> quorumDistance) {
+    this.nanoTime = nanoTime;
+    this.quorumDistance = quorumDistance;
+    spanBegan = nanoTime.getAsLong();
+    cutAt = spanBegan;
+    lastInstantAt = spanBegan - INSTANT_MEMORY_NANOS;
+  }
+
+  public Duration quorumDistance() {
+    return quorumDistance.get();
+  }
+
+  public void noteInstant() {
+    lastInstantAt = nanoTime.getAsLong();
+  }
+
+  public boolean isBesideInstant() {
+    return nanoTime.getAsLong() - lastInstantAt < INSTANT_MEMORY_NANOS;
+  }
+
+  public int room() {
+    if (!isBesideInstant()) {
+      return ALONE;
+    }
+    return Math.clamp(besideInstant + onTheWay(), LEAST, ALONE);
+  }
+
+  private long onTheWay() {
+    return IN_MILLISECOND_OF_DISTANCE * quorumDistance.get().toMillis();
+  }
+
+  /** Takes how long a round of cash-outs took from the door until it left for its banks. */
+  public synchronized void noteWait(long nanos) {
+    long now = nanoTime.getAsLong();
+    if (now - spanBegan >= SHORTEST_MEMORY_NANOS) {
+      spanBegan = now;
+      shortestBefore = shortestInSpan;
+      shortestInSpan = Long.MAX_VALUE;
+    }
+    shortestInSpan = Math.min(shortestInSpan, nanos);
+    boolean veryLate = nanos > LONGEST_NANOS + ROUND_TRIPS * quorumDistance.get().toNanos();
+    if (!veryLate && nanos <= 2 * Math.min(shortestInSpan, shortestBefore) + SLACK_NANOS) {
+      besideInstant = Math.min(besideInstant + GAIN, ALONE);
+    } else if (now - cutAt >= BETWEEN_CUTS_NANOS) {
+      cutAt = now;
+      long least = veryLate ? LEAST - onTheWay() : Math.min(besideInstant, LEAST);
+      besideInstant =
+          (int)
+              Math.max(
+                  besideInstant - (veryLate ? room() : Math.max(0, besideInstant)) / PARTS_IN_CUT,
+                  least);
+    }
+  }
+}

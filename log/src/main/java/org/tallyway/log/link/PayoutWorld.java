@@ -1,0 +1,29 @@
+package org.tallyway.log.link;
+
+import java.util.concurrent.Executor;
+import org.tallyway.log.book.Calendar;
+import org.tallyway.log.book.PayoutRules;
+import org.tallyway.log.state.Operator;
+import org.tallyway.runtime.Loop;
+
+/**
+ * What a log node's payouts are handed.
+ *
+ * @param loop runs the reconciler and the leader's answers to questions
+ * @param readers may wait for the disk
+ * @param inHandLimit how many payouts this node may have on their way at once
+ */
+public record PayoutWorld(
+    Operator operator,
+    PayoutRules rules,
+    Gateways gateways,
+    Loop loop,
+    Executor readers,
+    int inHandLimit) {
+
+  /** The same world, with ages counted by another calendar. */
+  public PayoutWorld datedBy(Calendar calendar) {
+    var dated = new PayoutRules(calendar, rules.firstTry(), rules.maxAge());
+    return new PayoutWorld(operator, dated, gateways, loop, readers, inHandLimit);
+  }
+}

@@ -1,0 +1,2 @@
+/** Answers questions about logged decisions. It pays nothing. */
+package org.tallyway.log.query;

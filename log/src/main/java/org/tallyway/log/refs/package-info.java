@@ -1,0 +1,2 @@
+/** Judges decisions that name others, and returns verdicts. It pays nothing. */
+package org.tallyway.log.refs;

@@ -192,6 +192,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [quick-ci](quick-ci.md) | One build, and jobs side by side on cores and ports of their own. |
 | [separate-machines](separate-machines.md) | Faults, power loss and scale-out on separate machines: every run, and the goals missed. |
 | [real-day](real-day.md) | The whole day at once, and the questions that only more machines answer. |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size, by phase and machine, against the limit. |
 | [figures-of-earlier-builds](figures-of-earlier-builds.md) | Timings that have not been taken again on release 0.3.0. |
 | [catching-up](catching-up.md) | Copies share a result, followers wait for a busy leader, and nodes warm up over sockets. |
 | [scale](scale.md) | A billion leaves on one disk, what 300 gateways broke, and three tries at the whole hour. |

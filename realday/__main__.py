@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -28,8 +29,9 @@ def _live_the_day(machine: Machine) -> int:
     try:
         machine.start_store()
         meet(plan, host, {})
+        began = time.time()
         machine.start_nodes()
-        machine.await_ready()
+        machine.await_ready(began)
         start = meet(plan, host, {})
         if host == plan.origin:
             print(f"Every node is ready. The day starts at {start}.", file=sys.stderr)

@@ -60,10 +60,12 @@ def _cut_power(machine: Machine, _: Node) -> None:
         evict = "-type f -size +1M -exec dd if={} iflag=nocache count=0 status=none ;"
         subprocess.run(["find", "-L", machine.deployment.data_dir(node), *evict.split()], check=False)
     sleep_until(back_at)
+    began = time.time()
     for node in replicas:
         lock = machine.lock_file(node)
         lock.rename(lock.with_suffix(f".{int(back_at)}"))
         machine.launch(node)
+    machine.time_start("power cut", replicas, began, began + machine.plan.fault_gap_s - 2 * ASKED_AHEAD_S)
 
 
 def _stop_store(machine: Machine, _: Node) -> None:

@@ -1,14 +1,12 @@
 """One machine's share of the day: its generators, its faults and its use of processors."""
 
 import json
-import os
-import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from promisecheck.record import Json
-from realday.faults import follow_timetable, sleep_until
+from realday import usage
+from realday.faults import ASKED_AHEAD_S, follow_timetable, sleep_until
 from realday.machine import Machine
 
 
@@ -35,25 +33,24 @@ def _report_of(command: list[str]) -> Json:
     return report
 
 
-def _busy_seconds() -> float:
-    user, nice, system, _, _, hard, soft = map(int, Path("/proc/stat").read_text().split()[1:8])
-    return (user + nice + system + hard + soft) / os.sysconf("SC_CLK_TCK")
-
-
-def _usage(machine: Machine, start: int) -> Json:
+def _calm_usage(machine: Machine, start: int) -> Json:
+    """Until the first fault."""
     sleep_until(start)
-    before = _busy_seconds()
-    sleep_until(start + machine.plan.seconds)
-    return {
-        "cores": (_busy_seconds() - before) / machine.plan.seconds,
-        "free_gb": shutil.disk_usage(machine.deployment.directory).free / 1e9,
-    }
+    first = usage.read(machine)
+    sleep_until(
+        start + min((at - ASKED_AHEAD_S for at, _ in machine.plan.timetable()), default=machine.plan.seconds)
+    )
+    return usage.between(machine, first, usage.read(machine))
 
 
 def take_part(machine: Machine, start: int) -> Json:
     with ThreadPoolExecutor() as threads:
         generators = _generators(machine, start).items()
         parts = {job: threads.submit(_report_of, machine.command(words)) for job, words in generators}
-        parts["usage"] = threads.submit(_usage, machine, start)
+        parts["usage"] = threads.submit(_calm_usage, machine, start)
         leaders = follow_timetable(machine, start)
-        return {name: part.result() for name, part in parts.items()} | {"leaders": leaders}
+        return {name: part.result() for name, part in parts.items()} | {
+            "leaders": leaders,
+            "ready_after_s": machine.ready_after_s,
+            "free_gb": usage.free_gb(machine),
+        }

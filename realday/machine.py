@@ -25,6 +25,8 @@ class Machine:
         self.nodes = [node for node in self.deployment.nodes if node.host == host]
         self._tls = ssl.create_default_context(cadata=self.deployment.authorities)
         self._store: subprocess.Popen[bytes] | None = None
+        self.ready_after_s: dict[str, dict[str, float]] = {}
+        """For each kind of start, how long each node took."""
 
     def command(self, words: str) -> list[str]:
         return [str(self._tallyway), *words.split(), f"--dir={self.deployment.directory}"]
@@ -51,13 +53,21 @@ class Machine:
         if self.nodes:
             subprocess.run(self.command(f"down --host={self.host}"), check=True, stdout=subprocess.DEVNULL)
 
-    def await_ready(self) -> None:
-        deadline = time.monotonic() + READY_WITHIN_S
+    def time_start(self, kind: str, nodes: list[Node], began: float, until: float) -> list[Node]:
+        """Notes when each of the nodes is ready, and gives those that were not in time."""
+        times = self.ready_after_s.setdefault(kind, {})
+        while nodes and time.time() < until:
+            for node in nodes:
+                if self.ask(node, "/health").get("ready"):
+                    times[node.name] = time.time() - began
+            nodes = [node for node in nodes if node.name not in times]
+            time.sleep(0.1)
+        return nodes
+
+    def await_ready(self, began: float) -> None:
+        for node in self.time_start("first start", self.nodes, began, began + READY_WITHIN_S):
+            raise TimeoutError(f"{node.name} is not ready: {self.ask(node, '/health')}")
         for node in self.nodes:
-            while not (health := self.ask(node, "/health")).get("ready"):
-                if time.monotonic() > deadline:
-                    raise TimeoutError(f"{node.name} is not ready: {health}")
-                time.sleep(0.5)
             for bank in self.deployment.banks if node.role == "bank" else ():
                 self.ask(node, "/v1/faults", BANK_DELAYS | {"bank": bank})
                 if self.ask(node, f"/v1/banks/{bank}").get("median_ms") != BANK_DELAYS["median_ms"]:
@@ -84,6 +94,13 @@ class Machine:
 
     def ask(self, node: Node, path: str, body: object = None) -> Json:
         """The node's JSON answer, whatever its status code, or nothing if it gives none."""
+        try:
+            answer: Json = json.loads(self.read(node, path, body))
+            return answer
+        except ValueError:
+            return {}
+
+    def read(self, node: Node, path: str, body: object = None) -> bytes:
         connection = (
             http.client.HTTPSConnection(node.host, node.ports[0], timeout=5, context=self._tls)
             if node.url.startswith("https")
@@ -93,9 +110,8 @@ class Machine:
         try:
             method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
             connection.request(method, path, content, {"Authorization": f"Bearer {token}"} if token else {})
-            answer: Json = json.loads(connection.getresponse().read())
-            return answer
-        except (OSError, ValueError, http.client.HTTPException):
-            return {}
+            return connection.getresponse().read()
+        except (OSError, http.client.HTTPException):
+            return b""
         finally:
             connection.close()

@@ -46,7 +46,10 @@ class Plan:
     def jobs_of(self, host: str) -> list[str]:
         return [job for job, hosts in self.hosts.items() if host in hosts]
 
+    @property
+    def fault_gap_s(self) -> int:
+        return self.seconds // (len(self.faults) + 1)
+
     def timetable(self) -> list[tuple[int, str]]:
         """Each fault with its second. They divide the day into equal parts."""
-        part = self.seconds // (len(self.faults) + 1)
-        return [(part * number, fault) for number, fault in enumerate(self.faults, 1)]
+        return [(self.fault_gap_s * number, fault) for number, fault in enumerate(self.faults, 1)]

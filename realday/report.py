@@ -5,7 +5,8 @@ from collections.abc import Container, Iterator
 from itertools import accumulate
 
 from promisecheck.record import Json
-from realday.plan import NODE_ROLES, Plan
+from realday import time_spent
+from realday.plan import Plan
 
 BEFORE_S, AFTER_S = 10, 60
 """A fault is charged with the payouts that fell due around it. Earlier ones may be at their banks."""
@@ -30,7 +31,7 @@ def percentile_ms(reports: list[Json], start: int, seconds: Container[int], shar
 
 
 def _cash_outs(plan: Plan, reports: list[Json], start: int) -> Iterator[str]:
-    length = min(AFTER_S, plan.seconds // (len(plan.faults) + 1) - BEFORE_S)
+    length = min(AFTER_S, plan.fault_gap_s - BEFORE_S)
     spans = [(fault, set(range(at - BEFORE_S, at + length))) for at, fault in plan.timetable()]
     calm = set(range(plan.seconds + AFTER_S)).difference(*(seconds for _, seconds in spans))
     yield f"{'cash-outs':<18}{'stall, s':>10}{'p50, ms':>10}{'p99, ms':>10}{'refused':>10}"
@@ -66,9 +67,6 @@ def lines(plan: Plan, results: dict[str, Json], start: int) -> Iterator[str]:
         yield f"demands: {flood['answered']:,} answered, the slowest in {flood['slowest_answer_ms']:,} ms"
         yield f"board: {flood['board']}"
         yield f"statements: {flood['statements']}"
-    for job in (*NODE_ROLES, "store", "cash_outs", "file", "demands"):
-        if usage := [results[host]["usage"] for host in plan.hosts[job]]:
-            cores = " ".join(f"{each['cores']:.1f}" for each in usage)
-            free = min(each["free_gb"] for each in usage)
-            yield f"{job} machines: busy cores {cores}; least free disk {free:.1f} GB"
+    yield from time_spent.phases(results, start)
+    yield from time_spent.machines(plan, results)
     yield from breaches(plan, results) or ["Nothing was wrong, unfinished or late, and the bond is whole."]

@@ -1,7 +1,7 @@
 import unittest
 
 from promisecheck.record import Json
-from realday import report
+from realday import report, time_spent
 from realday.plan import NODE_ROLES, Plan
 
 START = 1000
@@ -18,7 +18,11 @@ def results(**changes: object) -> dict[str, Json]:
         "counts_by_added_ms": {"60": [9] * 198, "80": [1] * 198, "4352": [0] * 98 + [500]},
         "faults": {},
     } | dict.fromkeys(("payments_per_s", "sent", "refused", "shed", "unfinished"), 0)
-    return {"a": {"cash_outs": cash_outs | changes, "leaders": {}, "usage": {"cores": 1, "free_gb": 1}}}
+    usage: Json = dict.fromkeys((*time_spent.STATES, "sent", "disk_busy", "written"), 1)
+    usage |= {"busiest": ["log/main", 0.5], "mean_ms": {}}
+    ready = {"power cut": {"log-0": 4.0, "log-1": 9.5, "log-2": 3.0}}
+    machine = {"leaders": {}, "usage": usage, "free_gb": 1, "ready_after_s": ready}
+    return {"a": machine | {"cash_outs": cash_outs | changes}}
 
 
 class ReportTest(unittest.TestCase):
@@ -26,6 +30,12 @@ class ReportTest(unittest.TestCase):
         _, calm, fault, *_ = report.lines(PLAN, results(), START)
         self.assertEqual(calm.split()[2:], ["0.08", "60", "80", "0"])
         self.assertEqual(fault.split()[2:], ["4.20", "60", "4352", "7"])
+
+    def test_a_phase_shows_its_tail_and_who_was_last(self) -> None:
+        _, nodes, payouts = time_spent.phases(results(), START)
+        self.assertEqual(nodes.split()[-4:], ["4.0", "9.5", "9.5", "log-1"])
+        # Of 2,480 payouts, the 500 slow ones end at 105.4 s, after 1,030 others.
+        self.assertEqual(payouts.split()[-3:], ["105.4", "176.1", "200.1"])
 
     def test_slowness_is_no_breach(self) -> None:
         self.assertEqual(report.breaches(PLAN, results()), [])

@@ -4,6 +4,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.tallyway.ceremony.AmendmentFile;
 import org.tallyway.ceremony.Card;
 import org.tallyway.ceremony.Joining;
@@ -13,10 +15,13 @@ import org.tallyway.cli.deploy.SeatConverter;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Group;
+import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
+import org.tallyway.client.board.BoardClient;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.SignedAmendment;
+import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.runtime.config.PartyDirectory;
@@ -59,6 +64,11 @@ final class ProposeCommand extends Group {
 
     abstract Proposal proposal();
 
+    /** What the proposer should know before anyone signs. */
+    Optional<String> caution() {
+      return Optional.empty();
+    }
+
     @Override
     protected final Exit run() {
       SignedAmendment amendment;
@@ -70,6 +80,7 @@ final class ProposeCommand extends Group {
       AmendmentFile.write(file, amendment, target.trust());
       var description = Description.ofProposed(amendment, target.trust());
       report(description, description.text() + "\nIt is in " + file + ".");
+      caution().ifPresent(err()::println);
       return Exit.DONE;
     }
   }
@@ -140,14 +151,31 @@ final class ProposeCommand extends Group {
       name = "add-lanes",
       description = {
         "As the operator: set up the replicas of more lanes, and propose those lanes.",
-        "Pack and start the replicas before you submit."
+        "It says how long they will take to copy the old ids. Pack and start them before you submit."
       },
       footer =
           "  tallyway amend propose add-lanes log-1-a=a.example:7110 log-1-b=b.example:7110 ...")
   static final class AddLanes extends AddGroups {
+    private static final int BOARD_PATIENCE_S = 2;
+
     @Override
     Proposal proposal() {
       return proposal(Role.LOG);
+    }
+
+    @Override
+    Optional<String> caution() {
+      try (var network = new Network(target::trust)) {
+        return Optional.of(
+            BoardClient.overHttp(target.trust(), network.loop(), network.http())
+                .status(0, false)
+                .thenApply(
+                    board -> board.status().lanes().stream().mapToLong(LaneStatus::decisions).sum())
+                .thenApply(CopyEstimate::of)
+                .orTimeout(BOARD_PATIENCE_S, TimeUnit.SECONDS)
+                .exceptionally(_ -> CopyEstimate.ofUnknownLog())
+                .join());
+      }
     }
   }
 

@@ -87,7 +87,7 @@ class Machine:
 
     def log_leader(self) -> Node:
         while True:
-            for node in self.deployment.role("log"):
+            for node in self.deployment.group("log", 0):
                 if self.ask(node, "/health").get("leader"):
                     return node
             time.sleep(0.1)

@@ -24,7 +24,8 @@ DEMANDS_SIGNED_PER_S = 2000
 
 def preload(plan: Plan, tallyway: Path, directory: Path) -> None:
     places = [f"--place={role}={','.join(plan.hosts[role])}" for role in NODE_ROLES]
-    shape = f"--port={plan.port} --replicas={plan.replicas} --gateways={plan.gateways} --bank-contract=keys"
+    groups = f"--lanes={plan.lanes} --replicas={plan.replicas}"
+    shape = f"--port={plan.port} {groups} --gateways={plan.gateways} --bank-contract=keys"
     sizes = f"--leaves={plan.decisions} --subjects={plan.accounts} --tables-in=/dev/shm"
     for words in (
         ["init", "sandbox", f"--hosts={plan.origin}", *places, *shape.split()],

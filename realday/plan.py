@@ -1,6 +1,7 @@
 """What a day is: its machines, its sizes and its timetable."""
 
 import json
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -14,6 +15,7 @@ class Plan:
     """For each of NODE_ROLES, and for `store`, `cash_outs`, `file`, `demands` and `origin`."""
     sites: list[list[str]]
     port: int = 7000
+    lanes: int = 1
     replicas: int = 5
     gateways: int = 300
     decisions: int = 1_000_000_000
@@ -33,7 +35,22 @@ class Plan:
         missing = {*NODE_ROLES, "store", "cash_outs", "file", "demands", "origin"} - plan.hosts.keys()
         if missing or not set(plan.faults) <= set(FAULTS):
             raise ValueError(f"no hosts for {sorted(missing)}" if missing else f"the faults are {FAULTS}")
+        if shared := plan.shared_by_leaders():
+            raise ValueError(
+                f"the leaders of two lanes could share {shared[0]}: in the engine's site, give each lane "
+                f"log machines of its own. The first {plan.replicas} of `hosts.log` are lane 0's, and so on."
+            )
         return plan
+
+    def shared_by_leaders(self) -> list[str]:
+        """Machines with replicas of several lanes in the engine's site, to which every lead moves."""
+        logs = self.hosts["log"]
+        near = {host for site in self.sites if self.hosts["cash_outs"][0] in site for host in site}
+        seats = {
+            (logs[seat % len(logs)], seat // self.replicas) for seat in range(self.lanes * self.replicas)
+        }
+        lanes_at = Counter(host for host, _ in seats)
+        return sorted(host for host in near if lanes_at[host] > 1)
 
     @property
     def origin(self) -> str:

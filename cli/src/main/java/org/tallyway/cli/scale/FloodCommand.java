@@ -83,7 +83,7 @@ final class FloodCommand extends ScenarioCommand {
   Findings runOn(Site site) throws IOException, InterruptedException {
     requirePositive("--demands", demands);
     // A flood uses one receipt besides those that it demands.
-    requireKept("--demands", demands, site.history().leaves() - 1);
+    requireKept("--demands", demands, site.preloadedLanes() * site.history().leaves() - 1);
     if (rate != 0 || overSeconds != 0) {
       requirePositive("--over", overSeconds);
     }

@@ -34,13 +34,17 @@ final class PreloadCommand extends Subcommand {
   /** As in ten years of 200 million accounts. */
   private static final int LEAVES_PER_SUBJECT = 750;
 
-  @Option(names = "--leaves", required = true, paramLabel = "N", description = "Decisions.")
+  @Option(
+      names = "--leaves",
+      required = true,
+      paramLabel = "N",
+      description = "Decisions, in all lanes together.")
   private long leaves;
 
   @Option(
       names = "--subjects",
       paramLabel = "N",
-      description = "Accounts. Default: 1 for 750 leaves")
+      description = "Accounts. Each lane has them all. Default: 1 for 750 leaves")
   private @Nullable Integer subjects;
 
   // It gives the nodes objects to upload. It is off because a billion decisions would take 230 GB.
@@ -69,11 +73,14 @@ final class PreloadCommand extends Subcommand {
 
   @Override
   protected Exit run() throws IOException {
-    History history = history();
+    boolean founded = LocalCluster.exists(where.dir());
+    History history =
+        history(
+            founded ? where.openAllMachines().trust().lanes() : shape.over(Shape.DEFAULT).lanes());
     if (storeHosts.size() != SeededStore.NUMBERS.size()) {
       throw new Failure(Exit.USAGE, "there are two test stores", "Give --store-hosts two hosts.");
     }
-    if (!LocalCluster.exists(where.dir())) {
+    if (!founded) {
       LocalCluster.create(
           where.dir(), shape.over(Shape.DEFAULT), Hosts.LOOPBACK, Terms.standard(Timing.DEFAULT));
     }
@@ -91,10 +98,10 @@ final class PreloadCommand extends Subcommand {
     return Exit.DONE;
   }
 
-  private History history() {
+  private History history(int lanes) {
     try {
       return new History(
-          Math.ceilDiv(leaves, History.PER_WINDOW) * History.PER_WINDOW,
+          Math.ceilDiv(leaves, lanes * History.PER_WINDOW) * History.PER_WINDOW,
           Objects.requireNonNullElse(
               subjects, Math.clamp(leaves / LEAVES_PER_SUBJECT, 1, Integer.MAX_VALUE)));
     } catch (InvalidException impossible) {

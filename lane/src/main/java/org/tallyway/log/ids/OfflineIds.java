@@ -20,7 +20,7 @@ import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.ObjectId;
 
 /**
- * Builds lane 0's index of ids with no group, on many cores, and can make any of its volumes again.
+ * Builds a lane's index of ids with no group, on many cores, and can make any of its volumes again.
  * Each fingerprint is written straight into the first tier that holds them all.
  */
 public final class OfflineIds implements AutoCloseable {
@@ -40,6 +40,7 @@ public final class OfflineIds implements AutoCloseable {
   /** Each takes 190 MB of heap for a billion ids. */
   private static final int FILES_AT_ONCE = 4;
 
+  private final int lane;
   private final KeyValue index;
   private final Hash secret;
   private final long count;
@@ -51,7 +52,8 @@ public final class OfflineIds implements AutoCloseable {
    * @param scratch 8 bytes for each id
    */
   public OfflineIds(
-      KeyValue index, Directory files, Hash secret, long count, MemorySegment scratch) {
+      int lane, KeyValue index, Directory files, Hash secret, long count, MemorySegment scratch) {
+    this.lane = lane;
     this.index = index;
     this.secret = secret;
     this.count = count;
@@ -80,7 +82,7 @@ public final class OfflineIds implements AutoCloseable {
       var out = new Encoder();
       List<Integer> ends = new ArrayList<>();
       Volumes.encode(volume, ids, SIZES, key, block -> ends.add(out.raw(block).size()));
-      ObjectId object = store.apply(Volumes.nameOf(0, volume), out.toArray());
+      ObjectId object = store.apply(Volumes.nameOf(lane, volume), out.toArray());
       Volumes.list(volume, new Volumes.Listing(object, ids.firstSlot(), ends), write);
       long[] sorted = ClosedIds.sortedPrints(ids, SIZES, key, _ -> true);
       MemorySegment.copy(

@@ -2,8 +2,7 @@ package org.tallyway.sandbox.scale;
 
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.tallyway.client.archive.HttpArchive;
@@ -29,7 +28,7 @@ final class BoardMonitor {
    *
    * @param slowestSealMs board time from a reservation to its seal, which includes the time before
    *     the window closed
-   * @param longestSealGapMs real time with no new seal
+   * @param longestSealGapMs real time in which some lane had no new seal
    * @param slowestProofMs of proofs of old entries, asked of every node in turn
    */
   record Seen(
@@ -97,17 +96,21 @@ final class BoardMonitor {
         Math.rint(1e4 * (double) (latest.height() - first.height()) / (double) clock.millis()) / 10;
     faults.add(
         "the operator was convicted", latest.convictions().size() - first.convictions().size());
-    long from = first.lane(0).sealedWindows();
+    long seals = 0;
     long slowestSealMs = 0;
-    while (from < latest.lane(0).sealedWindows()) {
-      for (Proven<WindowRecord> each : board.windows(0, from, BoardApi.MAX_ITEMS).join().value()) {
-        WindowRecord sealed = each.item();
-        long reservedAtMs = sealed.reserved().deadlineMs() - site.genesis().timing().sealMs();
-        slowestSealMs = Math.max(slowestSealMs, sealed.sealedAtMs() - reservedAtMs);
-        from++;
+    for (int lane = 0; lane < site.preloadedLanes(); lane++) {
+      for (long from = first.lane(lane).sealedWindows();
+          from < latest.lane(lane).sealedWindows(); ) {
+        for (Proven<WindowRecord> each :
+            board.windows(lane, from, BoardApi.MAX_ITEMS).join().value()) {
+          WindowRecord sealed = each.item();
+          long reservedAtMs = sealed.reserved().deadlineMs() - site.genesis().timing().sealMs();
+          slowestSealMs = Math.max(slowestSealMs, sealed.sealedAtMs() - reservedAtMs);
+          from++;
+          seals++;
+        }
       }
     }
-    long seals = from - first.lane(0).sealedWindows();
     return new Seen(
         writesPerS,
         seals,
@@ -119,14 +122,17 @@ final class BoardMonitor {
   }
 
   private void followStatus() throws InterruptedException {
-    var sinceSeal = new Stopwatch();
+    var sinceSeal = new Stopwatch[site.preloadedLanes()];
+    Arrays.setAll(sinceSeal, _ -> new Stopwatch());
     while (!stopped) {
       Thread.sleep(POLL);
       Status now =
           board.status(0, false).thenApply(Certified::status).exceptionally(_ -> latest).join();
-      longestSealGapMs = Math.max(longestSealGapMs, sinceSeal.millis());
-      if (now.lane(0).sealedWindows() > latest.lane(0).sealedWindows()) {
-        sinceSeal = new Stopwatch();
+      for (int lane = 0; lane < sinceSeal.length; lane++) {
+        longestSealGapMs = Math.max(longestSealGapMs, sinceSeal[lane].millis());
+        if (now.lane(lane).sealedWindows() > latest.lane(lane).sealedWindows()) {
+          sinceSeal[lane] = new Stopwatch();
+        }
       }
       mostOpenDemands = Math.max(mostOpenDemands, now.openDemands());
       if (now.height() > latest.height()) {
@@ -138,16 +144,15 @@ final class BoardMonitor {
 
   private void askForProofs() throws InterruptedException {
     History history = site.history();
-    List<URI> servers = new ArrayList<>(site.archives());
     while (!stopped) {
       Thread.sleep(POLL);
-      Collections.rotate(servers, 1);
-      List<URI> inTurn = List.copyOf(servers);
+      int lane = (int) (proofs % site.preloadedLanes());
+      List<URI> inTurn = site.archives(lane, proofs / site.preloadedLanes());
       long slot = History.slot(ThreadLocalRandom.current().nextLong(history.leaves()));
       var wait = new Stopwatch();
       faults.unless(
           new HttpArchive(site.asideHttp(), site.genesis(), _ -> inTurn)
-              .leaves(LeavesRequest.of(0, slot))
+              .leaves(LeavesRequest.of(lane, slot))
               .join()
               .isPresent(),
           "no node proved a sealed entry");

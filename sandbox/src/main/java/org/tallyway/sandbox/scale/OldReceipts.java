@@ -27,7 +27,8 @@ import org.tallyway.sandbox.scale.preload.SeededLog;
  * batch, so its demand is as large as any.
  */
 final class OldReceipts {
-  private final SeededLog log;
+  private final List<SeededLog> logs;
+  private final History history;
   private final ReservingBlocks blocks;
 
   private final Site site;
@@ -35,25 +36,27 @@ final class OldReceipts {
   private final SigningKey wrongKey = SigningKey.generate(new SecureRandom());
 
   OldReceipts(Site site) throws IOException {
-    log = SeededLog.open(site.directory(), site.operator());
+    history = site.history();
+    logs = SeededLog.open(site.directory(), site.operator());
     blocks = ReservingBlocks.open(site.directory());
     this.site = site;
     key = site.operator().signingKeys().getFirst();
   }
 
-  /** That many different receipts from all over the tree, in no order. */
+  /** That many different receipts from all over the lanes, in no order. */
   List<PublicPart> spread(int count, long seed) {
-    List<PublicPart> receipts =
-        site
-            .history()
-            .spread(count, seed)
-            .boxed()
-            .collect(Collectors.groupingBy(decision -> decision / BatchHeader.MAX_COUNT))
-            .values()
-            .parallelStream()
-            .flatMap(this::receipts)
-            .collect(Collectors.toCollection(ArrayList::new));
-
+    List<PublicPart> receipts = new ArrayList<>();
+    for (SeededLog log : logs.subList(0, Math.min(count, logs.size()))) {
+      receipts.addAll(
+          history
+              .spread(Math.ceilDiv(count - log.lane(), logs.size()), seed)
+              .boxed()
+              .collect(Collectors.groupingBy(decision -> decision / BatchHeader.MAX_COUNT))
+              .values()
+              .parallelStream()
+              .flatMap(batch -> receipts(log, batch))
+              .toList());
+    }
     Collections.shuffle(receipts, new SplittableRandom(seed));
     return receipts;
   }
@@ -62,11 +65,12 @@ final class OldReceipts {
   PublicPart forgery(PublicPart real) {
     Leaf leaf = real.leaf();
     Bytes other = new Leaf(leaf.slot(), leaf.tag(), leaf.ordinal() + 1, leaf.commitment()).bytes();
-    return receipt(real.slot(), other, real.path(), real.header().blockHash(), wrongKey);
+    return receipt(
+        real.header().lane(), real.slot(), other, real.path(), real.header().blockHash(), wrongKey);
   }
 
   /** For decisions of one batch. It asks no node, so their history stays cold. */
-  private Stream<PublicPart> receipts(List<Long> decisions) {
+  private Stream<PublicPart> receipts(SeededLog log, List<Long> decisions) {
     List<Bytes> leaves = log.batch(decisions.getFirst() / BatchHeader.MAX_COUNT);
     var tree = new MemoryTree();
     leaves.forEach(leaf -> tree.add(Merkle.leaf(leaf.array())));
@@ -76,21 +80,22 @@ final class OldReceipts {
             slot -> {
               int index = (int) (slot % BatchHeader.MAX_COUNT);
               return receipt(
+                  log.lane(),
                   slot,
                   leaves.get(index),
                   tree.path(index),
-                  blocks.hashFor(Windows.windowOf(slot)),
+                  blocks.hashFor(history, log.lane(), Windows.windowOf(slot)),
                   key);
             });
   }
 
   private PublicPart receipt(
-      long slot, Bytes leaf, List<Hash> path, Hash blockHash, SigningKey signer) {
+      int lane, long slot, Bytes leaf, List<Hash> path, Hash blockHash, SigningKey signer) {
     int index = (int) (slot % BatchHeader.MAX_COUNT);
     Hash root = Merkle.rootFromPath(Merkle.leaf(leaf.array()), index, BatchHeader.MAX_COUNT, path);
     var header =
         new BatchHeader(
-            0, Windows.windowOf(slot), blockHash, slot - index, BatchHeader.MAX_COUNT, root);
+            lane, Windows.windowOf(slot), blockHash, slot - index, BatchHeader.MAX_COUNT, root);
     return PublicPart.of(
         Signed.sign(header, site.genesis(), signer), index, leaf, List.copyOf(path));
   }

@@ -43,7 +43,7 @@ import org.tallyway.sandbox.scale.preload.History;
 import org.tallyway.sandbox.scale.preload.SeededLog;
 
 /**
- * Asks one node for proofs from all over a preloaded tree, and for two statements. Then repeats
+ * Asks one node for proofs from all over its preloaded lane, and for two statements. Then repeats
  * some old ids.
  */
 public final class Proofs {
@@ -86,15 +86,18 @@ public final class Proofs {
 
   private final Site site;
   private final LocalNode server;
+  private final int lane;
   private final Counts faults = new Counts();
   private final Map<String, TreeHead> checkpoints = new ConcurrentHashMap<>();
 
   public Proofs(Site site, String node) {
     this.site = site;
     server = site.node(node);
+    lane = server.node().group();
   }
 
   public Report run(int proofs) throws IOException, InterruptedException {
+    InvalidException.require(lane < site.preloadedLanes(), "that node holds no preloaded lane");
     History history = site.history();
     List<Long> slots =
         Arrays.stream(history.spreadSlots(proofs, 0))
@@ -110,7 +113,7 @@ public final class Proofs {
       warm = pass(requests, proofs);
     }
     site.evictArchives();
-    SeededLog log = SeededLog.open(site.directory(), site.operator());
+    SeededLog log = SeededLog.open(site.directory(), site.operator()).get(lane);
     Statement ordinary = statement(log.accountOf(1), history.entriesOfFirstInTurn());
     Statement longCold = statement(history.longServingAccount(), history.longServingEntries());
     Statement longWarm = statement(history.longServingAccount(), history.longServingEntries());
@@ -169,7 +172,7 @@ public final class Proofs {
   }
 
   private Request request(List<Long> slots) {
-    byte[] body = SlotList.json(slots.stream().map(slot -> new SlotId(0, slot)).toList());
+    byte[] body = SlotList.json(slots.stream().map(slot -> new SlotId(lane, slot)).toList());
     return Request.post(server.node().url(), ArchivePaths.PROOFS, body, PATIENCE);
   }
 
@@ -192,14 +195,19 @@ public final class Proofs {
   private boolean proves(JsonValue proof, long slot) {
     TreeHead log =
         checkpoints.computeIfAbsent(
-            proof.text("checkpoint"), note -> Checkpoint.verify(note, 0, site.genesis()).log());
+            proof.text("checkpoint"), note -> Checkpoint.verify(note, lane, site.genesis()).log());
     Hash leaf = Leaf.at(Bytes.wrap(proof.bytes("leaf")), slot).hash();
     List<Hash> path = proof.list("path", hash -> Hash.of(hash.bytes()));
     return Merkle.rootFromPath(leaf, slot, log.size(), path).equals(log.root());
   }
 
   private Statement statement(int account, long preloaded) throws IOException {
-    return new Statements(site, faults).read(List.of(server.node().url()), account, preloaded);
+    URI url = server.node().url();
+    return new Statements(site, faults)
+        .read(
+            each -> site.archives(each).contains(url) ? List.of(url) : site.archives(each),
+            account,
+            preloaded);
   }
 
   /** Linux counts each process's reads. */

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.config.WatchTeam;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.sandbox.cluster.ClusterException;
@@ -69,6 +71,11 @@ public final class Site implements AutoCloseable {
     return History.of(directory);
   }
 
+  /** Those that the log was founded with. Each has the same {@link #history}. */
+  public int preloadedLanes() {
+    return genesis().lanes();
+  }
+
   /** What the operator's nodes know, which in a sandbox is at hand. */
   NodeConfig operator() {
     return cluster.config(trust().nodes(Role.LOG).getFirst());
@@ -100,6 +107,21 @@ public final class Site implements AutoCloseable {
   /** Every node that serves proofs. */
   List<URI> archives() {
     return Stream.concat(urls(Role.WATCH).stream(), urls(Role.LOG).stream()).toList();
+  }
+
+  /** The nodes that serve one lane's proofs. */
+  List<URI> archives(int lane) {
+    return Stream.concat(
+            WatchTeam.holders(lane, trust()).stream(), trust().group(Role.LOG, lane).stream())
+        .map(Node::url)
+        .toList();
+  }
+
+  /** The same, beginning with another one at each turn. */
+  List<URI> archives(int lane, long turn) {
+    List<URI> servers = new ArrayList<>(archives(lane));
+    Collections.rotate(servers, (int) (turn % servers.size()));
+    return servers;
   }
 
   LocalNode node(String name) {

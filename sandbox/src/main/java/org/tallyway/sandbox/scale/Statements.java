@@ -4,14 +4,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.statement.HistorySource;
 import org.tallyway.client.statement.StatementFetcher;
@@ -46,16 +46,16 @@ final class Statements {
   Statements(Site site, Counts faults) throws IOException {
     this.site = site;
     this.faults = faults;
-    log = SeededLog.open(site.directory(), site.operator());
+    log = SeededLog.open(site.directory(), site.operator()).getFirst();
   }
 
   /** Reads one after another, each from any node that answers. */
   void readUntil(BooleanSupplier ended) throws InterruptedException {
     History history = site.history();
-    List<URI> servers = new ArrayList<>(site.archives());
     for (int turn = 1; !ended.getAsBoolean(); turn++) {
       Thread.sleep(PAUSE);
-      Collections.rotate(servers, 1);
+      int now = turn;
+      IntFunction<List<URI>> servers = lane -> site.archives(lane, now);
       int any = log.accountOf(ThreadLocalRandom.current().nextLong(history.leaves()));
       try {
         if (turn % LONG_ONE_IN == 0) {
@@ -75,20 +75,23 @@ final class Statements {
     return new Read(Times.of(ordinary), Times.of(longServing));
   }
 
-  Proofs.Statement read(List<URI> servers, int account, long preloaded) {
+  /** {@code preloaded} is how many entries the account has at least in each lane. */
+  Proofs.Statement read(IntFunction<List<URI>> servers, int account, long preloaded) {
     Passbook passbook = Accounts.of(site.operator()).passbook(account);
     var clock = new Stopwatch();
-    List<URI> inTurn = List.copyOf(servers);
-    var archive = new HttpArchive(site.http(), site.genesis(), _ -> inTurn);
-    var sources =
-        new StatementFetcher.Sources(
-            List.of(), List.of(HistorySource.of(archive, passbook, 0)), Optional.empty());
+    var archive = new HttpArchive(site.http(), site.genesis(), servers);
+    List<StatementFetcher.Sources> sources =
+        IntStream.range(0, site.preloadedLanes())
+            .mapToObj(lane -> List.of(HistorySource.of(archive, passbook, lane)))
+            .map(logs -> new StatementFetcher.Sources(List.of(), logs, Optional.empty()))
+            .toList();
     try {
       var verdict =
-          new StatementFetcher(Charter.of(site.genesis()), passbook, List.of(sources), PATIENCE)
+          new StatementFetcher(Charter.of(site.genesis()), passbook, sources, PATIENCE)
               .fetch(site.board().status(0, false).join().certificate(), _ -> {});
       faults.unless(
-          verdict.matchesCount() && verdict.entries() >= preloaded, "a statement is not whole");
+          verdict.matchesCount() && verdict.entries() >= site.preloadedLanes() * preloaded,
+          "a statement is not whole");
       return new Proofs.Statement(verdict.entries(), clock.millis());
     } catch (IOException unwritten) {
       throw new UncheckedIOException(unwritten);

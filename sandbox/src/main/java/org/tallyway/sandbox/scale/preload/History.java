@@ -12,7 +12,7 @@ import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.PrivateFiles;
 
 /**
- * The shape of a preloaded lane. Every decision follows from these numbers and the deployment's
+ * The shape of each preloaded lane. Every decision follows from these numbers and the deployment's
  * keys, so a scenario can work out what to expect, and a store can make any object again.
  *
  * <p>Decisions are numbered from 0. One long-serving account has entries spread evenly over them.
@@ -36,10 +36,10 @@ public record History(long leaves, int subjects) {
   public History {
     require(
         leaves >= LEAST_LEAVES && leaves % PER_WINDOW == 0,
-        "there must be at least " + LEAST_LEAVES + " leaves, in whole windows");
+        "each lane needs at least " + LEAST_LEAVES + " leaves, in whole windows");
     require(
         subjects >= 1 && subjects <= Math.min(leaves, MOST_SUBJECTS),
-        "there must be from 1 subject to one a leaf, and at most 500 million");
+        "there must be from 1 subject to one for each leaf of a lane, and at most 500 million");
   }
 
   /** The history that a deployment was given. */
@@ -65,11 +65,6 @@ public record History(long leaves, int subjects) {
     return Windows.firstSlot(decision / PER_WINDOW) + decision % PER_WINDOW;
   }
 
-  /** The log knows an id by its hash, so these reach its index in random order. */
-  public static String id(long decision) {
-    return "old-" + (1_000_000_000_000L + decision);
-  }
-
   /** Decisions, evenly spread. Seeds that differ by less than their spacing share none. */
   public LongStream spread(int count, long seed) {
     require(count <= leaves, "the log has only " + leaves + " entries");
@@ -88,6 +83,10 @@ public record History(long leaves, int subjects) {
 
   public long longServingEntries() {
     return Math.ceilDiv(leaves, longServingEvery());
+  }
+
+  long subjectsWithEntries() {
+    return 1 + Math.min(subjects, turnsAmong(leaves));
   }
 
   /** Of the account that has decision 1. */

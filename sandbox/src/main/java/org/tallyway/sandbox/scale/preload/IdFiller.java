@@ -34,15 +34,18 @@ final class IdFiller implements AutoCloseable {
   private static final int PER_VOLUME = IdSizes.USUAL.volumeIds();
 
   private final History history;
+  private final SeededIds names;
   private final KeyValue index;
   private final Arena unsorted = Arena.ofShared();
   private final OfflineIds ids;
 
-  IdFiller(Path scratch, Path tablesIn, History history) throws IOException {
+  IdFiller(Path scratch, Path tablesIn, History history, SeededIds names) throws IOException {
+    this.names = names;
     this.history = history;
     index = RocksKeyValue.open(scratch.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE);
     ids =
         new OfflineIds(
+            names.lane(),
             index,
             new DiskDirectory(scratch.resolve(LaneStore.FINGERPRINTS)),
             SECRET,
@@ -51,8 +54,9 @@ final class IdFiller implements AutoCloseable {
                 tablesIn.resolve("unsorted"), history.leaves() * Long.BYTES, unsorted));
   }
 
-  static byte[] volume(int number) {
-    return OfflineIds.volume(SECRET, number, batches((long) number * PER_VOLUME, PER_VOLUME));
+  static byte[] volume(SeededIds names, int number) {
+    return OfflineIds.volume(
+        SECRET, number, batches(names, (long) number * PER_VOLUME, PER_VOLUME));
   }
 
   /** {@code own} gives a thread that may be held for long. */
@@ -71,7 +75,7 @@ final class IdFiller implements AutoCloseable {
     long newer = history.leaves() / PER_VOLUME - 1 - number;
     ids.add(
         number,
-        batches(first, Math.min(PER_VOLUME, history.leaves() - first)),
+        batches(names, first, Math.min(PER_VOLUME, history.leaves() - first)),
         (name, bytes) ->
             made.add(name, newer, Recipes.Piece.VOLUME_OF_IDS, number, number + 1L, _ -> bytes));
   }
@@ -87,17 +91,17 @@ final class IdFiller implements AutoCloseable {
     return SavedMarker.founding(history.leaves(), machineMarker);
   }
 
-  private static List<OfflineIds.Run> batches(long first, long count) {
+  private static List<OfflineIds.Run> batches(SeededIds names, long first, long count) {
     return LongStream.range(0, count / BatchHeader.MAX_COUNT)
-        .mapToObj(batch -> batch(first + batch * BatchHeader.MAX_COUNT))
+        .mapToObj(batch -> batch(names, first + batch * BatchHeader.MAX_COUNT))
         .toList();
   }
 
-  private static OfflineIds.Run batch(long first) {
+  private static OfflineIds.Run batch(SeededIds names, long first) {
     return new OfflineIds.Run(
         History.slot(first),
         LongStream.range(first, first + BatchHeader.MAX_COUNT)
-            .mapToObj(decision -> IdKey.of(Decision.hashOfId(History.id(decision))))
+            .mapToObj(decision -> IdKey.of(Decision.hashOfId(names.id(decision))))
             .toList());
   }
 

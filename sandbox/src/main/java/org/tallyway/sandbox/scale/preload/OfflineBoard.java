@@ -22,6 +22,7 @@ import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.WindowItem;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Checkpoint;
+import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.PartySignature;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
@@ -59,7 +60,7 @@ final class OfflineBoard {
     store = new BoardStore(files, genesis);
   }
 
-  /** Reserves and seals the next windows. */
+  /** Reserves and seals a lane's next windows. The lanes must be filled one after another. */
   void confirm(List<Seal> seals) {
     long firstMs = store.head().status().timeMs() + Block.MAX_GAP_MS;
     IntStream.range(0, seals.size())
@@ -94,7 +95,9 @@ final class OfflineBoard {
           Execution.run(store, block.toBytes(), 0, genesis) == 0,
           "the board takes every preloaded window");
     }
-    blockHashes.put(last.lane(0).sealedWindows(), store.head().status().blockHash());
+    blockHashes.put(
+        last.lanes().stream().mapToLong(LaneStatus::sealedWindows).sum(),
+        store.head().status().blockHash());
   }
 
   ReservingBlocks blocks() {
@@ -103,12 +106,12 @@ final class OfflineBoard {
 
   /** Gives an archive every window's record, under a certificate by the parties with these keys. */
   void mirrorInto(
-      Archive archive, List<SigningKey> parties, Consumer<ReservedWindow> reservations) {
+      int lane, Archive archive, List<SigningKey> parties, Consumer<ReservedWindow> reservations) {
     Status status = store.head().status();
     var certificate = new Certificate(status, signatures(parties, status));
-    var checkpoint = new Checkpoint(0, status.lane(0).log());
+    var checkpoint = new Checkpoint(lane, status.lane(lane).log());
     String note = checkpoint.format(signatures(parties, checkpoint), genesis);
-    StoredList<WindowRecord> records = store.at(store.head()).lane(0).records();
+    StoredList<WindowRecord> records = store.at(store.head()).lane(lane).records();
     for (long from = 0; from < records.size(); from += BoardApi.MAX_ITEMS) {
       long to = Math.min(records.size(), from + BoardApi.MAX_ITEMS);
       List<WindowRecord> page = LongStream.range(from, to).mapToObj(records::get).toList();

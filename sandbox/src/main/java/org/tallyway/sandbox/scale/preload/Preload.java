@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +28,7 @@ import org.tallyway.objects.StoreUrl;
 import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.runtime.config.ConfigException;
@@ -44,8 +46,8 @@ import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.watch.audit.LaneWatch;
 
 /**
- * Builds one archive, one id index and one board state with the production code, and hard-links
- * them into each node of a one-lane deployment that has never run.
+ * Builds one board state, and for each lane one archive and one id index, with the production code.
+ * It hard-links them into each node of a deployment that has never run.
  */
 public final class Preload {
   /** The usual rate would keep the test stores busy making objects. */
@@ -62,6 +64,7 @@ public final class Preload {
   private final Path tablesIn;
   private final Consumer<String> progress;
   private final NodeConfig operator;
+  private final int lanes;
 
   /**
    * What was built.
@@ -94,6 +97,7 @@ public final class Preload {
   /**
    * What to build.
    *
+   * @param history of each lane
    * @param keepsObjects if not, the nodes are set to read them from a {@link SeededStore} on each
    *     of {@code storeHosts}
    * @param tablesIn the folder for tables that only the building needs
@@ -109,6 +113,7 @@ public final class Preload {
     tablesIn = plan.tablesIn();
     this.progress = progress;
     operator = cluster.config(cluster.trust().nodes(Role.LOG).getFirst());
+    lanes = cluster.trust().genesis().lanes();
   }
 
   /** Blocks until every node has its files. */
@@ -118,78 +123,85 @@ public final class Preload {
     long began = System.nanoTime();
     Path scratch = directory.resolve("preload");
     FileTrees.delete(scratch);
-    Files.createDirectories(scratch.resolve(LaneStore.ARCHIVE));
-    var made =
-        new MadeObjects(LocalFolder.withoutSyncs(scratch.resolve(LocalFolder.NAME)), keepsObjects);
-    Built built;
-    try (var ids = new IdFiller(scratch, tablesIn, history);
-        KeyValue boardFiles = BoardNode.ON_DISK.open(scratch)) {
-      var board =
-          new OfflineBoard(
-              boardFiles, cluster.trust().genesis(), operator.signingKeys().getFirst());
-      WindowFiller windows = buildPacked(directory, scratch, made, ids, board);
-      try (Archive archive =
-          Archive.openOnDisk(0, scratch.resolve(LaneStore.ARCHIVE), Runnable::run)
-              .keepHistoryIn(StoredObjects.localOnly(made.folder), Runnable::run)) {
-        windows.addRecent(archive);
-        board.blocks().save(directory);
-        board.mirrorInto(archive, partyKeys(), ids::note);
-        install(archive, ids, boardFiles, made);
-        built =
-            new Built(
-                history.leaves(),
-                archive.sealedWindows(),
-                archive.subjects(),
-                made.recipes().size(),
-                made.recipes().stream().mapToLong(recipe -> recipe.id().size()).sum(),
-                FileTrees.walk(scratch).stream().mapToLong(file -> file.toFile().length()).sum(),
-                Duration.ofNanos(System.nanoTime() - began).toSeconds());
+    Path seeded = Files.createDirectories(directory.resolve(SeededLog.FOLDER));
+    Accounts accounts = Accounts.of(operator);
+    Genesis genesis = cluster.trust().genesis();
+    List<Recipes> recipes = new ArrayList<>();
+    try (Arena arena = Arena.ofShared();
+        KeyValue boardFiles = BoardNode.ON_DISK.open(Files.createDirectories(scratch))) {
+      var board = new OfflineBoard(boardFiles, genesis, operator.signingKeys().getFirst());
+      var tags =
+          new Tags(
+              MappedFile.scratch(
+                  tablesIn.resolve("tags"), (long) history.subjects() * Hash.BYTES, arena));
+      AccountOrder order = AccountOrder.create(seeded, accounts, tags);
+      var counts =
+          new SeededCounts(history, tags, accounts.passbook(history.longServingAccount()).tag());
+      for (int lane = 0; lane < lanes; lane++) {
+        var log = new SeededLog(history, accounts, order, SeededIds.of(genesis, lane));
+        recipes.add(buildLane(log, counts, board, scratch.resolve("lane-" + lane)));
+      }
+      board.blocks().save(directory);
+      for (LocalNode local : cluster.nodes(Role.BOARD)) {
+        BoardNode.ON_DISK.export(boardFiles, state(local));
       }
     }
+    Recipes.save(recipes, seeded);
+    List<Recipes.Recipe> objects = recipes.stream().flatMap(its -> its.objects().stream()).toList();
+    var built =
+        new Built(
+            lanes * history.leaves(),
+            lanes * history.windows(),
+            history.subjectsWithEntries(),
+            objects.size(),
+            objects.stream().mapToLong(recipe -> recipe.id().size()).sum(),
+            FileTrees.walk(scratch).stream().mapToLong(file -> file.toFile().length()).sum(),
+            Duration.ofNanos(System.nanoTime() - began).toSeconds());
     FileTrees.delete(scratch);
     history.save(directory);
     return built;
   }
 
-  /** Builds the ids, and all that lies before the end of the last object. */
-  private WindowFiller buildPacked(
-      Path directory, Path scratch, MadeObjects made, IdFiller ids, OfflineBoard board)
+  /** Gives one lane's files to its nodes, and its windows to the board. */
+  private Recipes buildLane(SeededLog log, SeededCounts counts, OfflineBoard board, Path scratch)
       throws IOException {
-    Path seeded = Files.createDirectories(directory.resolve(SeededLog.FOLDER));
-    Accounts accounts = Accounts.of(operator);
-    try (Arena arena = Arena.ofShared();
-        var archive = new OfflineArchive(0, scratch.resolve(LaneStore.ARCHIVE));
-        ExecutorService own = Executors.newCachedThreadPool();
-        ExecutorService cores = Executors.newFixedThreadPool(WORKERS)) {
-      var tags =
-          new Tags(
-              MappedFile.scratch(
-                  tablesIn.resolve("tags"), (long) history.subjects() * Hash.BYTES, arena));
-      var log = new SeededLog(history, accounts, AccountOrder.create(seeded, accounts, tags));
-      var positions = Positions.of(history, log.window(0).getFirst());
-      var counts =
-          new SeededCounts(history, tags, accounts.passbook(history.longServingAccount()).tag());
-      var windows = new WindowFiller(history, log, positions, made, board::confirm);
-      var counted =
-          CompletableFuture.runAsync(
-              () -> counts.fill(archive, windows.packedDecisions(), positions), own);
-      // The pool works in this order, so that the fingerprints are sorted while objects are made.
-      windows.beginRoots(counts, cores);
-      CompletableFuture<?> indexed = ids.fill(made, cores, own);
-      windows.beginObjects(cores);
-      windows.addPacked(archive, progress);
-      CompletableFuture.allOf(counted, indexed).join();
-      archive.finish();
-      new Recipes(positions, made.recipes()).save(seeded);
-      return windows;
+    Path archiveAt = Files.createDirectories(scratch.resolve(LaneStore.ARCHIVE));
+    var made =
+        new MadeObjects(LocalFolder.withoutSyncs(scratch.resolve(LocalFolder.NAME)), keepsObjects);
+    var positions = Positions.of(history, log.window(0).getFirst());
+    var windows = new WindowFiller(history, log, positions, made, board::confirm);
+    try (var ids = new IdFiller(scratch, tablesIn, history, log.ids())) {
+      try (var packed = new OfflineArchive(log.lane(), archiveAt);
+          ExecutorService own = Executors.newCachedThreadPool();
+          ExecutorService cores = Executors.newFixedThreadPool(WORKERS)) {
+        var counted =
+            CompletableFuture.runAsync(
+                () -> counts.fill(packed, windows.packedDecisions(), positions), own);
+        // The pool works in this order, so that the fingerprints are sorted while objects are made.
+        windows.beginRoots(counts, cores);
+        CompletableFuture<?> indexed = ids.fill(made, cores, own);
+        windows.beginObjects(cores);
+        windows.addPacked(packed, line -> progress.accept("Lane " + log.lane() + ": " + line));
+        CompletableFuture.allOf(counted, indexed).join();
+        packed.finish();
+      }
+      try (Archive archive =
+          Archive.openOnDisk(log.lane(), archiveAt, Runnable::run)
+              .keepHistoryIn(StoredObjects.localOnly(made.folder), Runnable::run)) {
+        windows.addRecent(archive);
+        board.mirrorInto(log.lane(), archive, partyKeys(), ids::note);
+        install(log.lane(), archive, ids, made);
+      }
     }
+    return new Recipes(positions, made.recipes());
   }
 
   /** A mapped file that the disk cannot hold would end the program with no explanation. */
   private void requireRoom(Path directory) throws IOException {
-    long needed = history.leaves() * (keepsObjects ? 240 : 20) + history.subjects() * 90L;
+    long tables = history.leaves() * Long.BYTES + (long) history.subjects() * Hash.BYTES;
+    long needed =
+        tables + lanes * (history.leaves() * (keepsObjects ? 232 : 12) + history.subjects() * 58L);
     if (!Files.getFileStore(tablesIn).equals(Files.getFileStore(directory))) {
-      long tables = history.leaves() * Long.BYTES + (long) history.subjects() * Hash.BYTES;
       requireRoom(tablesIn, tables);
       needed -= tables;
     }
@@ -206,8 +218,8 @@ public final class Preload {
   }
 
   private void requireNew(Path directory) throws IOException {
-    if (cluster.trust().lanes() != 1) {
-      throw new ConfigException(directory, "only one lane can be preloaded", "Give --lanes 1.");
+    if (cluster.trust().lanes() != lanes) {
+      throw new ConfigException(directory, "lanes were added to it", "Found it with --lanes.");
     }
     for (LocalNode local : cluster.nodes()) {
       Path data = cluster.config(local.node()).dataDir();
@@ -225,11 +237,8 @@ public final class Preload {
         .toList();
   }
 
-  private void install(Archive archive, IdFiller ids, KeyValue board, MadeObjects made)
+  private void install(int lane, Archive archive, IdFiller ids, MadeObjects made)
       throws IOException {
-    for (LocalNode local : cluster.nodes(Role.BOARD)) {
-      BoardNode.ON_DISK.export(board, state(local));
-    }
     List<StoreUrl> stores =
         SeededStore.urls(storeHosts, cluster.trust(), Role.LOG).stream()
             .map(StoreUrl::parse)
@@ -237,6 +246,9 @@ public final class Preload {
     Terms terms =
         keepsObjects ? Terms.NONE : Terms.NONE.with(StorePlan.NONE.changedTo(stores, true));
     for (LocalNode local : cluster.nodes(Role.LOG)) {
+      if (local.node().group() != lane) {
+        continue;
+      }
       byte[] marker =
           ids.export(state(local), LaneMachine.foundingMarker(history.windows(), terms));
       export(archive, marker, state(local).resolve(LaneStore.ARCHIVE));
@@ -248,10 +260,12 @@ public final class Preload {
         new ObjectStoreSettings(
             SeededStore.urls(storeHosts, cluster.trust(), Role.WATCH), true, null);
     for (LocalNode local : cluster.nodes(Role.WATCH)) {
-      if (WatchTeam.holds(local.node(), 0, cluster.trust())) {
+      if (WatchTeam.holds(local.node(), lane, cluster.trust())) {
         NodeConfig node = cluster.config(local.node());
         export(
-            archive, LaneWatch.foundingMarker(history.windows()), node.dataDir().resolve("lane-0"));
+            archive,
+            LaneWatch.foundingMarker(history.windows()),
+            node.dataDir().resolve("lane-" + lane));
         made.linkInto(node.dataDir(), Set.of(Recipes.Piece.WINDOW));
         useTestStores(node, own);
       }

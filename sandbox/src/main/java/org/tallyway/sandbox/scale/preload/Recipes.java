@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.tallyway.protocol.wire.Bisection;
@@ -60,14 +61,19 @@ record Recipes(Positions positions, List<Recipe> objects) implements Wire {
     }
   }
 
-  static Recipes open(Path folder) throws IOException {
-    return Decoder.parse(
-        Files.readAllBytes(folder.resolve(FILE)),
-        in -> new Recipes(Positions.decode(in), in.list(Integer.MAX_VALUE, Recipe::decode)));
+  /** Those of each lane, by its number. */
+  static List<Recipes> open(Path folder) throws IOException {
+    List<Recipes> lanes = new ArrayList<>();
+    for (var in = new Decoder(Files.readAllBytes(folder.resolve(FILE))); in.remaining() > 0; ) {
+      lanes.add(new Recipes(Positions.decode(in), in.list(Integer.MAX_VALUE, Recipe::decode)));
+    }
+    return lanes;
   }
 
-  void save(Path folder) throws IOException {
-    Files.write(folder.resolve(FILE), toBytes());
+  static void save(List<Recipes> lanes, Path folder) throws IOException {
+    var out = new Encoder();
+    lanes.forEach(out::put);
+    Files.write(folder.resolve(FILE), out.toArray());
   }
 
   @Override

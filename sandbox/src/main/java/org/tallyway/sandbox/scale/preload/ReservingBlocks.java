@@ -11,7 +11,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 
-/** The hash of each block that reserved preloaded windows, by the first of those. */
+/** The hash of each block that reserved preloaded windows, by how many were reserved before it. */
 public record ReservingBlocks(NavigableMap<Long, Hash> hashes) {
   private static final String FILE = SeededLog.FOLDER + "/blocks";
 
@@ -23,8 +23,8 @@ public record ReservingBlocks(NavigableMap<Long, Hash> hashes) {
     return new ReservingBlocks(hashes);
   }
 
-  public Hash hashFor(long window) {
-    return requireNonNull(hashes.floorEntry(window)).getValue();
+  public Hash hashFor(History history, int lane, long window) {
+    return requireNonNull(hashes.floorEntry(lane * history.windows() + window)).getValue();
   }
 
   void save(Path directory) throws IOException {

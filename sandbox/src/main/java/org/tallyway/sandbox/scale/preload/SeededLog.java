@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.pack.BlockWriter;
@@ -13,6 +14,7 @@ import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Frontier;
 import org.tallyway.protocol.merkle.MemoryTree;
 import org.tallyway.protocol.merkle.Merkle;
@@ -31,16 +33,33 @@ public final class SeededLog {
   private final History history;
   private final Accounts accounts;
   private final AccountOrder order;
+  private final SeededIds ids;
 
-  SeededLog(History history, Accounts accounts, AccountOrder order) {
+  SeededLog(History history, Accounts accounts, AccountOrder order, SeededIds ids) {
+    this.ids = ids;
     this.history = history;
     this.accounts = accounts;
     this.order = order;
   }
 
-  public static SeededLog open(Path directory, NodeConfig operator) throws IOException {
-    return new SeededLog(
-        History.of(directory), Accounts.of(operator), AccountOrder.open(directory.resolve(FOLDER)));
+  /** Every preloaded lane of a deployment, by its number. Each has all the accounts. */
+  public static List<SeededLog> open(Path directory, NodeConfig operator) throws IOException {
+    History history = History.of(directory);
+    AccountOrder order = AccountOrder.open(directory.resolve(FOLDER));
+    Genesis genesis = operator.trust().genesis();
+    return IntStream.range(0, genesis.lanes())
+        .mapToObj(
+            lane ->
+                new SeededLog(history, Accounts.of(operator), order, SeededIds.of(genesis, lane)))
+        .toList();
+  }
+
+  public int lane() {
+    return ids.lane();
+  }
+
+  SeededIds ids() {
+    return ids;
   }
 
   public int accountOf(long decision) {
@@ -48,7 +67,7 @@ public final class SeededLog {
   }
 
   public Decision decision(long number) {
-    return accounts.payment(History.id(number), accountOf(number));
+    return accounts.payment(ids.id(number), accountOf(number));
   }
 
   /** The leaves of a signed batch, by its number. */

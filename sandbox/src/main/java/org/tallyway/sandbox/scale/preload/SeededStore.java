@@ -31,8 +31,8 @@ import org.tallyway.sandbox.cluster.Shape;
 
 /**
  * A test store, with as much of the S3 API as a node uses. It has one bucket for the log and one
- * for the watches. Each holds every object of a preloaded lane, which it makes again when asked,
- * and keeps what is uploaded in files. It checks no credentials.
+ * for the watches. Each holds every object of a preloaded log, which it makes again when asked, and
+ * keeps what is uploaded in files. It checks no credentials.
  */
 public final class SeededStore implements AutoCloseable {
   public static final List<Integer> NUMBERS = List.of(1, 2);
@@ -49,11 +49,13 @@ public final class SeededStore implements AutoCloseable {
       Pattern.compile("/(?:log|watch)/([a-z0-9/-]+\\.[0-9a-f]{64})");
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,9})-(\\d{1,9})");
 
-  private record PieceName(Recipes.Piece kind, long number) {}
+  private record PieceName(int lane, Recipes.Piece kind, long number) {}
 
-  private final SeededLog log;
-  private final Positions positions;
-  private final Map<String, Recipes.Recipe> recipes = new HashMap<>();
+  private record Preloaded(int lane, Recipes.Recipe recipe) {}
+
+  private final List<SeededLog> logs;
+  private final List<Recipes> recipes;
+  private final Map<String, Preloaded> objects = new HashMap<>();
   private final Path folder;
   private final Duration delay;
   private final List<HttpServer> servers = new ArrayList<>();
@@ -66,11 +68,14 @@ public final class SeededStore implements AutoCloseable {
       Path directory, NodeConfig operator, String host, List<Integer> numbers, Duration delay)
       throws IOException {
     this.delay = delay;
-    log = SeededLog.open(directory, operator);
+    logs = SeededLog.open(directory, operator);
     folder = directory.resolve(SeededLog.FOLDER);
-    Recipes saved = Recipes.open(folder);
-    positions = saved.positions();
-    saved.objects().forEach(recipe -> recipes.put(recipe.id().key(), recipe));
+    recipes = Recipes.open(folder);
+    for (int lane = 0; lane < recipes.size(); lane++) {
+      for (Recipes.Recipe recipe : recipes.get(lane).objects()) {
+        objects.put(recipe.id().key(), new Preloaded(lane, recipe));
+      }
+    }
     // Otherwise a short answer waits 40 ms for an acknowledgement, and idle connections are closed.
     System.setProperty("sun.net.httpserver.nodelay", "true");
     System.setProperty("sun.net.httpserver.maxIdleConnections", String.valueOf(BACKLOG));
@@ -134,15 +139,15 @@ public final class SeededStore implements AutoCloseable {
       Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
       return new Answer(200, new byte[0]);
     }
-    Recipes.Recipe recipe = recipes.get(path.group(1));
-    return recipe == null && !Files.exists(file)
+    Preloaded old = objects.get(path.group(1));
+    return old == null && !Files.exists(file)
         ? Answer.error(404, "NoSuchKey")
-        : range(exchange, recipe, file);
+        : range(exchange, old, file);
   }
 
-  private Answer range(HttpExchange exchange, Recipes.@Nullable Recipe recipe, Path file)
+  private Answer range(HttpExchange exchange, @Nullable Preloaded old, Path file)
       throws IOException {
-    long size = recipe == null ? Files.size(file) : recipe.id().size();
+    long size = old == null ? Files.size(file) : old.recipe().id().size();
     Matcher range = RANGE.matcher(String.valueOf(exchange.getRequestHeaders().getFirst("Range")));
     int first = range.matches() ? Integer.parseInt(range.group(1)) : 0;
     int last = range.matches() ? Integer.parseInt(range.group(2)) : (int) size - 1;
@@ -153,9 +158,13 @@ public final class SeededStore implements AutoCloseable {
     int length = last - first + 1;
     return new Answer(
         206,
-        recipe == null
+        old == null
             ? FileWork.read(file, first, ByteBuffer.allocate(length)).array()
-            : recipe.range(first, length, number -> piece(new PieceName(recipe.piece(), number))));
+            : old.recipe()
+                .range(
+                    first,
+                    length,
+                    number -> piece(new PieceName(old.lane(), old.recipe().piece(), number))));
   }
 
   /** A window's blocks are asked for together, and share one making. */
@@ -172,10 +181,11 @@ public final class SeededStore implements AutoCloseable {
   }
 
   private byte[] make(PieceName name) {
+    SeededLog log = logs.get(name.lane());
     byte[] made =
         switch (name.kind()) {
-          case WINDOW -> log.packed(name.number(), positions).bytes();
-          case VOLUME_OF_IDS -> IdFiller.volume((int) name.number());
+          case WINDOW -> log.packed(name.number(), recipes.get(name.lane()).positions()).bytes();
+          case VOLUME_OF_IDS -> IdFiller.volume(log.ids(), (int) name.number());
         };
     synchronized (kept) {
       making.remove(name);

@@ -89,7 +89,7 @@ final class WindowFiller {
       Made object = made.remove().join();
       List<Seal> seals = new ArrayList<>();
       for (Frontier frontier : object.frontiers()) {
-        seals.add(new Seal(0, window++, frontier, countsRoots.next()));
+        seals.add(new Seal(log.lane(), window++, frontier, countsRoots.next()));
       }
       archive.addObject(
           object.id(), object.blocks(), seals, positions.of(window * History.PER_WINDOW));
@@ -134,7 +134,7 @@ final class WindowFiller {
     long end = starts.get(number + 1);
     ObjectId id =
         objects.add(
-            PackedWindows.nameOf(0, first, end),
+            PackedWindows.nameOf(log.lane(), first, end),
             starts.size() - 2L - number,
             Recipes.Piece.WINDOW,
             first,

@@ -32,7 +32,12 @@ class WindowFillerTest {
       throws IOException {
     var history = new History(40_960, subjects);
     var tags = new Tags(Arena.ofAuto().allocate((long) subjects * Hash.BYTES, Long.BYTES));
-    var log = new SeededLog(history, ACCOUNTS, AccountOrder.create(folder, ACCOUNTS, tags));
+    var log =
+        new SeededLog(
+            history,
+            ACCOUNTS,
+            AccountOrder.create(folder, ACCOUNTS, tags),
+            new SeededIds(0, 1, _ -> 0));
     Hash longServing = ACCOUNTS.passbook(history.longServingAccount()).tag();
     var positions = Positions.of(history, log.window(0).getFirst());
     var counts = new SeededCounts(history, tags, longServing);
@@ -68,6 +73,7 @@ class WindowFillerTest {
         assertThat(built.packed().object(row.object()))
             .isEqualTo(real.packed().object(row.object()));
       }
+      assertThat(history.subjectsWithEntries()).isEqualTo(real.subjects());
       for (Hash tag : List.of(longServing, tags.get(0), tags.get(subjects / 2))) {
         assertThat(built.entry(tag, 1)).isPresent();
         for (int ordinal = 1; ordinal < 70; ordinal++) {

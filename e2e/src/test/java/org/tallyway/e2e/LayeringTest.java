@@ -45,17 +45,6 @@ class LayeringTest {
           List.of("intake"),
           List.of("node", ""));
 
-  /** References that still point to a higher room. None may be added. */
-  private static final Set<String> UPWARD =
-      Set.of(
-          "Cancellations -> Courier",
-          "FirstReceipts -> Courier",
-          "LaneAnswers -> Reconciler",
-          "LostRefs -> Sending",
-          "RefLookUp -> CancelRequest",
-          "RefLookUp -> Cancellations",
-          "RefLookUp -> RefSifting");
-
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -102,7 +91,7 @@ class LayeringTest {
                 .filter(use -> isOfTheLog(use.getTargetClass()))
                 .filter(use -> room(use.getTargetClass()) > room(use.getOriginClass()))
                 .map(use -> file(use.getOriginClass()) + " -> " + file(use.getTargetClass())))
-        .isSubsetOf(UPWARD);
+        .isEmpty();
   }
 
   @Test

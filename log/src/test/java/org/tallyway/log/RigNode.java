@@ -273,6 +273,7 @@ final class RigNode {
                 rig.gateway.forNode(),
                 loop,
                 loop,
+                loop,
                 10_000),
             metrics));
   }

@@ -16,27 +16,26 @@ import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.log.book.Note;
-import org.tallyway.log.dispatch.Courier;
 import org.tallyway.log.lanes.Leaders;
+import org.tallyway.log.link.CancelRequest;
 import org.tallyway.log.link.Gateways;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.Parking;
 import org.tallyway.log.query.FoundIds;
 import org.tallyway.log.query.LaneAnswers;
 import org.tallyway.log.query.Questions;
+import org.tallyway.log.refs.Cancelling;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Problem;
-import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.spend.OutcomeRule;
 
 /** Cancels by id: it spends the id's receipt without paying it, or bars an id that has none. */
-public record Cancellations(Questions questions, Courier courier, Gateways gateways) {
-  private static final RpcMethod REMEMBER = RpcMethod.of("log.payouts.cancelling", Role.LOG);
+public record Cancellations(Questions questions, Gateways gateways) {
+
   private static final long RETRY_MILLIS = 1000;
 
   /**
@@ -119,29 +118,14 @@ public record Cancellations(Questions questions, Courier courier, Gateways gatew
             .filter(each -> !wasExecuted(each))
             .map(each -> new SlotId(each.lane(), each.slot()))
             .toList();
-    return note(questions, unpaid)
+    return new Cancelling(questions, gateways)
+        .note(unpaid)
         .exceptionally(
             _ -> {
               throw unconfirmed();
             })
         .thenComposeAsync(_ -> spend(loop, found), loop)
         .thenComposeAsync(spent -> stopDoubts(loop, found, spent), loop);
-  }
-
-  /**
-   * Puts cancellations in their lanes' books. That must come before the ledger hears of them, since
-   * a rollback may take them from it. It fails as {@link Questions} does.
-   */
-  public static CompletableFuture<?> note(Questions questions, List<SlotId> slots) {
-    return Questions.all(
-        slots.stream().collect(groupingBy(SlotId::lane, TreeMap::new, toList())).entrySet().stream()
-            .map(
-                own ->
-                    questions.ask(
-                        own.getKey(),
-                        REMEMBER,
-                        out -> out.list(own.getValue(), (to, each) -> to.number(each.slot()))))
-            .toList());
   }
 
   private static Problem unconfirmed() {
@@ -209,7 +193,7 @@ public record Cancellations(Questions questions, Courier courier, Gateways gatew
   /** The leader's side. */
   public static void serveOn(Leaders leaders, Notes notes, LaneAnswers answers) {
     leaders.serve(
-        REMEMBER,
+        Cancelling.REMEMBER,
         request -> {
           List<Long> slots =
               Decoder.parse(request.body(), in -> in.list(in.remaining(), Decoder::number));
@@ -249,14 +233,8 @@ public record Cancellations(Questions questions, Courier courier, Gateways gatew
             .distinct()
             .sorted(Comparator.comparingInt(Payout::lane).thenComparingLong(Payout::slot))
             .toList();
-    List<Courier.Load> loads =
-        signed.stream()
-            .map(
-                payout ->
-                    new Courier.Load(new SlotId(payout.lane(), payout.slot()), payout.receipt()))
-            .toList();
-    return courier
-        .cancel(loop, loads)
+    List<String> receipts = signed.stream().map(Payout::receipt).toList();
+    return CancelRequest.send(gateways, loop, receipts, CancelRequest.Effort.INSISTING)
         .thenApply(
             outcomes -> {
               Map<String, PaymentResult> results = new HashMap<>();

@@ -16,19 +16,19 @@ import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.brakes.CurrentClearing;
 import org.tallyway.log.control.BatchRounds;
-import org.tallyway.log.control.CancelRequest;
+import org.tallyway.log.link.CancelRequest;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.Rounds;
 import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
-import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.PublicPart;
 
 /**
  * Spends the unsent receipts of cancelled batches and ids without paying them. The log sends none
  * of them anyway, but only the ledger's word lets a payout be issued anew.
  */
-public record Canceller(PayoutWorld world, Lane lane, Courier courier) {
+public record Canceller(PayoutWorld world, Lane lane) {
   private static final int AT_ONCE = 2 * CancelRequest.MAX_RECEIPTS;
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(10);
 
@@ -85,25 +85,28 @@ public record Canceller(PayoutWorld world, Lane lane, Courier courier) {
       Function<StoredBook, StoredBook.Found> search) {
     return lane.readBook(
             search,
-            (store, found) -> Map.entry(loads(store, found.items()), found.next()),
+            (store, found) -> Map.entry(receipts(store, found.items()), found.next()),
             world.readers())
         .thenComposeAsync(
             read ->
                 read.isEmpty()
                     ? completedFuture(OptionalLong.empty())
-                    : courier
-                        .cancelOnce(world.loop(), read.get().getKey())
+                    : CancelRequest.send(
+                            world.gateways(),
+                            world.loop(),
+                            read.get().getKey(),
+                            CancelRequest.Effort.ONCE)
                         .thenApply(_ -> read.get().getValue()),
             world.loop());
   }
 
-  private List<Courier.Load> loads(LaneStore store, List<Tracked> payouts) {
+  private List<String> receipts(LaneStore store, List<Tracked> payouts) {
     var receipts = new StoredReceipts(store, world.operator());
     return NotFetched.each(
             payouts, payout -> receipts.unlessDamaged(() -> receipts.publicPartOf(payout.slot())))
         .stream()
         .flatMap(Optional::stream)
-        .map(part -> new Courier.Load(new SlotId(part.lane(), part.slot()), part.format()))
+        .map(PublicPart::format)
         .toList();
   }
 }

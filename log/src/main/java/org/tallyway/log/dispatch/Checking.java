@@ -74,7 +74,7 @@ final class Checking implements Errand {
     this.notes = notes;
     this.group = group;
     parking = new Parking(world.gateways(), world.loop(), lane.number());
-    canceller = new Canceller(world, lane, sifting.courier());
+    canceller = new Canceller(world, lane);
     this.takeover = takeover;
     remindedSince = world.loop().nanoTime();
   }

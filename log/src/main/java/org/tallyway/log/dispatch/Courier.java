@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import org.tallyway.client.engine.FrameProgress;
@@ -21,13 +20,10 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Note;
-import org.tallyway.log.control.CancelRequest;
-import org.tallyway.log.control.Cancellations;
 import org.tallyway.log.link.Delivered;
 import org.tallyway.log.link.Gateways;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.Parking;
-import org.tallyway.log.query.Questions;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.log.state.SignedBatch;
@@ -51,8 +47,6 @@ public final class Courier {
   private static final String BANK_DOWN = Codes.of(PaymentResult.Delay.BANK_DOWN);
   private static final String OVERLOADED = Codes.of(PaymentResult.Delay.OVERLOADED);
   private static final String AWAITING_AUDIT = Codes.of(PaymentResult.Delay.AWAITING_AUDIT);
-
-  private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(10);
 
   private static final Duration PAUSE_FOR_FOLLOWER = Duration.ofMillis(250);
 
@@ -227,44 +221,6 @@ public final class Courier {
     public void taken() {
       listener.taken();
     }
-  }
-
-  /**
-   * Spends receipts without paying them. Call it on the loop, if the gateways are known. It never
-   * fails.
-   */
-  public CompletableFuture<List<Outcome<PaymentResult>>> cancel(Loop loop, List<Load> loads) {
-    return cancel(loop, loads, true);
-  }
-
-  /**
-   * The same for the log's own cancellations, which the book does not have yet. If a lane does not
-   * take them, none is made.
-   */
-  public CompletableFuture<?> noteAndCancel(Loop loop, List<Load> loads) {
-    return Cancellations.note(refs.questions(), loads.stream().map(Load::slot).toList())
-        .thenComposeAsync(_ -> cancel(loop, loads), loop)
-        .exceptionally(_ -> List.of());
-  }
-
-  /** The same as {@link #cancel}, with no wait for a doubt to end. */
-  CompletableFuture<List<Outcome<PaymentResult>>> cancelOnce(Loop loop, List<Load> loads) {
-    return cancel(loop, loads, false);
-  }
-
-  private CompletableFuture<List<Outcome<PaymentResult>>> cancel(
-      Loop loop, List<Load> loads, boolean insists) {
-    List<CompletableFuture<List<Outcome<PaymentResult>>>> requests = new ArrayList<>();
-    for (int from = 0; from < loads.size(); from += CancelRequest.MAX_RECEIPTS) {
-      List<Load> part =
-          loads.subList(from, Math.min(loads.size(), from + CancelRequest.MAX_RECEIPTS));
-      var request = new CancelRequest(part.size(), insists);
-      gateways.from(loop).cancelForLog(receipts(part), CANCEL_PATIENCE, request);
-      requests.add(request.outcomes());
-    }
-    // The ledger's own word, which tells a rejection from a cancellation, reaches the book later.
-    return Questions.all(requests)
-        .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
   }
 
   /** Sends a lane news of its payouts, and parks first what that lists. Call it on the loop. */

@@ -19,6 +19,7 @@ import org.tallyway.log.link.Errand;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.Rounds;
+import org.tallyway.log.query.Queues;
 import org.tallyway.log.refs.LateTurns;
 import org.tallyway.log.refs.OverturnedOutcomes;
 import org.tallyway.log.refs.RefLookUp;
@@ -30,7 +31,7 @@ import org.tallyway.log.state.LaneMachine;
  * the book has errands of its own, so no bank waits for another, and an empty book has none. Used
  * on one loop.
  */
-public final class Reconciler {
+public final class Reconciler implements Queues {
   private static final Duration BEAT = Duration.ofMillis(250);
 
   /** Makes the longest pause 2 s, which is how late a bank's return to work is noticed. */
@@ -79,7 +80,7 @@ public final class Reconciler {
       FactFollower facts) {
     this.awaited = awaited;
     this.facts = facts;
-    sifting = new RefSifting(world, lane, refs, courier, notes);
+    sifting = new RefSifting(world, lane, refs, notes);
     this.world = world;
     this.lane = lane;
     this.courier = courier;
@@ -93,14 +94,14 @@ public final class Reconciler {
     return sizes;
   }
 
-  /** When a payout that waits its turn should leave, if its bank is taking any. */
+  @Override
   public Optional<Instant> expectedAt(Tracked payout) {
     return queueOf(payout)
         .flatMap(forecast -> forecast.leavesAtUtcMs(payout.slot()))
         .map(Instant::ofEpochMilli);
   }
 
-  /** What stops the bank of a payout that is not sent. */
+  @Override
   public Optional<BankDelay> delayOf(Tracked payout) {
     return world.rules().clock().isFrozen(payout.bank())
         ? Optional.of(BankDelay.BANK_FROZEN)

@@ -2,8 +2,10 @@ package org.tallyway.log.dispatch;
 
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -13,24 +15,26 @@ import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stage;
+import org.tallyway.log.link.CancelRequest;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
+import org.tallyway.log.refs.Cancelling;
 import org.tallyway.log.refs.LostRefs;
 import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.log.refs.Reserving;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.payment.SlotId;
 
 /**
  * Applies the rule for a {@code ref} to what a leader is about to send. It goes by the decision
  * itself, so it holds whoever logged or resumed the payout. Used on the world's loop.
  */
-public record RefSifting(
-    PayoutWorld world, Lane lane, RefLookUp refs, Courier courier, Notes notes) {
+public record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Notes notes) {
   /** Those that may go now, in order. It moves, stops or cancels the others, and never fails. */
   CompletableFuture<List<Sending.Due>> mayGo(Stage stage, List<Sending.Due> due) {
     List<Sending.Due> followers = due.stream().filter(RefSifting::follows).toList();
@@ -47,49 +51,45 @@ public record RefSifting(
                   .toList())
           .thenApply(_ -> due.stream().filter(each -> !follows(each)).toList());
     }
-    return refs.judge(followers.stream().map(Sending.Due::decision).toList(), List.of())
-        .thenCompose(verdicts -> lost().withPersonsWords(followers, verdicts))
+    List<Decision> decisions = followers.stream().map(Sending.Due::decision).toList();
+    List<Long> slots = followers.stream().map(each -> each.payout().slot()).toList();
+    return refs.judge(decisions, List.of())
+        .thenCompose(verdicts -> lost().withPersonsWords(slots, decisions, verdicts))
         .thenComposeAsync(verdicts -> actOn(due, verdicts.iterator()), world.loop());
   }
 
   private CompletableFuture<List<Sending.Due>> actOn(
       List<Sending.Due> due, Iterator<RefVerdict> ofFollowers) {
     List<Sending.Due> ready = new ArrayList<>();
-    List<Courier.Load> never = new ArrayList<>();
+    SequencedMap<SlotId, String> never = new LinkedHashMap<>();
     List<Note> stops = new ArrayList<>();
     for (Sending.Due each : due) {
       switch (follows(each) ? ofFollowers.next() : new RefVerdict.Go()) {
         case RefVerdict.Go _ -> ready.add(each);
         case RefVerdict.Wait wait -> {
           if (wait.cause() == RefVerdict.Cause.LOST) {
-            stops.addAll(stopping(each.payout().slot()));
+            stops.addAll(RefLookUp.stopping(each.payout().slot()));
           }
         }
         case RefVerdict.Never why when RefRule.isTiedToRef(each.decision()) -> {
           if (!why.equals(RefRule.REPLACES_A_DOUBT)) {
-            never.add(each.load(lane.number()));
+            never.put(new SlotId(lane.number(), each.payout().slot()), each.receipt().format());
           }
         }
         // A hold that never took effect may have left the money with the worker, or with the
         // platform. Only a person knows whether the payment that names it is still due.
-        case RefVerdict.Never _ -> stops.addAll(stopping(each.payout().slot()));
+        case RefVerdict.Never _ -> stops.addAll(RefLookUp.stopping(each.payout().slot()));
       }
     }
     notes.send(lane.number(), stops);
-    if (never.isEmpty() || !world.gateways().areKnown()) {
-      return CompletableFuture.completedFuture(ready);
-    }
     // The book has the outcome from the ledger, and what is not cancelled comes round again.
-    return courier.noteAndCancel(world.loop(), never).thenApply(_ -> ready);
+    return new Cancelling(refs.questions(), world.gateways())
+        .noteAndCancel(world.loop(), never, CancelRequest.Effort.INSISTING)
+        .thenApply(_ -> ready);
   }
 
   private LostRefs lost() {
     return new LostRefs(world, lane, refs.questions());
-  }
-
-  /** What stops a payout, so that it is listed as awaiting its {@code ref}. */
-  public static List<Note> stopping(long slot) {
-    return List.of(new Note(slot, Note.Next.AWAIT_REF), new Note(slot, Note.Next.STOP));
   }
 
   /**

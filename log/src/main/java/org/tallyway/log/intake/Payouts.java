@@ -166,7 +166,7 @@ public final class Payouts {
             notes,
             () -> plain.map(path -> path.allowance().room()).orElse(Intake.PIECE))
         .start();
-    new Canceller(world, lane, courier).start(clearing);
+    new Canceller(world, lane).start(clearing);
     new BatchParking(world, lane, notes).serveOn(leaders);
     var answers = new LaneAnswers(world, lane, earlier, barring, awaited, reconciler);
     answers.serveOn(leaders);
@@ -183,7 +183,7 @@ public final class Payouts {
             world.readers());
     new MarkingPass(world, lane, replicaLoop).start(metrics);
     new ListingDesk(world, notes, answers).serveOn(leaders);
-    firstReceipts = new FirstReceipts(world, questions, notes, courier);
+    firstReceipts = new FirstReceipts(world, questions, notes);
     firstReceipts.serveOn(leaders, answers);
     resuming = new Resuming(world, lane.number(), notes, questions);
     resuming.serveOn(leaders, answers);
@@ -449,7 +449,7 @@ public final class Payouts {
   /** See {@link Cancellations}, and unless {@code exact}, {@link MistypedIds}. On the loop. */
   CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids, boolean exact) {
     requireGateways();
-    return new Cancellations(questions, courier, world.gateways())
+    return new Cancellations(questions, world.gateways())
         .cancel(
             loop,
             ids,

@@ -24,7 +24,8 @@ public record Delivered(
     Remarks remarks,
     Optional<PaymentResult.Refused> refusal,
     Optional<PaymentResult.Retry> retry) {
-  static final Delivered NOT_SENT = new Delivered(PaymentOutcome.NOT_SENT);
+  public static final Delivered NOT_SENT = new Delivered(PaymentOutcome.NOT_SENT);
+  public static final Delivered PAID = new Delivered(PaymentOutcome.PAID);
 
   public Delivered(PaymentOutcome outcome) {
     this(outcome, Remarks.NONE, Optional.empty(), Optional.empty());

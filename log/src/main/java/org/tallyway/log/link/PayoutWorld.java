@@ -10,6 +10,7 @@ import org.tallyway.runtime.Loop;
  * What a log node's payouts are handed.
  *
  * @param loop runs the reconciler and the leader's answers to questions
+ * @param dispatchLoop runs the open payouts alone, so that no question delays a cash-out
  * @param readers may wait for the disk
  * @param inHandLimit how many payouts this node may have on their way at once
  */
@@ -18,12 +19,13 @@ public record PayoutWorld(
     PayoutRules rules,
     Gateways gateways,
     Loop loop,
+    Loop dispatchLoop,
     Executor readers,
     int inHandLimit) {
 
   /** The same world, with ages counted by another calendar. */
   public PayoutWorld datedBy(Calendar calendar) {
     var dated = new PayoutRules(calendar, rules.firstTry(), rules.maxAge());
-    return new PayoutWorld(operator, dated, gateways, loop, readers, inHandLimit);
+    return new PayoutWorld(operator, dated, gateways, loop, dispatchLoop, readers, inHandLimit);
   }
 }

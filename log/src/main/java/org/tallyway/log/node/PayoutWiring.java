@@ -70,6 +70,7 @@ final class PayoutWiring {
         new PayoutRules(Instant::now, PayoutRules.USUAL_FIRST_TRY, maxAge),
         new Gateways(wiring::gateways, wiring::sender),
         context.newLoop("log-payouts"),
+        context.newLoop("log-dispatch"),
         readers,
         Math.toIntExact(
             config.limit(

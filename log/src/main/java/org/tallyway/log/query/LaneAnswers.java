@@ -28,7 +28,6 @@ import org.tallyway.log.book.DatedChange;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
-import org.tallyway.log.dispatch.Reconciler;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.Placement;
@@ -118,7 +117,7 @@ public final class LaneAnswers {
   private final Barring barring;
   private final AwaitedFacts awaited;
   private final Loop replicaLoop;
-  private final Reconciler reconciler;
+  private final Queues queues;
 
   public LaneAnswers(
       PayoutWorld world,
@@ -126,8 +125,8 @@ public final class LaneAnswers {
       EarlierLanes earlier,
       Barring barring,
       AwaitedFacts awaited,
-      Reconciler reconciler) {
-    this.reconciler = reconciler;
+      Queues queues) {
+    this.queues = queues;
     this.awaited = awaited;
     this.barring = barring;
     keeper = barring.keeper();
@@ -547,8 +546,8 @@ public final class LaneAnswers {
         tracked.filter(Tracked::asked).isPresent(),
         remarks,
         dated(stored, report),
-        unsent.flatMap(reconciler::expectedAt),
-        unsent.flatMap(reconciler::delayOf));
+        unsent.flatMap(queues::expectedAt),
+        unsent.flatMap(queues::delayOf));
   }
 
   /** Never later than its last event, or an engine could take it for newer than the next. */

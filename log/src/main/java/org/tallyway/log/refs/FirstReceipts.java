@@ -10,9 +10,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.log.book.Tracked;
-import org.tallyway.log.dispatch.Courier;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
+import org.tallyway.log.link.CancelRequest;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredReceipts;
@@ -20,7 +20,6 @@ import org.tallyway.log.query.LaneAnswers;
 import org.tallyway.log.query.Questions;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.state.Command;
-import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
@@ -34,7 +33,7 @@ import org.tallyway.runtime.rpc.RpcRequest;
  * have changed since. So it is judged when it is first to get one, and its lane keeps that it did.
  * Any thread may ask.
  */
-public record FirstReceipts(PayoutWorld world, Questions questions, Notes notes, Courier courier) {
+public record FirstReceipts(PayoutWorld world, Questions questions, Notes notes) {
   private static final RpcMethod GIVE = RpcMethod.of("log.receipts.give", Role.LOG);
   private static final String WITHHELD = "withheld";
   private static final String OVER_LIMIT = "over_limit";
@@ -107,18 +106,16 @@ public record FirstReceipts(PayoutWorld world, Questions questions, Notes notes,
                           .filter(each -> each.verdict() instanceof RefVerdict.Never)
                           .map(Repeat::own)
                           .filter(own -> !overLimit.contains(own.slot()))
-                          .distinct()
-                          .map(own -> new Courier.Load(new SlotId(lane, own.slot()), own.receipt()))
                           .toList())
                   .thenApply(_ -> withheld);
             })
         .exceptionally(_ -> repeats);
   }
 
-  private CompletableFuture<?> cancel(List<Courier.Load> loads) {
-    return loads.isEmpty() || !world.gateways().areKnown()
-        ? CompletableFuture.completedFuture(true)
-        : courier.noteAndCancel(world.loop(), loads);
+  private CompletableFuture<?> cancel(List<Payout> payouts) {
+    return new Cancelling(questions, world.gateways())
+        .noteAndCancel(
+            world.loop(), Cancelling.receiptsOf(payouts), CancelRequest.Effort.INSISTING);
   }
 
   /** The leader's side. */

@@ -17,7 +17,6 @@ import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Change;
 import org.tallyway.log.book.DatedChange;
 import org.tallyway.log.book.Note;
-import org.tallyway.log.dispatch.Sending;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.query.FoundIds;
 import org.tallyway.log.query.Questions;
@@ -129,11 +128,11 @@ public record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
    * from that very listing. It never fails.
    */
   public CompletableFuture<List<RefVerdict>> withPersonsWords(
-      List<Sending.Due> followers, RefLookUp.Verdicts verdicts) {
+      List<Long> theirSlots, List<Decision> followers, RefLookUp.Verdicts verdicts) {
     List<Long> slots =
         IntStream.range(0, followers.size())
             .filter(i -> verdicts.each().get(i).equals(RefVerdict.Wait.BESIDE_LOSS))
-            .mapToObj(i -> followers.get(i).payout().slot())
+            .mapToObj(theirSlots::get)
             .toList();
     if (slots.isEmpty()) {
       return completedFuture(verdicts.each());
@@ -145,12 +144,19 @@ public record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
                 Questions.all(
                     IntStream.range(0, followers.size())
                         .mapToObj(
-                            i -> withWord(followers.get(i), verdicts.each().get(i), events, found))
+                            i ->
+                                withWord(
+                                    theirSlots.get(i),
+                                    followers.get(i),
+                                    verdicts.each().get(i),
+                                    events,
+                                    found))
                         .toList()));
   }
 
   private CompletableFuture<RefVerdict> withWord(
-      Sending.Due due,
+      long slot,
+      Decision follower,
       RefVerdict verdict,
       Optional<Map<Long, List<DatedChange>>> events,
       FoundIds found) {
@@ -158,10 +164,10 @@ public record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
       return completedFuture(verdict);
     } else if (events.isEmpty()) {
       return completedFuture(Reserving.UNHEARD);
-    } else if (resumedAtMs(events.get().getOrDefault(due.payout().slot(), List.of())).isEmpty()) {
+    } else if (resumedAtMs(events.get().getOrDefault(slot, List.of())).isEmpty()) {
       return completedFuture(verdict);
     }
-    Decision follower = due.decision();
+
     return lostOneIn(follower, Link.REPLACES, found)
         .map(lost -> asOnlySuccessor(questions, follower, lost, true))
         .orElse(completedFuture(new RefVerdict.Go()))

@@ -16,9 +16,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.log.book.Calendar;
-import org.tallyway.log.control.CancelRequest;
-import org.tallyway.log.control.Cancellations;
-import org.tallyway.log.dispatch.RefSifting;
+import org.tallyway.log.book.Note;
+import org.tallyway.log.link.CancelRequest;
 import org.tallyway.log.link.Gateways;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.Purpose;
@@ -37,7 +36,6 @@ import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
-import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.spend.OutcomeRule;
@@ -247,33 +245,18 @@ public record RefLookUp(
       if (!misfit.asked() || !RestingPayments.isPay(misfit)) {
         toCancel.add(misfit);
       } else if (clock.isFrozen(misfit.decision().orElseThrow().bank())) {
-        notes.send(misfit.lane(), RefSifting.stopping(misfit.slot()));
+        notes.send(misfit.lane(), stopping(misfit.slot()));
       }
     }
-    if (!toCancel.isEmpty()) {
-      cancel(toCancel);
-    }
+    // The next attempt learns what came of it.
+    var _ =
+        new Cancelling(questions, gateways)
+            .noteAndCancel(loop, Cancelling.receiptsOf(toCancel), CancelRequest.Effort.BRIEF);
   }
 
-  /** The next attempt learns what came of it. */
-  private void cancel(List<Payout> misfits) {
-    List<String> receipts = misfits.stream().map(Payout::receipt).toList();
-    List<SlotId> slots =
-        misfits.stream().map(each -> new SlotId(each.lane(), each.slot())).toList();
-    var _ =
-        Cancellations.note(questions, slots)
-            .thenRunAsync(
-                () -> {
-                  if (gateways.areKnown()) {
-                    gateways
-                        .from(loop)
-                        .cancelForLog(
-                            receipts,
-                            Gateways.QUERY_PATIENCE,
-                            new CancelRequest(receipts.size(), false));
-                  }
-                },
-                loop);
+  /** What stops a payout, so that it is listed as awaiting its {@code ref}. */
+  public static List<Note> stopping(long slot) {
+    return List.of(new Note(slot, Note.Next.AWAIT_REF), new Note(slot, Note.Next.STOP));
   }
 
   private CompletableFuture<Verdicts> look(List<Decision> followers, List<String> beside) {

@@ -47,6 +47,7 @@ final class LogPayouts {
         new PayoutRules(calendar, life.sizes.firstTry(), life.cluster.taps.payoutMaxAge()),
         gateways,
         life.newLoop(),
+        life.newLoop(),
         readers,
         life.sizes.payoutsInHand());
   }

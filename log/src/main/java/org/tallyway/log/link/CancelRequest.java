@@ -1,5 +1,6 @@
-package org.tallyway.log.control;
+package org.tallyway.log.link;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -9,6 +10,7 @@ import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Problem;
 
 /**
@@ -19,20 +21,49 @@ public final class CancelRequest implements Progress<PaymentResult> {
   /** So few leave in one request, so a refusal of the first attempt shows that nothing was done. */
   public static final int MAX_RECEIPTS = 2000;
 
+  /** How long a cancellation is pursued. */
+  public enum Effort {
+    /** It waits for a doubt to end. */
+    INSISTING(Duration.ofSeconds(10)),
+    /** A gateway's "in doubt" is the end. */
+    ONCE(Duration.ofSeconds(10)),
+    /** The same, for one that is soon made again. */
+    BRIEF(Gateways.QUERY_PATIENCE);
+
+    private final Duration patience;
+
+    Effort(Duration patience) {
+      this.patience = patience;
+    }
+  }
+
   private final CompletableFuture<List<Outcome<PaymentResult>>> all = new CompletableFuture<>();
   private final List<Outcome<PaymentResult>> outcomes;
   private final BitSet ended = new BitSet();
   private final boolean insists;
   private boolean sentAgain;
 
-  /** Unless it {@code insists}, a gateway's "in doubt" is the end. */
-  public CancelRequest(int receipts, boolean insists) {
-    this.insists = insists;
-    outcomes = new ArrayList<>(Collections.nCopies(receipts, new Outcome.Unknown<>("no answer")));
+  /**
+   * Spends receipts without paying them. Call it on the loop, if the gateways are known. It never
+   * fails. The ledger's own word, which tells a rejection from a cancellation, reaches the book
+   * later.
+   */
+  public static CompletableFuture<List<Outcome<PaymentResult>>> send(
+      Gateways gateways, Loop loop, List<String> receipts, Effort effort) {
+    List<CompletableFuture<List<Outcome<PaymentResult>>>> requests = new ArrayList<>();
+    for (int from = 0; from < receipts.size(); from += MAX_RECEIPTS) {
+      List<String> part = receipts.subList(from, Math.min(receipts.size(), from + MAX_RECEIPTS));
+      var request = new CancelRequest(part.size(), effort == Effort.INSISTING);
+      gateways.from(loop).cancelForLog(part, effort.patience, request);
+      requests.add(request.all);
+    }
+    return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> requests.stream().flatMap(each -> each.join().stream()).toList());
   }
 
-  public CompletableFuture<List<Outcome<PaymentResult>>> outcomes() {
-    return all;
+  private CancelRequest(int receipts, boolean insists) {
+    this.insists = insists;
+    outcomes = new ArrayList<>(Collections.nCopies(receipts, new Outcome.Unknown<>("no answer")));
   }
 
   @Override

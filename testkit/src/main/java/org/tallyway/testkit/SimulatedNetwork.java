@@ -146,8 +146,18 @@ public final class SimulatedNetwork {
     }
   }
 
-  private record Call(String caller, Role callerRole, byte[] body, Consumer<RpcResult> answer)
+  private record Call(
+      String caller,
+      Role callerRole,
+      byte[] body,
+      Consumer<byte[]> parts,
+      Consumer<RpcResult> answer)
       implements RpcRequest {
+    @Override
+    public void replyInPart(byte[] part) {
+      parts.accept(part);
+    }
+
     @Override
     public void reply(byte[] reply) {
       answer.accept(new RpcResult.Reply(reply));
@@ -181,6 +191,16 @@ public final class SimulatedNetwork {
 
     @Override
     public void call(RpcMethod method, byte[] body, Duration timeout, Consumer<RpcResult> done) {
+      callInParts(method, body, timeout, _ -> {}, done);
+    }
+
+    @Override
+    public void callInParts(
+        RpcMethod method,
+        byte[] body,
+        Duration timeout,
+        Consumer<byte[]> parts,
+        Consumer<RpcResult> done) {
       var first = new CompletableFuture<RpcResult>();
       Consumer<RpcResult> end =
           result -> {
@@ -189,15 +209,22 @@ public final class SimulatedNetwork {
             }
           };
       loop.schedule(timeout, () -> end.accept(new RpcResult.Unknown("no answer in time")));
-      deliver(
-          method,
-          body,
-          result -> back.carry(node, owner.name, () -> loop.execute(() -> end.accept(result))));
+      Consumer<byte[]> whileOpen =
+          part -> {
+            if (!first.isDone()) {
+              parts.accept(part);
+            }
+          };
+      deliver(method, body, carriedBack(whileOpen), carriedBack(end));
+    }
+
+    private <T> Consumer<T> carriedBack(Consumer<T> hearer) {
+      return news -> back.carry(node, owner.name, () -> loop.execute(() -> hearer.accept(news)));
     }
 
     @Override
     public void send(RpcMethod method, byte[] body) {
-      deliver(method, body, _ -> {});
+      deliver(method, body, _ -> {}, _ -> {});
     }
 
     @Override
@@ -219,7 +246,8 @@ public final class SimulatedNetwork {
       owner.connections.remove(this);
     }
 
-    private void deliver(RpcMethod method, byte[] body, Consumer<RpcResult> answer) {
+    private void deliver(
+        RpcMethod method, byte[] body, Consumer<byte[]> parts, Consumer<RpcResult> answer) {
       if (closed) {
         return;
       }
@@ -227,7 +255,7 @@ public final class SimulatedNetwork {
       Runnable arrive =
           () -> {
             if (losses.getOrDefault(node, 0) == lossesBefore) {
-              arrive(method, new Call(owner.name, owner.role, body, answer));
+              arrive(method, new Call(owner.name, owner.role, body, parts, answer));
             }
           };
       out.carry(owner.name, node, arrive);

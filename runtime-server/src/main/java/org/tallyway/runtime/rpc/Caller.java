@@ -112,6 +112,11 @@ final class Caller implements Link.Listener {
     }
 
     @Override
+    public void replyInPart(byte[] body) {
+      answer(Frame.Kind.PART, body);
+    }
+
+    @Override
     public void decline(String why) {
       answer(Frame.Kind.DECLINED, why.getBytes(UTF_8));
     }

@@ -43,10 +43,12 @@ final class DialledPeer implements RpcPeer, Link.Listener {
 
   private final class OpenCall extends Timeouts.Entry {
     final int number;
+    final Consumer<byte[]> parts;
     final Consumer<RpcResult> done;
 
-    OpenCall(int number, Consumer<RpcResult> done) {
+    OpenCall(int number, Consumer<byte[]> parts, Consumer<RpcResult> done) {
       this.number = number;
+      this.parts = parts;
       this.done = done;
     }
 
@@ -96,6 +98,16 @@ final class DialledPeer implements RpcPeer, Link.Listener {
 
   @Override
   public void call(RpcMethod method, byte[] body, Duration timeout, Consumer<RpcResult> done) {
+    callInParts(method, body, timeout, _ -> {}, done);
+  }
+
+  @Override
+  public void callInParts(
+      RpcMethod method,
+      byte[] body,
+      Duration timeout,
+      Consumer<byte[]> parts,
+      Consumer<RpcResult> done) {
     loop.dispatch(
         () -> {
           int call = ++lastCall;
@@ -104,7 +116,7 @@ final class DialledPeer implements RpcPeer, Link.Listener {
                   ? "too many calls are open"
                   : offer(new Frame(Frame.Kind.CALL, call, method.id(), body));
           if (obstacle == null) {
-            var open = new OpenCall(call, done);
+            var open = new OpenCall(call, parts, done);
             calls.put(call, open);
             timeouts.start(open, timeout);
           } else {
@@ -274,6 +286,9 @@ final class DialledPeer implements RpcPeer, Link.Listener {
       case REPLY -> finish(frame.call(), new RpcResult.Reply(frame.body()));
       case DECLINED -> finish(frame.call(), new RpcResult.NotDone(new String(frame.body(), UTF_8)));
       case FAILED -> finish(frame.call(), new RpcResult.Unknown(new String(frame.body(), UTF_8)));
+      case PART ->
+          Optional.ofNullable(calls.get(frame.call()))
+              .ifPresent(open -> open.parts.accept(frame.body()));
       case HEARTBEAT, CALL, MESSAGE -> {}
     }
   }

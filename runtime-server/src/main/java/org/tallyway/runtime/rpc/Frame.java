@@ -15,6 +15,7 @@ record Frame(Kind kind, int call, int method, byte[] body) {
     MESSAGE,
     REPLY,
     DECLINED,
-    FAILED
+    FAILED,
+    PART
   }
 }

@@ -41,20 +41,42 @@ public final class LeaderCalls implements AutoCloseable {
     void ended(RpcResult result, boolean otherCopy);
   }
 
+  /** A call that its leader holds open while it works, and answers in parts. */
+  public interface LongCall extends Ending {
+    /** Asked for each leader that the call goes to, so it can leave out what is answered. */
+    byte[] body();
+
+    /** {@code otherCopy} is as for {@link #ended}. */
+    void heard(byte[] part, boolean otherCopy);
+  }
+
   private static final class Call {
     final RpcMethod method;
-    final byte[] body;
+    final Supplier<byte[]> body;
+    final Duration longestWait;
     final Ending done;
     final long startedAt;
     final BitSet awaited = new BitSet();
     boolean failedBefore;
     boolean mayHaveRun;
 
-    Call(RpcMethod method, byte[] body, Ending done, long startedAt) {
+    /** A call that is answered in part has all of its patience left when its leader is lost. */
+    boolean answeredInPart;
+
+    long patientSince;
+
+    Call(
+        RpcMethod method,
+        Supplier<byte[]> body,
+        Duration longestWait,
+        Ending done,
+        long startedAt) {
       this.method = method;
       this.body = body;
+      this.longestWait = longestWait;
       this.done = done;
       this.startedAt = startedAt;
+      patientSince = startedAt;
     }
 
     boolean inDoubt() {
@@ -105,12 +127,19 @@ public final class LeaderCalls implements AutoCloseable {
 
   /** Calls back once: with the reply, or when patience ends with whether the call may have run. */
   public void call(RpcMethod method, byte[] body, Ending done) {
-    var call = new Call(method, body, done, loop.nanoTime());
+    start(new Call(method, () -> body, longestWait, done, loop.nanoTime()));
+  }
+
+  /** The same, for a call that a leader may hold for as long as {@code longest}. */
+  public void callInParts(RpcMethod method, Duration longest, LongCall call) {
+    start(new Call(method, call::body, longest, call, loop.nanoTime()));
+  }
+
+  private void start(Call call) {
     calls.add(call);
     // A new group may be called before its names have been learned. The review then seeks them.
     if (!replicas.isEmpty()) {
-      send(call, leader);
-      if (report.sent(body.length, call.startedAt)) {
+      if (report.sent(send(call, leader), call.startedAt)) {
         replicas.get(leader).send(CallerRoundTrips.METHOD, report.take(call.startedAt));
         search();
       }
@@ -143,11 +172,29 @@ public final class LeaderCalls implements AutoCloseable {
     }
   }
 
-  private void send(Call call, int replica) {
+  /** Returns the size of the body. */
+  private int send(Call call, int replica) {
     call.awaited.set(replica);
-    replicas
-        .get(replica)
-        .call(call.method, call.body, longestWait, result -> ended(call, replica, result));
+    byte[] body = call.body.get();
+    RpcPeer peer = replicas.get(replica);
+    Consumer<RpcResult> done = result -> ended(call, replica, result);
+    if (call.done instanceof LongCall hearer) {
+      peer.callInParts(
+          call.method, body, call.longestWait, part -> heard(call, hearer, replica, part), done);
+    } else {
+      peer.call(call.method, body, call.longestWait, done);
+    }
+    return body.length;
+  }
+
+  private void heard(Call call, LongCall hearer, int replica, byte[] part) {
+    if (replica == leader) {
+      follow(replica);
+    }
+    if (calls.contains(call)) {
+      call.answeredInPart = true;
+      hearer.heard(part, call.mayHaveRun || call.awaited.cardinality() > 1);
+    }
   }
 
   private void ended(Call call, int replica, RpcResult result) {
@@ -155,7 +202,10 @@ public final class LeaderCalls implements AutoCloseable {
     boolean otherCopy = call.inDoubt();
     call.mayHaveRun |= !(result instanceof RpcResult.NotDone);
     if (result instanceof RpcResult.Reply(byte[] body) && body.length > 0) {
-      follow(replica);
+      // A replica finishes a long call even if it has lost the lead since.
+      if (!call.answeredInPart) {
+        follow(replica);
+      }
       if (calls.remove(call)) {
         call.done.ended(result, otherCopy);
       }
@@ -197,7 +247,11 @@ public final class LeaderCalls implements AutoCloseable {
   private boolean givenUp(Call call) {
     long now = loop.nanoTime();
     boolean inGoodHands = call.awaited.get(leader) && now - leaderHeardAt < PATIENCE.toNanos();
-    return now - call.startedAt >= (inGoodHands ? longestWait : PATIENCE).toNanos();
+    if (inGoodHands && call.answeredInPart) {
+      call.patientSince = now;
+    }
+    return now - call.startedAt >= call.longestWait.toNanos()
+        || (!inGoodHands && now - call.patientSince >= PATIENCE.toNanos());
   }
 
   private boolean stuck(Call call) {

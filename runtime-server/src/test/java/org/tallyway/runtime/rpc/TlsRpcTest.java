@@ -92,6 +92,26 @@ class TlsRpcTest {
   }
 
   @Test
+  void partsOfAReplyArriveInOrderAndNoneAfterIt() {
+    serve(
+        call -> {
+          call.replyInPart(new byte[] {1});
+          call.replyInPart(new byte[] {2});
+          call.reply(new byte[] {3});
+          call.replyInPart(new byte[] {4});
+        });
+    RpcPeer peer = dialFrom("gateway-0");
+    List<byte[]> parts = new CopyOnWriteArrayList<>();
+    var ended = new CompletableFuture<RpcResult>();
+
+    peer.callInParts(CLAIM, new byte[0], LONG, parts::add, ended::complete);
+
+    assertThat(reply(ended)).containsExactly(3);
+    assertThat(reply(call(peer, new byte[0]))).containsExactly(3);
+    assertThat(parts).containsExactly(new byte[] {1}, new byte[] {2});
+  }
+
+  @Test
   void theOperatorsKeysOpenNothingOnTheLedger() {
     var served = new CompletableFuture<RpcRequest>();
     serve(served::complete);

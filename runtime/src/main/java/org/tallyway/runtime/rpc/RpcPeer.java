@@ -17,6 +17,16 @@ public interface RpcPeer extends AutoCloseable {
    */
   void call(RpcMethod method, byte[] body, Duration timeout, Consumer<RpcResult> done);
 
+  /** The same, and {@code parts} gets each {@link RpcRequest#replyInPart} until the call ends. */
+  default void callInParts(
+      RpcMethod method,
+      byte[] body,
+      Duration timeout,
+      Consumer<byte[]> parts,
+      Consumer<RpcResult> done) {
+    throw new UnsupportedOperationException("this connection takes only whole replies");
+  }
+
   /** Sends a message that gets no answer. It is dropped if the peer is down or too far behind. */
   void send(RpcMethod method, byte[] body);
 

@@ -16,6 +16,14 @@ public interface RpcRequest {
   /** Answers, once, from any thread. For a one-way message it does nothing. */
   void reply(byte[] body);
 
+  /**
+   * Sends a piece of the answer ahead of the {@link #reply}, from any thread. Only a caller that
+   * used {@link RpcPeer#callInParts} hears it.
+   */
+  default void replyInPart(byte[] body) {
+    throw new UnsupportedOperationException("this request takes only a whole reply");
+  }
+
   /** Answers that nothing was done: the caller gets {@link RpcResult.NotDone}. */
   void decline(String why);
 }

@@ -48,6 +48,12 @@ record ChargedRpc(Meter meter, Rpc real, List<String> board) implements Rpc {
                   charge(request.caller(), method, Leg.ANSWERS, body);
                   request.reply(body);
                 }
+
+                @Override
+                public void replyInPart(byte[] body) {
+                  charge(request.caller(), method, Leg.ANSWERS, body);
+                  request.replyInPart(body);
+                }
               });
         });
   }
@@ -57,11 +63,25 @@ record ChargedRpc(Meter meter, Rpc real, List<String> board) implements Rpc {
     return new ForwardingPeer(real.connect(node, loop)) {
       @Override
       public void call(RpcMethod method, byte[] body, Duration timeout, Consumer<RpcResult> done) {
+        callInParts(method, body, timeout, _ -> {}, done);
+      }
+
+      @Override
+      public void callInParts(
+          RpcMethod method,
+          byte[] body,
+          Duration timeout,
+          Consumer<byte[]> parts,
+          Consumer<RpcResult> done) {
         charge(node, method, Leg.ASKS, body);
-        peer.call(
+        peer.callInParts(
             method,
             body,
             timeout,
+            part -> {
+              charge(node, method, Leg.IS_ANSWERED, part);
+              parts.accept(part);
+            },
             result -> {
               if (result instanceof RpcResult.Reply(byte[] reply)) {
                 charge(node, method, Leg.IS_ANSWERED, reply);

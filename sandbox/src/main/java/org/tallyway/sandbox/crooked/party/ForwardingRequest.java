@@ -32,6 +32,11 @@ public abstract class ForwardingRequest implements RpcRequest {
   }
 
   @Override
+  public void replyInPart(byte[] body) {
+    request.replyInPart(body);
+  }
+
+  @Override
   public void decline(String why) {
     request.decline(why);
   }

@@ -112,8 +112,9 @@ public final class MachineGeneration {
     }
   }
 
+  /** A function of the C library. */
   @SuppressWarnings("restricted")
-  static MethodHandle libc(String name, MemoryLayout result, MemoryLayout... arguments) {
+  public static MethodHandle libc(String name, MemoryLayout result, MemoryLayout... arguments) {
     Linker linker = Linker.nativeLinker();
     return linker.downcallHandle(
         linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, arguments));

@@ -6,7 +6,7 @@ import org.tallyway.archive.store.SegmentedFile;
 
 /** Gathers records into large writes, and tells each its position at once. For one thread. */
 final class Appender implements AutoCloseable {
-  private static final int WRITE_BYTES = 1 << 20;
+  private static final int WRITE_BYTES = 256 << 10;
 
   private final SegmentedFile file;
   private final List<byte[]> waiting = new ArrayList<>();

@@ -2,13 +2,11 @@ package org.tallyway.archive.counts;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.archive.store.Prefetch;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.protocol.crypto.Hash;
@@ -33,23 +31,18 @@ final class BucketStore implements Stored {
    * it.
    */
   private record View(
-      TileRows.Records records, long[] unswept, int rowsAtOpen, @Nullable Hash unchecked) {}
-
-  /** A base that was read for an account, which its seal will need again. */
-  private record Recent(int bucket, long at, byte[] base) {}
-
-  /** They take 30 MB at 9 million accounts, and only until their windows are sealed. */
-  private static final int RECENT_BASES = 1 << 16;
-
-  private static final int MOST_RECENT_ROWS = 16;
+      TileRows.Records records,
+      long[] unswept,
+      int rowsAtOpen,
+      @Nullable Hash unchecked,
+      int tileChanges,
+      boolean hasRoomForNext) {}
 
   final TileTree tree;
   final ChangeLog log;
   final Sweep sweep;
   final long roundBytes;
   private final List<SegmentedFile> streams = new ArrayList<>();
-  private final AtomicReferenceArray<@Nullable Recent> recent =
-      new AtomicReferenceArray<>(RECENT_BASES);
   private final SegmentedFile bases;
   private final SegmentedFile patches;
 
@@ -77,7 +70,8 @@ final class BucketStore implements Stored {
     return streams.getLast();
   }
 
-  Found find(Hash tag) {
+  /** {@code forDecision} says that the tag's count will probably rise by one. */
+  Found find(Hash tag, boolean forDecision) {
     return whileHeld(
         () -> {
           Page page = Page.of(tag);
@@ -87,14 +81,40 @@ final class BucketStore implements Stored {
           if (found != null) {
             return found;
           }
-          Bucket bucket = read(tile, page, view, null);
-          if (view.records().baseRows() <= MOST_RECENT_ROWS) {
-            recent.lazySet(
-                page.index() % RECENT_BASES,
-                new Recent(page.index(), view.records().baseAt(), bucket.base()));
+          Bucket bucket = read(tile, page, view);
+          Latest stored = bucket.latest(Rows.key(tag), 0);
+          if (forDecision && view.hasRoomForNext()) {
+            NextHashes.Next next = next(bucket, tag, stored);
+            synchronized (tile) {
+              if (tile.rows().changes() == view.tileChanges()) {
+                tile.rows().next.put(page.slot(), tag, next);
+              }
+            }
           }
-          return new Found(bucket.latest(Rows.key(tag), 0), view.rowsAtOpen());
+          return new Found(stored, view.rowsAtOpen());
         });
+  }
+
+  private static NextHashes.Next next(Bucket bucket, Hash tag, Latest before) {
+    long[] row = new long[Rows.LONGS];
+    Rows.put(row, 0, tag, new Latest(before.count() + 1, 0));
+    RowBytes hashed = bucket.hashedWith(row, 0, Rows.LONGS);
+    return new NextHashes.Next(before, hashed.hash(), hashed.size(), hashed.search(row, 0));
+  }
+
+  /** Has the disk begin on what {@link #find} will read, as far as memory tells. */
+  void willFind(Hash tag) {
+    Page page = Page.of(tag);
+    try {
+      Branch tile = tree.ifInMemory(page.parent());
+      if (tile != null) {
+        TileRows.Records at = view(tile, page).records();
+        bases.willRead(at.baseAt(), at.baseRows() * Rows.BYTES);
+        patches.willRead(at.patchAt(), at.patchRows() * Rows.BYTES);
+      }
+    } catch (MissingPages leftToFind) {
+      // The read meets it again.
+    }
   }
 
   /** The same, or null if that would take a read. It never waits. */
@@ -118,35 +138,22 @@ final class BucketStore implements Stored {
         : null;
   }
 
-  /** See {@link TileTree#expect}. */
-  void expect(int[] buckets, int from, int to) {
-    long sum = 0;
-    for (int i = from; i < to; i++) {
-      Recent known = recent.get(buckets[i] % RECENT_BASES);
-      sum += known == null ? 0 : known.base().length;
-    }
-    Prefetch.keep(sum);
-    tree.expect(buckets, from, to);
+  long[] content(Page page) {
+    return whileHeld(() -> page.isBucket() ? bucket(page).rows() : tree.branch(page).content());
   }
 
-  long[] content(Page page) {
-    return whileHeld(
-        () -> page.isBucket() ? bucket(page, null).rows() : tree.branch(page).content());
+  /** See {@link NextHashes#after}. */
+  NextHashes.@Nullable Next foreseen(Page page, long[] rows, int rowAt) {
+    Branch tile = tree.parentOf(page);
+    synchronized (tile) {
+      return tile.rows().next.after(page.slot(), rows, rowAt);
+    }
   }
 
   /** For the thread that seals, and those that it waits for. */
-  Bucket takeForSeal(Page page) {
-    Recent known = recent.get(page.index() % RECENT_BASES);
-    Bucket bucket = bucket(page, known);
-    if (known != null && known.bucket() == page.index()) {
-      recent.lazySet(page.index() % RECENT_BASES, null);
-    }
-    return bucket;
-  }
-
-  private Bucket bucket(Page page, @Nullable Recent known) {
+  Bucket bucket(Page page) {
     Branch tile = tree.parentOf(page);
-    return read(tile, page, view(tile, page), known);
+    return read(tile, page, view(tile, page));
   }
 
   private static View view(Branch tile, Page page) {
@@ -160,20 +167,16 @@ final class BucketStore implements Stored {
           rows.records(slot),
           rows.unswept(slot),
           rows.rows(slot) - rows.grown(slot),
-          rows.isUnchecked(slot) ? tile.childHash(slot) : null);
+          rows.isUnchecked(slot) ? tile.childHash(slot) : null,
+          rows.changes(),
+          rows.next.hasRoomFor(slot));
     }
   }
 
   /** A sound record may be of another copy or time, so each bucket is hashed when first read. */
-  private Bucket read(Branch tile, Page page, View view, @Nullable Recent known) {
-    TileRows.Records at = view.records();
+  private Bucket read(Branch tile, Page page, View view) {
     try {
-      byte[] base =
-          known != null && known.at() == at.baseAt()
-              ? known.base()
-              : read(bases, at.baseAt(), at.baseRows());
-      long[] patch = Bucket.parse(read(patches, at.patchAt(), at.patchRows()));
-      Bucket bucket = new Bucket(base, patch).with(view.unswept());
+      Bucket bucket = Bucket.read(bases, patches, view.records(), view.unswept());
       if (view.unchecked() != null) {
         if (!bucket.hash().equals(view.unchecked())) {
           throw new DamagedException("A record of the counts is not the one that its tile names.");
@@ -188,17 +191,13 @@ final class BucketStore implements Stored {
     }
   }
 
-  private static byte[] read(SegmentedFile file, long position, int rows) {
-    return rows == 0 ? Bucket.NO_ROWS : file.read(position, rows * Rows.BYTES);
-  }
-
   /** Stores a page whose content has the hash that the tree holds for it. */
   void install(Page page, long[] content) {
     if (tree.place(page).isEmpty()) {
       return;
     }
     if (page.isBucket()) {
-      long at = bases.append(List.of(new Bucket(Bucket.NO_ROWS, content).toRecord()));
+      long at = bases.append(List.of(RowBytes.stored().set(content).toArray()));
       int rows = content.length / Rows.LONGS;
       Branch tile = tree.parentOf(page);
       synchronized (tile) {

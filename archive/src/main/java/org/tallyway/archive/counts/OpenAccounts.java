@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.tallyway.archive.store.Prefetch;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.runtime.store.ReadAhead;
 
 /**
  * The accounts that unsealed windows use, and a bounded number of others that were fetched lately.
@@ -94,6 +95,7 @@ public final class OpenAccounts {
     age();
     List<Hash> absent = absent(tags);
     if (!absent.isEmpty()) {
+      var ahead = new ReadAhead(absent.size(), i -> sealed.willFind(absent.get(i)));
       var _ =
           Reads.URGENT.each(
               absent.size(),
@@ -102,7 +104,8 @@ public final class OpenAccounts {
                 if (i % Prefetch.AT_ONCE == 0) {
                   sealed.expect(runFrom(i, absent));
                 }
-                return read(absent.get(i));
+                ahead.read(i, () -> read(absent.get(i)));
+                return true;
               });
     }
   }
@@ -179,7 +182,7 @@ public final class OpenAccounts {
           return use.of(table, at);
         }
       }
-      var _ = read(tag);
+      read(tag);
     }
   }
 
@@ -201,14 +204,13 @@ public final class OpenAccounts {
     return at;
   }
 
-  private Hash read(Hash tag) {
+  private void read(Hash tag) {
     for (int began = generation.get(); !isHeld(tag); began = generation.get()) {
-      BucketStore.Found found = sealed.find(tag);
+      BucketStore.Found found = sealed.findForDecision(tag);
       if (add(tag, sealed.checked(tag, found.stored()), found.rowsAtOpen(), began)) {
         break;
       }
     }
-    return tag;
   }
 
   /**

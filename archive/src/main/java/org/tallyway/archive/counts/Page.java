@@ -76,7 +76,7 @@ public record Page(int level, int index) implements Wire, Comparable<Page> {
 
   Hash hashOf(long[] content) {
     if (isBucket()) {
-      return new Bucket(Bucket.NO_ROWS, content).hash();
+      return RowBytes.hashed().set(content).hash();
     }
     return asTile(content).root();
   }

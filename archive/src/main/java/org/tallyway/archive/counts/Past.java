@@ -45,7 +45,7 @@ final class Past {
 
   /** What the counts tree hashes of a bucket. */
   Bytes rows(Page bucket) {
-    return Bytes.wrap(new Bucket(Bucket.NO_ROWS, content(bucket)).encoded());
+    return Bytes.wrap(RowBytes.hashed().set(content(bucket)).toArray());
   }
 
   /** The path to the root from the node that stands this high above a bucket. */

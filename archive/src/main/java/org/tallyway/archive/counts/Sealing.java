@@ -1,7 +1,6 @@
 package org.tallyway.archive.counts;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.tallyway.archive.store.Prefetch;
 import org.tallyway.archive.tree.Tile;
@@ -82,7 +81,7 @@ final class Sealing {
     var missing = new ArrayList<Page>();
     for (int i = from; i < to; i++) {
       if (i % Prefetch.AT_ONCE == 0) {
-        store.expect(buckets, i, Math.min(count, i + Prefetch.AT_ONCE));
+        store.tree.expect(buckets, i, Math.min(count, i + Prefetch.AT_ONCE));
       }
       try {
         hashBucket(i, undo);
@@ -98,12 +97,21 @@ final class Sealing {
 
   private void hashBucket(int i, Encoder undo) {
     Page page = Page.bucket(buckets[i]);
-    long[] changes = Arrays.copyOfRange(rows, starts[i], starts[i + 1]);
-    Bucket old = store.takeForSeal(page);
-    byte[] encoded = old.with(changes).encoded();
-    Rows.putTag(hashes, i * Rows.HASH_LONGS, CountsTree.bucketHash(encoded, 0, encoded.length));
-    sizes[i] = encoded.length / CountsTree.ROW_BYTES;
-    UndoLog.addBucket(undo, page, old, changes, encoded);
+    NextHashes.Next foreseen =
+        starts[i + 1] - starts[i] == Rows.LONGS ? store.foreseen(page, rows, starts[i]) : null;
+    if (foreseen != null) {
+      Rows.putTag(hashes, i * Rows.HASH_LONGS, foreseen.hash());
+      sizes[i] = foreseen.rows();
+      UndoLog.addRow(undo, page, foreseen.place(), foreseen.before());
+      return;
+    }
+    Bucket old = store.bucket(page);
+    RowBytes hashed = old.hashedWith(rows, starts[i], starts[i + 1]);
+    Rows.putTag(hashes, i * Rows.HASH_LONGS, hashed.hash());
+    sizes[i] = hashed.size();
+    for (int at = starts[i]; at < starts[i + 1]; at += Rows.LONGS) {
+      UndoLog.addRow(undo, page, hashed.search(rows, at), old.latest(rows, at));
+    }
   }
 
   /** Changes the tree, and gives the undo log what that replaced. */

@@ -21,6 +21,8 @@ final class Sweep {
   /** A tile's next records, for the buckets that have a bit in {@code slots}. */
   private record Draft(Branch tile, boolean asBases, int slots, byte[][] records) {}
 
+  private static final byte[] NO_ROWS = {};
+
   /** Stands for a record that cannot be read, whose bucket is from then on missing. */
   private static final byte[] UNREADABLE = new byte[1];
 
@@ -145,9 +147,7 @@ final class Sweep {
       records[slot] =
           isUnreadable(records[slot]) || isUnreadable(patch[slot]) || rows.isMissing(slot)
               ? UNREADABLE
-              : new Bucket(records[slot], Bucket.parse(patch[slot]))
-                  .with(rows.unswept(slot))
-                  .toRecord();
+              : Bucket.of(records[slot], patch[slot], rows.unswept(slot)).toRecord();
     }
     return new Draft(tile, asBases, slots, records);
   }
@@ -155,7 +155,7 @@ final class Sweep {
   /** A tile's records mostly lie together, and then take one read. */
   private static byte[][] read(SegmentedFile file, IntToLongFunction at, IntUnaryOperator rows) {
     var records = new byte[Tile.WIDTH][];
-    Arrays.fill(records, Bucket.NO_ROWS);
+    Arrays.fill(records, NO_ROWS);
     int[] run = new int[Tile.WIDTH];
     for (int slot = 0; slot < Tile.WIDTH; ) {
       int length = 0;

@@ -23,6 +23,9 @@ final class TileRows {
   /** Packed, since a million objects for each lane would slow every collection. */
   private final long[] slots = new long[Tile.WIDTH * SLOT_LONGS];
 
+  final NextHashes next = new NextHashes();
+
+  private int changes;
   private long[] unswept = Rows.NONE;
   private int unsweptEnd;
   private int unsweptSlots;
@@ -46,6 +49,17 @@ final class TileRows {
     slots[at + 1] = records.patchAt();
     slots[at + 2] = (long) records.baseRows() << Integer.SIZE | records.patchRows();
     missingSlots &= ~(1 << slot);
+    noteChange(slot);
+  }
+
+  /** It differs once any bucket has changed or moved. */
+  int changes() {
+    return changes;
+  }
+
+  private void noteChange(int slot) {
+    changes++;
+    next.forget(slot);
   }
 
   int rows(int slot) {
@@ -122,6 +136,7 @@ final class TileRows {
     }
     System.arraycopy(rows, rowAt, unswept, at, Rows.LONGS);
     unsweptSlots |= 1 << slotAt(at);
+    noteChange(slotAt(at));
   }
 
   void dropUnswept() {
@@ -159,6 +174,7 @@ final class TileRows {
     int last = rows.length - 1;
     return slots[slot * SLOT_LONGS]
         + slots[slot * SLOT_LONGS + 3]
+        + next.touch(slot)
         + (last < 0
             ? 0
             : rows[Math.clamp(at - 8L, 0, last)]

@@ -12,7 +12,6 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.tallyway.archive.tree.Tile;
-import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
@@ -55,7 +54,7 @@ public final class UndoLog {
       }
     }
 
-    /** Takes what {@link #addBucket} made for all the buckets that share this one's grandparent. */
+    /** Takes what {@link #addRow} made for all the buckets that share this one's grandparent. */
     void replacedRows(Page bucket, byte[] undo) {
       if (isRecorded()) {
         batch.put(key(epoch, bucket.above(2), window), undo);
@@ -114,14 +113,10 @@ public final class UndoLog {
     return new Writer(window);
   }
 
-  /** Each changed row's place in the new bucket, and its old count and link. */
-  static void addBucket(Encoder out, Page page, Bucket old, long[] changes, byte[] encodedAfter) {
-    for (int at = 0; at < changes.length; at += Rows.LONGS) {
-      Latest before = old.latest(changes, at);
-      out.number(page.index() % GRANDCHILDREN);
-      out.number(Bucket.search(encodedAfter, CountsTree.ROW_BYTES, changes, at));
-      out.number(before.count()).number(Links.plain(before.link()));
-    }
+  /** A changed row's place in its new bucket, and its old count and link. */
+  static void addRow(Encoder out, Page bucket, int place, Latest before) {
+    out.number(bucket.index() % GRANDCHILDREN).number(place);
+    out.number(before.count()).number(Links.plain(before.link()));
   }
 
   /** The hashes that a tile's children had after a window, for those that have changed since. */

@@ -254,6 +254,26 @@ class CountsMapTest {
     assertThat(tags.stream().mapToLong(tag -> map.latest(tag).count()).toArray()).isEqualTo(counts);
   }
 
+  /** Accounts are read before, between and during the seals of their buckets' other accounts. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aHashThatWasWorkedOutAheadIsUsedOnlyForTheChangeThatItForesaw(long seed) {
+    var random = new SplittableRandom(seed);
+    for (int window = 0; window < 300; window++) {
+      var changes = new HashMap<Hash, Long>();
+      for (int i = random.nextInt(6); i > 0; i--) {
+        Hash tag = tag(random);
+        long count = map.findForDecision(tag).stored().count();
+        if (random.nextInt(4) > 0) {
+          changes.put(tag, count + (random.nextInt(8) == 0 ? 2 : 1));
+        }
+      }
+      seal(changes);
+      assertThat(map.root()).isEqualTo(TestLane.countsRootOf(new TreeMap<>(countsAfter.getLast())));
+      assertProved(tag(random), random.nextInt(roots.size()));
+    }
+  }
+
   private boolean borrowFrom(CountsMap lender) {
     return Borrowing.run(
             map,

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -28,6 +29,7 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ReadAhead;
 
 /**
  * Every id's placement or bar. The newest are in memory. The rest are in {@link Volumes}, which may
@@ -48,8 +50,8 @@ public final class StoredIds implements AutoCloseable {
    */
   private static final int MOST_HELD = 6;
 
-  /** A batch's reads are dealt out in shares of this many, each about 3 ms of a cold disk. */
-  private static final int READS_IN_SHARE = 32;
+  /** A batch's reads are dealt out in shares of this many, each about 2 ms of a cold disk. */
+  private static final int READS_IN_SHARE = ReadAhead.AT_ONCE;
 
   /** Keeps threads off the files once they are closed. */
   public interface Guard {
@@ -241,11 +243,12 @@ public final class StoredIds implements AutoCloseable {
     }
     IntPredicate isSuspect =
         i -> (oldLeft && OldIds.get(index, ids.get(i)) != null) || closed.prints.mayHold(prints[i]);
-    return siftOnDisk(unsure.stream().toArray(), isSuspect, sifted, disk);
+    IntConsumer willAsk = i -> closed.prints.willSearch(prints[i]);
+    return siftOnDisk(unsure.stream().toArray(), isSuspect, willAsk, sifted, disk);
   }
 
   private CompletableFuture<Sifted> siftOnDisk(
-      int[] positions, IntPredicate isSuspect, Sifted sifted, Executor disk) {
+      int[] positions, IntPredicate isSuspect, IntConsumer willAsk, Sifted sifted, Executor disk) {
     var done = new CompletableFuture<Sifted>();
     var left = new AtomicInteger(positions.length);
     for (int from = 0; from < positions.length; from += READS_IN_SHARE) {
@@ -253,12 +256,12 @@ public final class StoredIds implements AutoCloseable {
           Arrays.copyOfRange(positions, from, Math.min(positions.length, from + READS_IN_SHARE));
       disk.execute(
           () -> {
-            for (int position : share) {
-              if (guard.read(() -> isSuspect.test(position)).orElse(true)) {
-                synchronized (done) {
-                  sifted.suspects().set(position);
-                }
-              }
+            BitSet suspects =
+                guard
+                    .read(() -> suspectsAmong(share, isSuspect, willAsk))
+                    .orElseGet(() -> all(share));
+            synchronized (done) {
+              sifted.suspects().or(suspects);
             }
             if (left.addAndGet(-share.length) == 0) {
               done.complete(sifted);
@@ -266,6 +269,22 @@ public final class StoredIds implements AutoCloseable {
           });
     }
     return done;
+  }
+
+  private static BitSet suspectsAmong(int[] share, IntPredicate isSuspect, IntConsumer willAsk) {
+    var suspects = new BitSet();
+    var ahead = new ReadAhead(share.length, i -> willAsk.accept(share[i]));
+    for (int i = 0; i < share.length; i++) {
+      int position = share[i];
+      ahead.read(i, () -> suspects.set(position, isSuspect.test(position)));
+    }
+    return suspects;
+  }
+
+  private static BitSet all(int[] share) {
+    var all = new BitSet();
+    Arrays.stream(share).forEach(all::set);
+    return all;
   }
 
   /**

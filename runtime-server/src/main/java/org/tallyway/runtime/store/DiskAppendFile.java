@@ -31,6 +31,7 @@ public final class DiskAppendFile extends RecordFile {
   private final Path file;
   private final FileChannel channel;
   private final EarlySyncs earlySyncs = new EarlySyncs(this::sync, System::nanoTime);
+  private final ReadAdvice advice;
   private boolean journal;
   private long zeroedUntil;
 
@@ -38,6 +39,7 @@ public final class DiskAppendFile extends RecordFile {
     super(file.toString(), channel.size() - HEADER_BYTES);
     this.file = file;
     this.channel = channel;
+    advice = new ReadAdvice(file);
   }
 
   /** Opens a file, or durably creates it. It may throw {@link DamagedException}. */
@@ -117,6 +119,11 @@ public final class DiskAppendFile extends RecordFile {
   }
 
   @Override
+  public void willRead(long position, int bytes) {
+    advice.willRead(HEADER_BYTES + position, bytes);
+  }
+
+  @Override
   protected void writeBytes(long position, ByteBuffer bytes) {
     int length = bytes.limit();
     try {
@@ -171,6 +178,7 @@ public final class DiskAppendFile extends RecordFile {
 
   @Override
   public void close() {
+    advice.close();
     try {
       channel.close();
     } catch (IOException failure) {

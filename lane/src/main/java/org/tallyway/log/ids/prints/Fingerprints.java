@@ -97,6 +97,21 @@ public final class Fingerprints implements AutoCloseable {
     return needing;
   }
 
+  /** Has the disk begin on what {@link #mayHold} will read. */
+  public void willSearch(long print) {
+    @Nullable PrintFile[][] now = files.now();
+    try {
+      for (int tier = 0; tier < now.length; tier++) {
+        PrintFile file = now[tier][tiers.get(tier).fileOf(print)];
+        if (file != null && file.mayHold(print)) {
+          file.willSearch(print);
+        }
+      }
+    } catch (DamagedException | IllegalStateException badOrMerged) {
+      // The search meets it again, or takes the file that has replaced this one.
+    }
+  }
+
   /** False only if no block has it. It may read the disk. */
   public boolean mayHold(long print) {
     var matched = new AtomicBoolean();

@@ -24,6 +24,9 @@ final class PrintFile implements AutoCloseable {
   static final int PAGE_SPAN = 4096;
   static final int PAGES_AT_ONCE = 64;
 
+  private static final ThreadLocal<byte[]> PAGE_OF_THREAD =
+      ThreadLocal.withInitial(() -> new byte[PAGE_SPAN]);
+
   /**
    * What the list of files says of one.
    *
@@ -81,9 +84,33 @@ final class PrintFile implements AutoCloseable {
 
   void search(long print, IntConsumer matches) {
     int number = range.partOf(print, listing.homes());
-    while (listing.page().search(pages(number, 1).getFirst(), print, matches)) {
+    while (listing.page().search(page(number), print, matches)) {
       number++;
     }
+  }
+
+  /** Has the disk begin on what {@link #search} will read. */
+  void willSearch(long print) {
+    int number = range.partOf(print, listing.homes());
+    file().willRead(positionOf(number), spanOf(number));
+  }
+
+  /** One page, checked. It is good until this thread reads another. */
+  private byte[] page(int number) {
+    byte[] page = PAGE_OF_THREAD.get();
+    int length = spanOf(number) - AppendFile.OVERHEAD;
+    try {
+      file().readInto(positionOf(number), length, page);
+    } catch (DamagedException damage) {
+      flawed = true;
+      throw damage;
+    }
+    System.arraycopy(page, AppendFile.OVERHEAD, page, 0, length);
+    return page;
+  }
+
+  private static int spanOf(int page) {
+    return (int) (positionOf(page + 1) - positionOf(page));
   }
 
   @Nullable Filter filter() {

@@ -77,6 +77,13 @@ Of 340 seeds of `--site`, `--freezes`, `--brakes` and `--anew`, with about 170 r
 | 19 `--brakes` | A shard that was not sure cancelled a reissue, and the engine issued it again under the same id. | The simulated engine's. It now makes a new id. Since that stall was all that showed a cancelled reissue, each must now follow a ruling of `not_executed` in a window that may have lost cancellations. |
 | 73 `--freezes` | An order to freeze timed out at a node that was cut off. Its repeat was lifted, and the first then froze again under a new id. | The log's. See below. |
 
+## A resumption from before the chain
+
+Release 0.4.0 resumed a shard without getting any order back, and its bar outlasts the upgrade. Yet only a resumption under 0.5.0 cast doubt on cancellations. So a ruling of `not_executed` on such a slot still freed it, and a payout that had been cancelled and issued anew could be paid too.
+The command that begins the chain now puts every barred window in doubt, as a resumption that is not whole does. That command is new in this release, so older entries apply as they did.
+A slot that was freed under 0.4.0 and is still unclaimed is cancelled when it is next presented, since nothing shows whether its ruling was sound. The cost is that such payouts must be issued anew. A shard that was never resumed notices nothing.
+`LedgerMachineTest.aShardThatResumedBeforeItKeptOrdersPaysNothingThatARulingFrees` has the three cases.
+
 ## What a second look found
 
 **A replayed cancellation could read `cancelled` of a payment that was made.** A bank that takes files may execute an attempt after it was released and its receipt cancelled. A resumed shard therefore hides unpaid endings until each such bank has told it again.

@@ -217,7 +217,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case RECORD_ACT -> done(store::record, Decoder.parse(body, Act::decode));
             case DOUBT_FREEZES ->
                 done(store.freezes()::doubt, Decoder.parse(body, ShardFreezes.Lack::decode));
-            case BEGIN_ORDERS -> done(_ -> store.orders().begin(), LedgerWire.DONE.decode(body));
+            case BEGIN_ORDERS -> done(_ -> store.beginOrders(), LedgerWire.DONE.decode(body));
             case STAGE_ORDERS ->
                 done(store.lostOrders()::stage, Decoder.parse(body, Keeping.Page::decode));
             case REPLAY_ORDERS ->

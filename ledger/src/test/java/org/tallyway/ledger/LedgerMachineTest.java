@@ -512,6 +512,41 @@ class LedgerMachineTest {
     assertThat(machine.spending().look(freed)).isEqualTo(barredAgain);
   }
 
+  /** Release 0.4.0 resumed with this one command, and got no cancellation back. */
+  @Test
+  void aShardThatResumedBeforeItKeptOrdersPaysNothingThatARulingFrees() {
+    long later = Windows.firstSlot(1);
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+    ruleNotExecuted(5);
+    ruleNotExecuted(6);
+    assertThat(claim(6, 1, SealCheck.MATCHES)).as("as that release applied it").isEqualTo(GRANTED);
+
+    apply(Command.Type.BEGIN_ORDERS, Command.beginOrders().body());
+    persistAndReopen();
+    ruleNotExecuted(7);
+    settle(6, 1, Ending.RELEASED);
+
+    assertThat(LongStream.of(5, 6, 7).mapToObj(slot -> claim(slot, 2, SealCheck.MATCHES)))
+        .containsOnly(new SlotState.Settled(Fate.CANCELLED));
+    assertThat(claim(later, 2, SealCheck.MATCHES)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aLaterLeaderCastsNoDoubtOnAResumptionThatGotEveryOrderBack() {
+    apply(Command.Type.BEGIN_ERA, Command.beginEra(new SplittableRandom(1)).body());
+    apply(Command.Type.BEGIN_ORDERS, Command.beginOrders().body());
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+    apply(Command.Type.BEGIN_ORDERS, Command.beginOrders().body());
+    ruleNotExecuted(5);
+
+    assertThat(claim(5, 1, SealCheck.MATCHES)).isEqualTo(GRANTED);
+  }
+
+  private void ruleNotExecuted(long slot) {
+    var ruling = Settlement.ofForgotten(new SlotId(0, slot), Ending.RELEASED);
+    apply(Command.Type.SETTLE, LedgerWire.SETTLEMENTS.encode(Settlements.of(ruling)));
+  }
+
   @Test
   void howFarEachRailsReturnsWereReadOutlivesARestart() {
     returnsRead("bank-0", 1, 5000);

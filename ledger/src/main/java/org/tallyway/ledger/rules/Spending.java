@@ -79,6 +79,8 @@ public final class Spending {
     for (Presentation asked : bundle.presentations()) {
       Presentation presented = unlessCancelled(asked);
       boolean untied = slot.moveTo(presented.slot()).leaf() == null;
+      // An older release may have freed it.
+      cancelIfOrdersAreLost(slot);
       SlotState state;
       if (isParked(slot, presented)) {
         state = new SlotState.Parked();

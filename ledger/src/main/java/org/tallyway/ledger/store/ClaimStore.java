@@ -200,6 +200,14 @@ public final class ClaimStore {
     return lostOrders;
   }
 
+  /** A resumption from before the chain got no cancellation back. */
+  public void beginOrders() {
+    if (orders.count() == 0 && bar.windows() > 0) {
+      lostOrders.widen(bar.byLane());
+    }
+    orders.begin();
+  }
+
   public void takeFreezes(ShardFreezes.Offer offer) {
     if (freezes.isNews(offer)) {
       freezes.take(offer);

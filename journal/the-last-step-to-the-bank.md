@@ -30,7 +30,22 @@ The first lock ended with the command's process. After `kill`, with either signa
 The bank did not have it yet, and got it seconds later, so whoever obeyed would have sent it twice. A `fetch` without `--send` took no lock, and said the same of a healthy upload.
 
 Now the lock's file names the upload's process, and no run touches the folder while that lives. So a file is called `.maybe-sent` only once its upload has ended.
-Killing the upload from a shutdown hook would miss `kill -9`, and Java's children inherit no lock. A kill in the instant before the process is noted is still missed, so the manual's first step is to end any upload.
+Killing the upload from a shutdown hook would miss `kill -9`, and Java's children inherit no lock.
+
+That still missed two cases. A run could be killed between starting the upload and noting it. And a script could fail while its `sftp` went on.
+So the program now starts behind a shell that waits for one line, which the run writes only after the note. If the run dies first, the shell reads the end of its input and runs nothing.
+For the children, a later run needs something that they all inherit and that it can see. Only the last option was built.
+
+| Mark | Lost by | Other fault |
+| --- | --- | --- |
+| The parent's number | any child whose parent has ended | |
+| A session or process group | `setsid`, and job control | Ctrl-C no longer reaches the upload. |
+| A lock on an inherited file | `ssh` and Python's `subprocess`, which close what they inherit | |
+| A variable of the environment | `env -i`, `sudo` | The run would read other programs' environments, with their secrets. |
+| **A random limit on file locks** (`ulimit -x`) | only a program that sets that limit | None was found. Linux has not enforced it since 2.4, and shows it to anyone in `/proc/PID/limits`. |
+
+An upload that succeeds is not searched, so a shared SSH connection that stays open stops nothing. After a failure it stops later runs until it ends, and they name it.
+A program that hands the file to a service that was already running has no child. Nothing on this host can see that delivery, so the manual forbids it.
 
 ## Two faults of the same edge
 
@@ -44,4 +59,4 @@ An option for each bank was not built: `SSL_CERT_FILE` serves a private authorit
 ## Tests
 
 `PayrollTest.theManualsTransportSendsEachFileOnceThoughItsUploadFailsAfterDelivery` runs the manual's block on a host that has only the trust file and the fetch token.
-`FetchingTest` has the notes and the report's name, and `ReleaseTest.itBelievesTheMachinesAuthoritiesAndShipsNone` the authorities.
+`SendingLockTest` has the children and the instant before the note. `FetchingTest` has the notes and the report's name, and `ReleaseTest.itBelievesTheMachinesAuthoritiesAndShipsNone` the authorities.

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
@@ -209,13 +208,7 @@ public final class FetchCommand extends Subcommand {
 
   private boolean upload(Path sender, Path file, SendingLock lock) {
     try {
-      Process upload =
-          new ProcessBuilder(List.of(sender.toString(), file.toAbsolutePath().toString()))
-              .redirectOutput(json ? Redirect.DISCARD : Redirect.INHERIT)
-              .redirectError(Redirect.INHERIT)
-              .start();
-      upload.getOutputStream().close();
-      return lock.await(upload) == 0;
+      return lock.run(new UploadProcess(sender, file, json ? Redirect.DISCARD : Redirect.INHERIT));
     } catch (IOException failure) {
       err().println(failure.getMessage());
       return false;

@@ -9,36 +9,30 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Optional;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 
 /**
  * Keeps other runs out of a folder while a file may be on its way. They would tell a person to send
- * it if the bank lacks it. An upload outlives a run that is killed, so the lock's file names it.
+ * it if the bank lacks it. An upload outlives a run that is killed, so the lock's file names it
+ * before it may begin.
  */
 final class SendingLock implements Closeable {
-  private static final int LONGEST_PID = 18;
+  private static final int LONGEST_NOTE = 64;
 
-  /** A process's start is known only roughly, and the clock may have been set since. */
-  private static final Duration SLACK = Duration.ofMinutes(1);
-
+  private final Path file;
   private final FileChannel channel;
 
-  private SendingLock(FileChannel channel) {
-    this.channel = channel;
+  private SendingLock(Path file) throws IOException {
+    this.file = file;
+    channel =
+        FileChannel.open(
+            file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
   }
 
   static SendingLock take(Path file) throws IOException {
-    var lock =
-        new SendingLock(
-            FileChannel.open(
-                file,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE));
+    var lock = new SendingLock(file);
     try {
       if (lock.channel.tryLock() == null) {
         throw new Failure(
@@ -46,13 +40,7 @@ final class SendingLock implements Closeable {
             "another run is sending from " + file.getParent(),
             "Let it end, and run this again.");
       }
-      Optional<ProcessHandle> upload = lock.upload(Files.getLastModifiedTime(file).toInstant());
-      if (upload.isPresent()) {
-        throw new Failure(
-            Exit.UNKNOWN,
-            "an earlier run's upload is still running, as process " + upload.get().pid(),
-            "Let it end, or end it, and run this again. Until then, send nothing yourself.");
-      }
+      lock.requireNoUpload();
       return lock;
     } catch (IOException | Failure refused) {
       lock.close();
@@ -61,28 +49,36 @@ final class SendingLock implements Closeable {
   }
 
   /**
-   * A process that began after the note has only been given the same number. One without a command
-   * line has ended, and a container may have nobody to collect it.
+   * Lets an upload begin, waits for it, and says whether it succeeded. If it failed and has left a
+   * process running, which may yet deliver the file, this throws a {@link Failure}.
    */
-  private Optional<ProcessHandle> upload(Instant notedAt) throws IOException {
-    var bytes = new byte[LONGEST_PID];
-    int length = Math.max(0, channel.read(ByteBuffer.wrap(bytes), 0));
-    return Optional.of(new String(bytes, 0, length, US_ASCII))
-        .filter(pid -> pid.matches("[0-9]+"))
-        .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)))
-        .filter(its -> its.info().commandLine().filter(line -> !line.isEmpty()).isPresent())
-        .filter(its -> its.info().startInstant().orElse(notedAt).isBefore(notedAt.plus(SLACK)));
+  boolean run(UploadProcess upload) throws IOException {
+    try (upload) {
+      channel.truncate(0).write(ByteBuffer.wrap(upload.note().getBytes(US_ASCII)), 0);
+      upload.begin();
+    }
+    if (upload.succeeded()) {
+      channel.truncate(0);
+    } else {
+      requireNoUpload();
+    }
+    return upload.succeeded();
   }
 
-  /** Waits for an upload, and gives its exit code. */
-  int await(Process upload) throws IOException {
-    try {
-      channel.truncate(0).write(ByteBuffer.wrap(Long.toString(upload.pid()).getBytes(US_ASCII)), 0);
-    } finally {
-      upload.onExit().join();
+  private void requireNoUpload() throws IOException {
+    var bytes = new byte[LONGEST_NOTE];
+    int length = Math.max(0, channel.read(ByteBuffer.wrap(bytes), 0));
+    Optional<ProcessHandle> running =
+        UploadProcess.anyRunning(
+            new String(bytes, 0, length, US_ASCII), Files.getLastModifiedTime(file).toInstant());
+    if (running.isPresent()) {
+      throw new Failure(
+          Exit.UNKNOWN,
+          "an upload, or something that it started, is still running as process "
+              + running.get().pid(),
+          "Let it end, or end it, and run this again. Until then, send nothing yourself.");
     }
     channel.truncate(0);
-    return upload.exitValue();
   }
 
   @Override

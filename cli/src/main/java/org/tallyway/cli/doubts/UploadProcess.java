@@ -1,0 +1,107 @@
+package org.tallyway.cli.doubts;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One run of the operator's upload program, which a later command can find with all that it has
+ * started (journal/the-last-step-to-the-bank.md).
+ *
+ * <p>Its <em>mark</em> is a random limit on file locks. Linux does not enforce that limit, and
+ * every descendant inherits it, even one that drops its parent, session, files and environment.
+ */
+final class UploadProcess implements Closeable {
+  /** If this command dies before it has written a line, the program never runs. */
+  private static final String WHEN_TOLD = "ulimit -S -x \"$0\"; read -r _ && exec \"$@\"";
+
+  private static final Pattern NOTE = Pattern.compile("([0-9]{1,18}) ([0-9]+)");
+
+  /** A process's start is known only roughly, and the clock may have been set since. */
+  private static final Duration SLACK = Duration.ofMinutes(1);
+
+  private final long mark = ThreadLocalRandom.current().nextLong(1L << 40, 1L << 60);
+  private final Process process;
+
+  /** It does nothing until {@link #begin}. */
+  UploadProcess(Path program, Path file, Redirect output) throws IOException {
+    process =
+        new ProcessBuilder(
+                "bash",
+                "-c",
+                WHEN_TOLD,
+                Long.toString(mark),
+                program.toString(),
+                file.toAbsolutePath().toString())
+            .redirectOutput(output)
+            .redirectError(Redirect.INHERIT)
+            .start();
+  }
+
+  /** What {@link #anyRunning} needs. */
+  String note() {
+    return process.pid() + " " + mark;
+  }
+
+  void begin() throws IOException {
+    process.getOutputStream().write('\n');
+  }
+
+  /** Waits for the program to end. */
+  @Override
+  public void close() throws IOException {
+    try {
+      process.getOutputStream().close();
+    } finally {
+      process.onExit().join();
+    }
+  }
+
+  /** Only once it is closed. */
+  boolean succeeded() {
+    return process.exitValue() == 0;
+  }
+
+  /** The program of such a note, or any process that it has started. */
+  static Optional<ProcessHandle> anyRunning(String note, Instant notedAt) {
+    Matcher noted = NOTE.matcher(note);
+    if (!noted.matches()) {
+      return Optional.empty();
+    }
+    Pattern mark = Pattern.compile("Max file locks +" + noted.group(2) + " ");
+    // One that began after the note has only been given the same number.
+    return ProcessHandle.of(Long.parseLong(noted.group(1)))
+        .filter(its -> its.info().startInstant().orElse(notedAt).isBefore(notedAt.plus(SLACK)))
+        .filter(UploadProcess::runs)
+        .or(() -> anyWith(mark))
+        // A process may have started another and ended while the first list was being read.
+        .or(() -> anyWith(mark));
+  }
+
+  private static Optional<ProcessHandle> anyWith(Pattern mark) {
+    return ProcessHandle.allProcesses()
+        .filter(each -> mark.matcher(limitsOf(each)).find() && runs(each))
+        .findFirst();
+  }
+
+  /** One without a command line has ended, and a container may have nobody to collect it. */
+  private static boolean runs(ProcessHandle process) {
+    return process.info().commandLine().filter(line -> !line.isEmpty()).isPresent();
+  }
+
+  private static String limitsOf(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc", Long.toString(process.pid()), "limits"));
+    } catch (IOException ended) {
+      return "";
+    }
+  }
+}

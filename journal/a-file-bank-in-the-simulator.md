@@ -37,7 +37,11 @@ Such a file now gets a mark in `records/vanished`, and its payments stay in doub
 Two other cures were taken out again, on 12 seeds, to see whether they hid anything. An engine that does not repeat its cancellation hung on four, each time on an id that was rightly barred while the answer was lost.
 Five of 116 returns still read `paid` after the faults had ended, and `status` then named a contradiction at that bank. The simulator does not check that a note names each.
 
-One false alarm is the product's. After a rollback, a report that settles a forgotten attempt gets a note saying that its transfers were "called both settled and rejected", though nobody rejected them.
+One false sentence was the product's. After a rollback, a report that settled a forgotten attempt got a note saying that its transfers were "called both settled and rejected", though nobody had rejected them.
+The ledger's "I do not hold that attempt" had been read as "it was freed". The two now have different notes, and `status` has different words for them (`LeavingTest.theNoteOnASettlementThatARollbackForgotSaysNothingOfARejection`).
+Writing no note was rejected: the same rollback may have forgotten a second attempt, and only the statement shows that.
+
+The steward at first ruled a transfer lost on the refusal's words alone, so a gateway that falsely said "went in the file" would have passed. It now looks for the reference in that file, among all that the folder has ever held, and a false refusal is a breach.
 
 ## What it cannot see
 

@@ -155,7 +155,7 @@ final class BankAdapters {
     gauge(
         bank,
         "tallyway_gateway_bank_disputes",
-        "Files with a transfer that the bank has called both settled and rejected.",
+        "Notes in the attention folder, as on a transfer that was called both settled and rejected.",
         FileExchange::openDisputes);
     gauge(
         bank,

@@ -54,7 +54,7 @@ final class Answers {
   static final Retry LEDGER_UNREACHABLE =
       new Retry(
           Delay.LEDGER_UNREACHABLE,
-          "This gateway cannot reach the ledger's quorum, or no pinned watch witnesses it.",
+          "The ledger does not answer this gateway, or may not grant yet. `tallyway status` says why.",
           100);
   static final Retry BANK_DOWN =
       new Retry(Delay.BANK_DOWN, "The bank is not taking transfers.", 500);

@@ -26,6 +26,7 @@ final class Disputes {
   static final String TAKEN_BACK = ".undo";
 
   private static final String DAMAGED = "-damaged.txt";
+  private static final String UNRECORDED = "-unrecorded.txt";
 
   private final Path folder;
   private final Records records;
@@ -134,8 +135,14 @@ final class Disputes {
     return Folders.names(folder, "TW*.txt");
   }
 
-  static boolean isOfDamage(String note) {
-    return note.endsWith(DAMAGED);
+  /** What a note is about, as the end of a sentence that begins with its bank's name. */
+  static String subjectOf(String note) {
+    if (note.endsWith(DAMAGED)) {
+      return "has damaged reports";
+    }
+    return note.endsWith(UNRECORDED)
+        ? "has settled transfers of which the ledger has no record, as after a rollback"
+        : "has transfers that were reported or ruled both as settled and as rejected";
   }
 
   private static boolean contradicts(TransferReports said, Ending ruling) {
@@ -184,9 +191,34 @@ final class Disputes {
 
   /** For contradictions that the file's own note, which is written afresh, would not list. */
   void noteApart(String messageId, List<String> disputed) throws IOException {
-    // Several gateways may find the same.
-    String digest = Sha256.of(String.join("\n", disputed).getBytes(UTF_8)).hex().substring(0, 16);
-    note(messageId + "-" + digest + ".txt", messageId, disputed);
+    note(stemOf(messageId, disputed) + ".txt", messageId, disputed);
+  }
+
+  /** The ledger cannot say whether these were paid by another attempt too. */
+  void noteUnrecorded(String messageId, List<String> settled) throws IOException {
+    String name = stemOf(messageId, settled) + UNRECORDED;
+    if (!Folders.has(folder.resolve(name))) {
+      String text =
+          """
+          The bank has settled these transfers, and the ledger has no record of their attempts, as after a rollback.
+          They now count as paid. The bank's reports are in %s
+          If one has been issued or sent anew, its worker may have been paid twice.
+          Check that the bank's statement has each once. Then delete this note.
+
+          %s
+          """
+              .formatted(records.folderOf(messageId), String.join("\n", settled));
+      LOG.log(
+          Level.WARNING,
+          "The ledger has no record of %s settled transfers in %s. Read %s."
+              .formatted(settled.size(), messageId, Folders.write(folder, name, text)));
+    }
+  }
+
+  /** Several gateways may find the same, and then write one note. */
+  private static String stemOf(String messageId, List<String> references) {
+    byte[] all = String.join("\n", references).getBytes(UTF_8);
+    return messageId + "-" + Sha256.of(all).hex().substring(0, 16);
   }
 
   private void note(String name, String messageId, List<String> disputed) throws IOException {

@@ -187,14 +187,12 @@ public final class FileExchange {
   public List<String> concerns(String bank) {
     var concerns = new ArrayList<String>();
     obstacle.ifPresent(why -> concerns.add(bank + "'s payments wait. " + why));
-    if (!notes.stream().allMatch(Disputes::isOfDamage)) {
-      concerns.add(
-          bank
-              + " has transfers that were reported or ruled both as settled and as rejected. Read the notes in its attention folder.");
-    }
-    if (notes.stream().anyMatch(Disputes::isOfDamage)) {
-      concerns.add(bank + " has damaged reports. Read the notes in its attention folder.");
-    }
+    notes.stream()
+        .map(Disputes::subjectOf)
+        .distinct()
+        .forEach(
+            subject ->
+                concerns.add(bank + " " + subject + ". Read the notes in its attention folder."));
     stuckFiles.stream()
         .findFirst()
         .ifPresent(

@@ -52,6 +52,14 @@ final class OutcomeCheck {
     }
   }
 
+  /** What comparing one word with the ledger shows. */
+  private enum Finding {
+    AGREES,
+    CONTRADICTS,
+    /** The bank has settled an attempt of which the ledger has no record. */
+    UNRECORDED
+  }
+
   private final Path inboxFolder;
   private final Path folder;
   private final Backlog entries;
@@ -157,7 +165,7 @@ final class OutcomeCheck {
   private void compare(Inbox inbox, Map<String, List<Said>> byEntry, List<PaymentOutcome> recorded)
       throws IOException {
     List<Said> all = allOf(byEntry);
-    Map<Said, Boolean> differs = new HashMap<>();
+    Map<Said, Finding> findings = new HashMap<>();
     Set<Said> settlements = new HashSet<>();
     for (int i = 0; i < all.size(); i++) {
       Said said = all.get(i);
@@ -167,20 +175,22 @@ final class OutcomeCheck {
       if (said.outcome() == BankAnswer.EXECUTED && !said.differsFrom(recorded.get(i))) {
         settlements.add(said);
       } else {
-        differs.put(said, said.differsFrom(recorded.get(i)));
+        findings.put(
+            said, said.differsFrom(recorded.get(i)) ? Finding.CONTRADICTS : Finding.AGREES);
       }
     }
-    differs.putAll(findSuperseded(settlements));
+    findings.putAll(findSuperseded(settlements));
     for (var entry : byEntry.entrySet()) {
       List<Said> words = entry.getValue();
-      List<Said> differing =
-          words.stream().filter(said -> differs.getOrDefault(said, false)).toList();
-      if (!differing.isEmpty()) {
-        actOn(inbox.reportsOn(differing.getFirst().messageId()), differing);
+      for (Finding finding : List.of(Finding.CONTRADICTS, Finding.UNRECORDED)) {
+        List<Said> found = words.stream().filter(said -> findings.get(said) == finding).toList();
+        if (!found.isEmpty()) {
+          actOn(inbox.reportsOn(found.getFirst().messageId()), found, finding);
+        }
       }
       List<String> left =
           words.stream()
-              .filter(said -> !differs.containsKey(said))
+              .filter(said -> !findings.containsKey(said))
               .map(said -> Records.nameOf(said.attempt()))
               .toList();
       if (left.isEmpty()) {
@@ -195,7 +205,7 @@ final class OutcomeCheck {
    * The attempt that is under way, or was paid, may be a settled one's successor. It leaves out
    * those that the ledger gives no answer for.
    */
-  private Map<Said, Boolean> findSuperseded(Set<Said> settlements) throws IOException {
+  private Map<Said, Finding> findSuperseded(Set<Said> settlements) throws IOException {
     if (settlements.isEmpty()) {
       return Map.of();
     }
@@ -206,18 +216,23 @@ final class OutcomeCheck {
                 .distinct()
                 .collect(Collectors.toMap(Function.identity(), _ -> Departure.FREED)),
             Departure.FREED);
-    var superseded = new HashMap<Said, Boolean>();
+    var findings = new HashMap<Said, Finding>();
     for (Said said : settlements) {
       String name = names.get(said.attempt());
       if (name != null) {
-        superseded.put(
-            said,
-            name.equals(Departure.NEVER)
-                || name.equals(Departure.FREED)
-                || (name.equals(Departure.SPENT) && isUnaccountedFor(said.attempt())));
+        findings.put(said, findingOn(said.attempt(), name));
       }
     }
-    return superseded;
+    return findings;
+  }
+
+  private Finding findingOn(Attempt settled, String nameInLedger) throws IOException {
+    return switch (nameInLedger) {
+      case Departure.FREED -> Finding.CONTRADICTS;
+      case Departure.NEVER -> Finding.UNRECORDED;
+      case Departure.SPENT -> isUnaccountedFor(settled) ? Finding.UNRECORDED : Finding.AGREES;
+      default -> Finding.AGREES;
+    };
   }
 
   /** The ledger has no record of what release 0.2.0 freed, so a successor may have been paid. */
@@ -226,7 +241,7 @@ final class OutcomeCheck {
   }
 
   /** A later report or a ruling may account for the difference, and has then had its own note. */
-  private void actOn(FileReports file, List<Said> found) throws IOException {
+  private void actOn(FileReports file, List<Said> found, Finding finding) throws IOException {
     var disputed = new ArrayList<String>();
     for (Said said : found) {
       Attempt attempt = said.attempt();
@@ -240,7 +255,12 @@ final class OutcomeCheck {
         }
       }
     }
-    if (!disputed.isEmpty()) {
+    if (disputed.isEmpty()) {
+      return;
+    }
+    if (finding == Finding.UNRECORDED) {
+      disputes.noteUnrecorded(file.messageId(), disputed);
+    } else {
       disputes.noteApart(file.messageId(), disputed);
     }
   }

@@ -263,6 +263,33 @@ class LeavingTest {
     assertThat(notesOnTheSettlementOfAFreedTransfer(PaymentOutcome.PAID)).isOne();
   }
 
+  @Test
+  void theNoteOnASettlementThatARollbackForgotSaysNothingOfARejection() throws IOException {
+    Runnable rollBack = ledger.backUp();
+    String file = site.send(site.gateway(0), 1);
+    rollBack.run();
+    ledger.outcomes.put(attempt(1), PaymentOutcome.IN_DOUBT);
+
+    site.report(gateway, file, "ACSC");
+    for (int round = 0; round < 3; round++) {
+      gateway.tellOfLateExecutions();
+    }
+    gateway.collectReports();
+
+    assertThat(ledger.executedLate).contains(attempt(1));
+    assertThat(gateway.openDisputes()).isOne();
+    assertThat(gateway.concerns("bank"))
+        .singleElement()
+        .asString()
+        .contains("the ledger has no record")
+        .doesNotContain("rejected");
+    try (Stream<Path> all = Files.walk(home)) {
+      Path note =
+          all.filter(each -> each.getParent().endsWith("attention")).findAny().orElseThrow();
+      assertThat(note).content().contains(attempt(1).reference()).doesNotContain("called both");
+    }
+  }
+
   private int notesOnTheSettlementOfAFreedTransfer(PaymentOutcome recorded) throws IOException {
     String file = site.send(site.gateway(0), 1);
     site.copyTo(home.resolve("backup"));

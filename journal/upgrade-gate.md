@@ -31,7 +31,7 @@ A log or ledger node whose data directory has a `raft` folder, and no file `peer
 - **It answers 503 on every path.** With no routes it would have said 404, which an engine takes as final.
 - **It refuses a backup at once.** `backup` asks a running node for a snapshot, and at first got no answer for as long as it waited.
 - **The group is what the trust file lists.** The true members are in the data that it must not open. Removed nodes that are still listed can hold it up, so its health names those that it does not hear. Dropping them from the file ends that with no restart.
-- **`status` does not count a waiting node as upgraded,** so it no longer marks the sound ones as outdated. It still passes on the waiting node's own word that it refuses their calls.
+- **`status` does not count a waiting node as upgraded,** so it no longer marks the sound ones as outdated. At first it still passed on the waiting node's own word that they run an older release and should be upgraded. A waiting node now keeps that to itself.
 
 ## What it does not do
 

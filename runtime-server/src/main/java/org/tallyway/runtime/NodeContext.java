@@ -79,6 +79,7 @@ public final class NodeContext implements AutoCloseable {
   private final List<Supplier<List<String>>> concerns = new CopyOnWriteArrayList<>();
   private final KnownReplicas replicas;
   private volatile Supplier<List<String>> voters = List::of;
+  private volatile boolean olderPeersAreExpected;
   private volatile BooleanSupplier incomplete = () -> false;
   private final Reloaded<View> listing;
   private final Executor reloader;
@@ -248,7 +249,7 @@ public final class NodeContext implements AutoCloseable {
               () -> listing.get().reachable(),
               credentials());
       opened.onServe(method -> metrics.endpoint("peer " + method.name()));
-      reportConcerns(opened::concerns);
+      reportConcerns(() -> olderPeersAreExpected ? List.of() : opened.concerns());
       closers.push(opened::close);
       rpc = opened;
     }
@@ -516,6 +517,11 @@ public final class NodeContext implements AutoCloseable {
    */
   public void reportConcerns(Supplier<List<String>> source) {
     concerns.add(source);
+  }
+
+  /** For a node that has come early to an upgrade, whose peers are right to be older. */
+  void expectOlderPeers() {
+    olderPeersAreExpected = true;
   }
 
   /** Has {@code GET /health} name the voters of this node's group. Asked on the main loop. */

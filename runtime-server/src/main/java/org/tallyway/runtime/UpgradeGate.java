@@ -84,6 +84,7 @@ public final class UpgradeGate {
   }
 
   private void awaitMajority() {
+    context.expectOlderPeers();
     context.serveHttp(Token.ADMIN, this::health, routes -> routes.unavailable(WAITING));
     context.rpc().serve(HELLO, context.loop(), hello -> hear(hello.caller()));
     // Or `backup` would wait minutes for an answer.

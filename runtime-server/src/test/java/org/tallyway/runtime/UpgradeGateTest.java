@@ -19,6 +19,9 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.runtime.rpc.TlsRpc;
 import org.tallyway.runtime.store.BackupSnapshot;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -47,6 +50,31 @@ class UpgradeGateTest {
 
       UpgradeGate.pass(early).run();
       assertThat(early.dataDir().toFile().list()).hasSize(2);
+    }
+  }
+
+  @Test
+  void aReplicaThatWaitsDoesNotBlameThePeersThatStillRunTheOlderRelease(@TempDir Path directory)
+      throws Exception {
+    try (var deployment = new TestDeployment(directory)) {
+      NodeConfig early = withData(deployment.config("ledger-0-a"));
+      CompletableFuture<Runnable> passed = passing(early);
+      NodeContext gateway = deployment.start("gateway-0");
+      HttpClient client = gateway.httpClient(gateway.loop());
+      awaitUnheard(client, early, "ledger-0-b");
+      // A board node greets with the first version, as an older gateway does.
+      RpcPeer older =
+          new TlsRpc(Role.BOARD, gateway.loop(), null, gateway::trust, gateway.credentials())
+              .connect("ledger-0-a", gateway.loop());
+      var result = new CompletableFuture<RpcResult>();
+      older.call(
+          RpcMethod.of("any", Role.GATEWAY), new byte[0], Duration.ofSeconds(20), result::complete);
+      assertThat(result.join()).isInstanceOf(RpcResult.NotDone.class);
+
+      assertThat(Json.parse(get(client, early, "/health").body()).has("concerns")).isFalse();
+
+      serve(deployment.start("ledger-0-b"));
+      passed.join().run();
     }
   }
 

@@ -61,7 +61,6 @@ class FollowersInFilesTest {
     putInFile(decision("again", Kind.RELEASE, 60, "hold"));
 
     log.undo("first");
-    log.rig.run(20);
 
     assertThat(log.listed()).isEmpty();
     assertThat(log.outcome("again")).isEqualTo("cancelled");

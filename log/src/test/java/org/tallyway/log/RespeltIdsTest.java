@@ -290,6 +290,9 @@ class RespeltIdsTest {
     assertThat(inAccount("A1", RANDOM)).isEqualTo(Respelt.NONE);
     assertThat(inAccount("A1", List.of("PO_1NV0FGQ9RKHG-40"))).isEqualTo(Respelt.NONE);
     assertThat(inAccount("A2", capitals(RANDOM))).isEqualTo(Respelt.NONE);
+    var nowhere = Optional.of(new Spelling.Payee("no-such-bank", "A1"));
+    assertThat(ask(capitals(RANDOM).stream().map(id -> new Spelling(id, "w", nowhere)).toList()))
+        .isEqualTo(Respelt.NONE);
   }
 
   @Test

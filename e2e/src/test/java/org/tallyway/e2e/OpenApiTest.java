@@ -147,7 +147,7 @@ class OpenApiTest {
   }
 
   private static byte[] frameOf(Receipt alone) {
-    var frame = new BatchFrame.Writer(alone.publicPart().batch());
+    var frame = new BatchFrame.Writer(alone.publicPart().batch(), 1);
     frame.pay(alone.publicPart().leaf(), alone.body());
     return frame.toBytes();
   }

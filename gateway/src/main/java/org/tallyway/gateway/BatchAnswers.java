@@ -2,11 +2,15 @@ package org.tallyway.gateway;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.gateway.pay.BatchResults;
+import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Exchange;
 
@@ -29,6 +33,8 @@ final class BatchAnswers {
   private boolean hasResults;
   private long resultsLeftAt;
   private int uncounted;
+  private int ended;
+  private final AtomicInteger inHand = new AtomicInteger();
 
   BatchAnswers(Loop loop, ResultCounts counts, Runnable onCrowding) {
     this.loop = loop;
@@ -37,8 +43,20 @@ final class BatchAnswers {
     resultsLeftAt = loop.nanoTime() - GATHERING.toNanos();
   }
 
-  BatchResults open(Exchange call, int payments) {
-    return new Answer(call, payments);
+  /** Gives what takes the results of each of a request's frames. */
+  List<BatchResults> open(Exchange call, List<BatchFrame> frames) {
+    var answer = new Answer(call);
+    List<BatchResults> parts = new ArrayList<>(frames.size());
+    for (BatchFrame frame : frames) {
+      answer.expect(FrameAnswer.row(parts.size(), 0), frame.toPay());
+      parts.add(answer.new Part(FrameAnswer.row(parts.size(), 0)));
+    }
+    return parts;
+  }
+
+  /** How many payments of the log's requests this loop has. Any thread may ask. */
+  int inHand() {
+    return inHand.get();
   }
 
   private void sendAfterTurn() {
@@ -66,51 +84,73 @@ final class BatchAnswers {
     hasResults = false;
     counts.countExecuted(uncounted);
     uncounted = 0;
+    inHand.addAndGet(-ended);
+    ended = 0;
     unsent.forEach(answer -> answer.call.guard(answer::send));
     unsent.clear();
   }
 
-  private final class Answer implements BatchResults {
+  private final class Answer {
     private final Exchange call;
     private final FrameAnswer.Writer records = new FrameAnswer.Writer();
-    private int missing;
+    private final BitSet missing = new BitSet();
+    private final List<ServedBank> banks = new ArrayList<>(0);
     private boolean crowded;
     private boolean listed;
 
-    Answer(Exchange call, int payments) {
+    Answer(Exchange call) {
       this.call = call;
-      missing = payments;
     }
 
-    @Override
-    public void executed(int position) {
-      uncounted++;
-      writer().executed(position);
-      wroteResult();
+    void expect(int firstRow, BitSet positions) {
+      positions.stream().forEach(position -> missing.set(firstRow + position));
+      inHand.addAndGet(positions.cardinality());
     }
 
-    @Override
-    public void put(int position, PaymentReply reply) {
-      counts.count(reply.result());
-      writer().result(position, reply);
-      wroteResult();
-    }
+    private final class Part implements BatchResults {
+      private final int firstRow;
 
-    @Override
-    public void taken() {
-      if (missing > 0) {
-        writer().taken();
-        sendSoon();
+      Part(int firstRow) {
+        this.firstRow = firstRow;
       }
-    }
 
-    @Override
-    public void crowded() {
-      if (!crowded) {
-        crowded = true;
-        onCrowding.run();
-        writer().crowded();
-        sendSoon();
+      @Override
+      public void executed(int position) {
+        uncounted++;
+        writer().executed(firstRow + position);
+        wroteResult(firstRow + position);
+      }
+
+      @Override
+      public void put(int position, PaymentReply reply) {
+        counts.count(reply.result());
+        writer().result(firstRow + position, reply);
+        wroteResult(firstRow + position);
+      }
+
+      @Override
+      public void taken(int position) {
+        if (missing.get(firstRow + position)) {
+          writer().taken(firstRow + position);
+          sendSoon();
+        }
+      }
+
+      @Override
+      public void concerns(ServedBank bank) {
+        if (!banks.contains(bank)) {
+          banks.add(bank);
+        }
+      }
+
+      @Override
+      public void crowded() {
+        if (!crowded) {
+          crowded = true;
+          onCrowding.run();
+          writer().crowded();
+          sendSoon();
+        }
       }
     }
 
@@ -122,8 +162,10 @@ final class BatchAnswers {
       return records;
     }
 
-    private void wroteResult() {
-      if (--missing == 0
+    private void wroteResult(int row) {
+      missing.clear(row);
+      ended++;
+      if (missing.isEmpty()
           || (!hasResults && loop.nanoTime() - resultsLeftAt >= GATHERING.toNanos())) {
         sendAfterTurn();
       }
@@ -133,7 +175,10 @@ final class BatchAnswers {
 
     private void send() {
       listed = false;
-      if (missing == 0) {
+      for (ServedBank bank : banks) {
+        records.room(bank.name(), bank.desk().roomForBulk());
+      }
+      if (missing.isEmpty()) {
         call.respond(records.drain());
       } else if (call.canRespondInParts()) {
         call.respondInPart(records.drain());

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.pay.BatchResults;
+import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.WarmUp;
 import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.wire.InvalidException;
@@ -55,11 +56,10 @@ final class BatchRoute {
         FrameAnswer.PATH,
         warmUp.frames(),
         call -> {
-          BatchFrame batch = read(call.body());
+          List<BatchFrame> frames = read(call.body());
           warmUp.pay(
-              batch,
-              new BatchAnswers(call.loop(), counts, () -> {})
-                  .open(call, batch.toPay().cardinality()));
+              frames.getFirst(),
+              new BatchAnswers(call.loop(), counts, () -> {}).open(call, frames).getFirst());
         });
   }
 
@@ -74,7 +74,7 @@ final class BatchRoute {
 
   private Loop loopFor(Loop own, Priority priority, int bytes) {
     if (priority == Priority.BULK && !bulkLoops.isEmpty()) {
-      return inTurn(bulkLoops, bulkTurns);
+      return idlest(bulkLoops);
     }
     if (bytes >= LONG_FRAME_BYTES) {
       return inTurn(allLoops, bulkTurns);
@@ -88,22 +88,40 @@ final class BatchRoute {
     return loops.get(Math.floorMod(turns.getAndIncrement(), loops.size()));
   }
 
-  private static BatchFrame read(byte[] frame) {
+  /** The log is told the room of whichever loop it last heard from, so no loop may have less. */
+  private Loop idlest(List<Loop> loops) {
+    int turn = bulkTurns.getAndIncrement();
+    Loop best = loops.get(Math.floorMod(turn, loops.size()));
+    for (int i = 1; i < loops.size(); i++) {
+      Loop loop = loops.get(Math.floorMod(turn + i, loops.size()));
+      // Requests that come together are not counted yet, so a small difference keeps the turns.
+      best = answersOn(loop).inHand() < answersOn(best).inHand() / 2 ? loop : best;
+    }
+    return best;
+  }
+
+  private BatchAnswers answersOn(Loop loop) {
+    return Objects.requireNonNull(answers.get(loop));
+  }
+
+  private static List<BatchFrame> read(byte[] request) {
     try {
-      BatchFrame batch = BatchFrame.parse(frame);
-      InvalidException.require(!batch.toPay().isEmpty(), "it has nothing to pay");
-      return batch;
+      List<BatchFrame> frames = BatchFrame.parseAll(request);
+      for (BatchFrame frame : frames) {
+        InvalidException.require(!frame.toPay().isEmpty(), "it has nothing to pay");
+      }
+      return frames;
     } catch (InvalidException malformed) {
       throw Problem.badRequest("The batch is not valid: " + malformed.getMessage() + ".");
     }
   }
 
-  private void pay(Loop loop, Exchange call, Priority priority, BatchFrame batch) {
+  private void pay(Loop loop, Exchange call, Priority priority, List<BatchFrame> frames) {
     call.forgetBody();
-    BatchResults results =
-        Objects.requireNonNull(answers.get(loop)).open(call, batch.toPay().cardinality());
-    Objects.requireNonNull(cores.get(loop))
-        .payments()
-        .payBatch(batch, priority.urgencyOf(call), results);
+    List<BatchResults> results = answersOn(loop).open(call, frames);
+    Payments payments = Objects.requireNonNull(cores.get(loop)).payments();
+    for (int i = 0; i < frames.size(); i++) {
+      payments.payBatch(frames.get(i), priority.urgencyOf(call), results.get(i));
+    }
   }
 }

@@ -147,14 +147,14 @@ class PlainPathTest {
     assertThat(rig.gateway.paidSlots).hasSize(1);
   }
 
-  /** Padding reads as a second result for the first slot. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 5, 8})
-  void whatAnAnswerOfTheWrongLengthLeavesOutIsPresentedAgain(int length) {
-    rig.gateway.frameAnswers = bytes -> Arrays.copyOf(bytes, length);
+  @ValueSource(ints = {-8, -7, -3, -1, 1, 8})
+  void whatAnAnswerOfTheWrongLengthLeavesOutIsPresentedAgain(int more) {
+    rig.gateway.frameAnswers =
+        bytes -> rig.gateway.frames.size() > 1 ? bytes : Arrays.copyOf(bytes, bytes.length + more);
 
     assertThat(engine.send(RigEngine.decisions(Rig.BANK, 3))).allMatch(PlainPathTest::isExecuted);
-    assertThat(rig.gateway.presented).isEqualTo(3 + Math.max(0, 3 - length / 2));
+    assertThat(rig.gateway.presented).isEqualTo(more < 0 ? 6 : 3);
   }
 
   @Test

@@ -10,12 +10,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.tallyway.client.engine.Endpoints;
-import org.tallyway.client.engine.Sender;
 import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -27,6 +26,7 @@ import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.ShardFreezes;
+import org.tallyway.log.link.GatewayLink;
 import org.tallyway.log.link.Gateways;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
@@ -79,6 +79,9 @@ final class StandInGateway {
   /** How many slots each frame asked to have paid. */
   final List<Integer> frames = new ArrayList<>();
 
+  /** What it reports of each bank that a frame names. */
+  int room = 100_000;
+
   int presented;
   int askedAbout;
   final StandInFacts facts = new StandInFacts();
@@ -105,7 +108,7 @@ final class StandInGateway {
     var service = new Endpoints.Service(List.of(ADDRESS), "");
     return new Gateways(
         () -> service,
-        (loop, _) -> {
+        loop -> {
           var http =
               new ScriptedHttp(
                   loop,
@@ -121,12 +124,7 @@ final class StandInGateway {
                                   refusesTheToken
                                       ? Response.json(401, new byte[0])
                                       : Response.json(statusOf(request), answer(request)))));
-          return new Sender(
-              loop,
-              new Endpoints(Optional.empty(), Endpoints.Service.UNUSED, service),
-              http,
-              http,
-              new SplittableRandom(1));
+          return new GatewayLink.Clients(http, http);
         });
   }
 
@@ -159,7 +157,7 @@ final class StandInGateway {
         yield new FreezeOrder.Answer(freezes, !ledgerDown, ShardFreezes.Granted.NONE, lacksFreezes)
             .toBytes();
       }
-      case FrameAnswer.PATH -> answerFrame(BatchFrame.parse(request.body()));
+      case FrameAnswer.PATH -> answerFrames(BatchFrame.parseAll(request.body()));
       case "/v1/cancellations" ->
           Json.list(
               "results",
@@ -175,11 +173,18 @@ final class StandInGateway {
     };
   }
 
-  private byte[] answerFrame(BatchFrame frame) {
-    frames.add(frame.toPay().cardinality());
+  private byte[] answerFrames(List<BatchFrame> request) {
     var answer = new FrameAnswer.Writer();
-    frame.toPay().stream()
-        .forEach(at -> answer.result(at, present(new Presented(frame.receipt(at).format()))));
+    Set<String> banks = new TreeSet<>();
+    for (int i = 0; i < request.size(); i++) {
+      BatchFrame frame = request.get(i);
+      frames.add(frame.toPay().cardinality());
+      for (int at : frame.toPay().stream().toArray()) {
+        banks.add(frame.body(at).decrypt().bank());
+        answer.result(FrameAnswer.row(i, at), present(new Presented(frame.receipt(at).format())));
+      }
+    }
+    banks.forEach(bank -> answer.room(bank, room));
     return frameAnswers.apply(answer.drain().body());
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.Patience;
 import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.wire.InvalidException;
@@ -17,6 +18,7 @@ import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.SameRelease;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -32,6 +34,7 @@ final class FrameAttempt implements FrameAnswer.Listener {
   private final FrameProgress progress;
   private final long deadline;
   private final BitSet open;
+  private final BitSet untaken;
   private final FrameAnswer.Reader reader = new FrameAnswer.Reader(this);
   private final SortedMap<Integer, JsonValue> others = new TreeMap<>();
   private BitSet executed = new BitSet();
@@ -52,6 +55,7 @@ final class FrameAttempt implements FrameAnswer.Listener {
     this.progress = progress;
     route = api.routes().getFirst();
     open = (BitSet) positions.clone();
+    untaken = (BitSet) positions.clone();
     deadline = Patience.deadline(outbox.loop().nanoTime(), patience);
   }
 
@@ -94,25 +98,42 @@ final class FrameAttempt implements FrameAnswer.Listener {
   }
 
   @Override
-  public void executed(int position) {
+  public void executed(BitSet positions) {
     anyExecuted = true;
-    close(position);
-    executed.set(position);
+    positions.stream().forEach(this::close);
+    executed.or(positions);
+    taken(positions);
   }
 
   @Override
-  public void other(int position, JsonValue reply) {
-    var _ = api.read(reply);
-    close(position);
-    others.put(position, reply);
+  public void spent(BitSet positions) {
+    replied(positions, new PaymentReply(new PaymentResult.AlreadySpent("")));
   }
 
   @Override
-  public void taken() {
+  public void replied(BitSet positions, PaymentReply reply) {
+    JsonValue json =
+        Json.parse(Json.list("all", List.of(reply), PaymentReply::write))
+            .list("all", item -> item)
+            .getFirst();
+    positions.stream().forEach(this::close);
+    positions.stream().forEach(position -> others.put(position, json));
+    untaken.andNot(positions);
+  }
+
+  @Override
+  public void taken(BitSet positions) {
+    untaken.andNot(positions);
+  }
+
+  private void taken() {
     Runnable once = whenTaken;
     whenTaken = () -> {};
     once.run();
   }
+
+  @Override
+  public void room(String bank, int rows) {}
 
   @Override
   public void crowded() {
@@ -144,6 +165,9 @@ final class FrameAttempt implements FrameAnswer.Listener {
       List<JsonValue> replies = List.copyOf(others.values());
       others.clear();
       attemptAt(positions).wasAnswered(server, replies);
+    }
+    if (untaken.isEmpty()) {
+      taken();
     }
   }
 

@@ -478,7 +478,7 @@ class SenderTest {
   }
 
   @Test
-  void whatAFrameLeavesInDoubtGoesOnUnderItsAttempt() {
+  void whatAFrameLeavesInDoubtGoesOn() {
     var first = new FrameAnswer.Writer();
     first.executed(0);
     first.result(1, new PaymentReply(new PaymentResult.InDoubt("R"), OptionalLong.of(7)));
@@ -487,7 +487,7 @@ class SenderTest {
 
     assertThat(payFrame(sender(A))).containsExactly(new Outcome.Answered<>(new PaymentReply(PAID)));
     assertThat(Json.parse(http.posts().getLast().body()).list("receipts", Presented::read))
-        .containsExactly(new Presented("receipt 1", OptionalLong.of(7)));
+        .containsExactly(new Presented("receipt 1"));
     assertThat(http.posts().getLast().headers()).containsKey(Presented.FOR_LOG_HEADER);
   }
 

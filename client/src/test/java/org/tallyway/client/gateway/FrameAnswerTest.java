@@ -1,33 +1,39 @@
 package org.tallyway.client.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.runtime.json.JsonValue;
 
 class FrameAnswerTest implements FrameAnswer.Listener {
   private final List<Object> heard = new ArrayList<>();
 
   @Override
-  public void executed(int position) {
-    heard.add(position);
+  public void taken(BitSet rows) {
+    heard.add("taken " + rows);
   }
 
   @Override
-  public void other(int position, JsonValue reply) {
-    heard.add(Map.entry(position, PaymentReply.read(reply)));
+  public void executed(BitSet rows) {
+    heard.add("executed " + rows);
   }
 
   @Override
-  public void taken() {
-    heard.add("taken");
+  public void spent(BitSet rows) {
+    heard.add("spent " + rows);
+  }
+
+  @Override
+  public void replied(BitSet rows, PaymentReply reply) {
+    heard.add(Map.entry(rows.toString(), reply));
   }
 
   @Override
@@ -35,29 +41,47 @@ class FrameAnswerTest implements FrameAnswer.Listener {
     heard.add("crowded");
   }
 
+  @Override
+  public void room(String bank, int rows) {
+    heard.add(bank + " has room for " + rows);
+  }
+
   @Test
   void anAnswerReadsTheSameInPiecesOfAnySize() {
-    var doubt = new PaymentReply(new PaymentResult.InDoubt("r"), OptionalLong.of(7));
     var writer = new FrameAnswer.Writer();
+    List.of(0, 1, 2, 7, 255).forEach(writer::taken);
     writer.executed(255);
     writer.crowded();
-    writer.result(200, doubt);
-    writer.taken();
+    writer.room("b", 70_000);
+    writer.result(200, new PaymentReply(new PaymentResult.InDoubt("r"), OptionalLong.of(7), true));
+    writer.result(300, new PaymentReply(new PaymentResult.InDoubt("s"), OptionalLong.of(8), true));
     writer.result(0, new PaymentReply(new PaymentResult.Executed("r")));
+    writer.result(FrameAnswer.row(63, 255), new PaymentReply(new PaymentResult.AlreadySpent("r")));
     byte[] bytes = writer.drain().body();
+
     for (int size = 1; size <= bytes.length; size++) {
       heard.clear();
       var reader = new FrameAnswer.Reader(this);
       for (int from = 0; from < bytes.length; from += size) {
         reader.read(Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + size)));
       }
-      assertEquals(List.of(255, "crowded", Map.entry(200, doubt), "taken", 0), heard);
+      assertEquals(
+          List.of(
+              "crowded",
+              "b has room for 70000",
+              "taken {1, 2, 7}",
+              "executed {0, 255}",
+              "spent {16383}",
+              Map.entry(
+                  "{200, 300}",
+                  new PaymentReply(new PaymentResult.InDoubt(""), OptionalLong.empty(), true))),
+          heard);
     }
   }
 
   @Test
   void aProxysPageIsNoAnswer() {
     assertThrows(
-        InvalidException.class, () -> new FrameAnswer.Reader(this).read(new byte[] {'<', 'h'}));
+        InvalidException.class, () -> new FrameAnswer.Reader(this).read("<html>".getBytes(UTF_8)));
   }
 }

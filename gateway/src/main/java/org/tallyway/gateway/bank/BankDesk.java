@@ -36,6 +36,9 @@ public final class BankDesk {
   /** Of each priority. More would fill the gateway, and so delay other banks' payments. */
   private static final int WAITING_LIMIT = 10_000;
 
+  /** Enough to keep a quick bank with few requests busy while its room is reported and used. */
+  private static final int LEAST_LINE = 256;
+
   /** A line with a second's work is tolerated this long, as when cash-outs take most turns. */
   private static final Duration BRIEF_PATIENCE = Duration.ofSeconds(3);
 
@@ -267,6 +270,26 @@ public final class BankDesk {
    */
   public boolean book(Priority priority) {
     return handOvers.book(priority, false);
+  }
+
+  /**
+   * How many more bulk transfers the bank should be offered: those that could be booked, and a line
+   * that is short enough to be {@linkplain #awaitBooking let wait}.
+   */
+  public int roomForBulk() {
+    if (takesNothing()) {
+      return 0;
+    }
+    // With nothing at the bank its pace is not known, so the line is no longer than a roomful.
+    Capacity capacity = bank.capacity();
+    long roomful = Math.max(LEAST_LINE, (long) capacity.requests() * capacity.transfersInRequest());
+    long line = (long) Math.min(handOvers.transfersPerSecond(Priority.BULK) / 2, (double) roomful);
+    return Math.clamp(
+        handOvers.room(Priority.BULK)
+            + Math.min(line, WAITING_LIMIT / 2)
+            - handOvers.waitingForRoom(Priority.BULK),
+        0,
+        Integer.MAX_VALUE);
   }
 
   public void unbook(Priority priority) {

@@ -79,10 +79,11 @@ final class Outbound<T> {
       return Math.max(0, places() - requests);
     }
 
-    boolean hasRoom() {
+    /** How many more transfers may be booked. */
+    long room() {
       long soon = openRequests.meanAgeNanos() < BRISK_NANOS ? Math.max(1, places()) : free();
       long requestsSoon = Math.min(soon, terms.turnsInSight(priority));
-      return booked < requestsSoon * terms.capacity().transfersInRequest() && !terms.isPaused();
+      return terms.isPaused() ? 0 : requestsSoon * terms.capacity().transfersInRequest() - booked;
     }
 
     boolean hasFullList() {
@@ -132,7 +133,7 @@ final class Outbound<T> {
   /** Books room for one transfer, if there is any. It must then be added or unbooked. */
   boolean book(Priority priority, boolean hasWaited) {
     Lane lane = lane(priority);
-    boolean room = (hasWaited || lane.waitingForRoom.isEmpty()) && lane.hasRoom();
+    boolean room = (hasWaited || lane.waitingForRoom.isEmpty()) && lane.room() > 0;
     lane.booked += room ? 1 : 0;
     return room;
   }
@@ -146,6 +147,11 @@ final class Outbound<T> {
   void awaitRoom(Priority priority, BooleanSupplier wake) {
     lane(priority).waitingForRoom.add(wake);
     pause(LONGEST_PAUSE_NANOS);
+  }
+
+  /** How many more transfers could be booked, if none waited. */
+  long room(Priority priority) {
+    return Math.max(0, lane(priority).room());
   }
 
   int waitingForRoom(Priority priority) {

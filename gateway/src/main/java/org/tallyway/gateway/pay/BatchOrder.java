@@ -1,6 +1,7 @@
 package org.tallyway.gateway.pay;
 
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.receipt.BatchFrame;
@@ -55,6 +56,9 @@ final class BatchOrder extends Order implements PlainRun.Owner {
     try {
       decision = batch.body(position).decrypt();
       bank = parts.world().banks().get(decision.bank());
+      if (bank != null && priority == Priority.BULK) {
+        results.concerns(bank);
+      }
       if (decision.kind() != Kind.PAY
           || bank == null
           || bank.key() == null
@@ -116,7 +120,7 @@ final class BatchOrder extends Order implements PlainRun.Owner {
   }
 
   @Override
-  void taken() {
-    results.taken();
+  void taken(int position, boolean wasLast) {
+    results.taken(position);
   }
 }

@@ -62,8 +62,8 @@ final class ListOrder extends Order {
   }
 
   @Override
-  void taken() {
-    if (priority == Priority.BULK || forLog) {
+  void taken(int index, boolean wasLast) {
+    if (wasLast && (priority == Priority.BULK || forLog)) {
       results.taken();
     }
   }

@@ -174,14 +174,12 @@ abstract class Order implements ReceiptCheckQueue.Work {
   final void noteTaken(int index) {
     if (untaken.get(index)) {
       untaken.clear(index);
-      if (untaken.isEmpty()) {
-        taken();
-      }
+      taken(index, untaken.isEmpty());
     }
   }
 
-  /** All now only wait, as for their banks. A sender may pace itself by this. */
-  abstract void taken();
+  /** A payment now only waits, as for its bank, or has ended. A sender may pace itself by this. */
+  abstract void taken(int index, boolean wasLast);
 
   private @Nullable BankKey keyOf(String bank) {
     ServedBank served = parts.world().banks().get(bank);

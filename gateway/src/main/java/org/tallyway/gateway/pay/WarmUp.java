@@ -65,7 +65,7 @@ public final class WarmUp {
         List.of(
             new Bundle(
                 claims, PackedReceipts.pack(batch, batch.toPay()), Optional.of(Priority.INSTANT))));
-    results.taken();
+    batch.toPay().stream().forEach(results::taken);
     batch.toPay().stream().forEach(results::executed);
   }
 
@@ -83,7 +83,7 @@ public final class WarmUp {
     Signed<BatchHeader> batch =
         Signed.sign(
             new BatchHeader(0, 0, Hash.ZERO, 0, size, tree.head().root()), genesis, operator);
-    var frame = new BatchFrame.Writer(batch);
+    var frame = new BatchFrame.Writer(batch, size);
     for (int position = 0; position < size; position++) {
       frame.pay(leaves.get(position), bodies.get(position));
     }

@@ -6,12 +6,17 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.FrameAnswer;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.GatewayRoutes;
 import org.tallyway.gateway.doubt.LogKeys;
 import org.tallyway.protocol.decision.Kind;
@@ -21,7 +26,7 @@ import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.SameRelease;
-import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.testkit.SimulatedHttp;
 
@@ -30,6 +35,9 @@ class BatchRouteTest implements FrameAnswer.Listener {
   private final PaymentSide side = new PaymentSide(9);
   private final SimulatedHttp http = new SimulatedHttp(side.network);
   private final List<String> heard = new ArrayList<>();
+  private final BitSet taken = new BitSet();
+  private final Map<String, Integer> rooms = new HashMap<>();
+  private Priority priority = Priority.INSTANT;
   private final List<Receipt> batch =
       side.stage.issue(
           Stream.of("bank-1", "bank-0", "unserved")
@@ -50,9 +58,28 @@ class BatchRouteTest implements FrameAnswer.Listener {
     side.line("bank-1").transferDelay = Duration.ofSeconds(1);
     CompletableFuture<Integer> status = post(frame(true));
     side.runFor(Duration.ofMillis(200));
-    assertThat(heard).containsExactlyInAnyOrder("taken", "1 executed", "2 wrong_bank");
+    assertThat(heard).containsExactlyInAnyOrder("1 executed", "2 wrong_bank");
+    assertThat(taken.get(0)).isTrue();
     assertThat(side.clock.await(status)).isEqualTo(200);
-    assertThat(heard).hasSize(4).endsWith("0 executed");
+    assertThat(heard).hasSize(3).endsWith("0 executed");
+  }
+
+  @Test
+  void aRequestOfSparseFramesIsAnsweredByFrameAndPositionWithEachBanksRoom() {
+    priority = Priority.BULK;
+    side.clock.await(post(SentBatch.bytesOf(batch, at -> at == 1)));
+    side.runFor(Duration.ofSeconds(1));
+    heard.clear();
+
+    side.clock.await(
+        post(
+            BatchFrame.join(
+                List.of(
+                    SentBatch.bytesOf(batch, at -> at == 1),
+                    SentBatch.bytesOf(batch, at -> at == 0)))));
+
+    assertThat(heard).containsExactlyInAnyOrder("1 spent", "256 executed");
+    assertThat(rooms).containsOnlyKeys("bank-0", "bank-1").doesNotContainValue(0);
   }
 
   @Test
@@ -74,15 +101,7 @@ class BatchRouteTest implements FrameAnswer.Listener {
   }
 
   private byte[] frame(boolean toPay) {
-    var frame = new BatchFrame.Writer(batch.getFirst().publicPart().batch());
-    for (Receipt receipt : batch) {
-      if (toPay) {
-        frame.pay(receipt.publicPart().leaf(), receipt.body());
-      } else {
-        frame.skip(receipt.publicPart().leaf().hash());
-      }
-    }
-    return frame.toBytes();
+    return SentBatch.bytesOf(batch, _ -> toPay);
   }
 
   private CompletableFuture<Integer> post(byte[] frame) {
@@ -96,7 +115,8 @@ class BatchRouteTest implements FrameAnswer.Listener {
         .send(
             Request.post(
                     URI.create("http://gateway"), FrameAnswer.PATH, frame, Duration.ofSeconds(5))
-                .withHeader("authorization", scheme),
+                .withHeader("authorization", scheme)
+                .withHeader(Request.PRIORITY_HEADER, Codes.of(priority)),
             () -> true,
             part -> reader.read(part.body()),
             result -> {
@@ -110,18 +130,29 @@ class BatchRouteTest implements FrameAnswer.Listener {
   }
 
   @Override
-  public void executed(int position) {
-    heard.add(position + " executed");
+  public void executed(BitSet rows) {
+    rows.stream().forEach(row -> heard.add(row + " executed"));
   }
 
   @Override
-  public void other(int position, JsonValue reply) {
-    heard.add(position + " " + reply.text("reason"));
+  public void spent(BitSet rows) {
+    rows.stream().forEach(row -> heard.add(row + " spent"));
   }
 
   @Override
-  public void taken() {
-    heard.add("taken");
+  public void replied(BitSet rows, PaymentReply reply) {
+    var refusal = (PaymentResult.Refused) reply.result();
+    rows.stream().forEach(row -> heard.add(row + " " + Codes.of(refusal.reason())));
+  }
+
+  @Override
+  public void taken(BitSet rows) {
+    taken.or(rows);
+  }
+
+  @Override
+  public void room(String bank, int rows) {
+    rooms.put(bank, rows);
   }
 
   @Override

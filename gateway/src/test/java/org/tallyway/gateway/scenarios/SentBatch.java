@@ -11,8 +11,9 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.Gateway;
 import org.tallyway.gateway.pay.BatchResults;
+import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.protocol.merkle.MemoryTree;
 import org.tallyway.protocol.receipt.BatchFrame;
-import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.Receipt;
 
 /** A signed batch on its way through a gateway, as the log would send it. */
@@ -22,6 +23,7 @@ final class SentBatch implements BatchResults {
   boolean crowded;
   private final PaymentSide side;
   private final int payments;
+  private int takenSoFar;
 
   SentBatch(PaymentSide side, int gateway, List<Receipt> batch) {
     this(side, gateway, batch, _ -> true, Priority.INSTANT);
@@ -37,16 +39,21 @@ final class SentBatch implements BatchResults {
   }
 
   static BatchFrame frameOf(List<Receipt> batch, IntPredicate toPay) {
-    var frame = new BatchFrame.Writer(batch.getFirst().publicPart().batch());
+    return BatchFrame.parse(bytesOf(batch, toPay));
+  }
+
+  static byte[] bytesOf(List<Receipt> batch, IntPredicate toPay) {
+    var tree = new MemoryTree();
+    batch.forEach(receipt -> tree.add(receipt.publicPart().leaf().hash()));
+    var frame = new BatchFrame.Writer(batch.getFirst().publicPart().batch(), batch.size());
     for (int position = 0; position < batch.size(); position++) {
-      Leaf leaf = batch.get(position).publicPart().leaf();
       if (toPay.test(position)) {
-        frame.pay(leaf, batch.get(position).body());
-      } else {
-        frame.skip(leaf.hash());
+        frame.skipTo(position, tree);
+        frame.pay(batch.get(position).publicPart().leaf(), batch.get(position).body());
       }
     }
-    return BatchFrame.parse(frame.toBytes());
+    frame.skipTo(batch.size(), tree);
+    return frame.toBytes();
   }
 
   /** Each result in a few words, in order. */
@@ -67,9 +74,12 @@ final class SentBatch implements BatchResults {
   }
 
   @Override
-  public void taken() {
-    taken = true;
+  public void taken(int position) {
+    taken = ++takenSoFar == payments;
   }
+
+  @Override
+  public void concerns(ServedBank bank) {}
 
   @Override
   public void crowded() {

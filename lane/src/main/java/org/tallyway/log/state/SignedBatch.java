@@ -20,7 +20,7 @@ public final class SignedBatch {
   /** By position. Of a batch that was sent, only those that were to be paid. */
   private final IntFunction<Leaf> leaves;
 
-  SignedBatch(Signed<BatchHeader> header, Subtrees tree, IntFunction<Leaf> leaves) {
+  public SignedBatch(Signed<BatchHeader> header, Subtrees tree, IntFunction<Leaf> leaves) {
     this.header = header;
     this.tree = tree;
     this.leaves = leaves;
@@ -40,15 +40,18 @@ public final class SignedBatch {
 
   /** The bytes of a {@link BatchFrame}, given a body for each position that is to be paid. */
   public byte[] frame(BitSet toPay, List<KeyedBody> bodies) {
-    var frame = new BatchFrame.Writer(header);
     Iterator<KeyedBody> body = bodies.iterator();
-    for (int position = 0; position < header.message().count(); position++) {
-      if (toPay.get(position)) {
-        frame.pay(leaves.apply(position), body.next());
-      } else {
-        frame.skip(tree.hash(0, position));
-      }
+    return frame(toPay, _ -> body.next());
+  }
+
+  /** The same, with the bodies by position. */
+  public byte[] frame(BitSet toPay, IntFunction<KeyedBody> bodies) {
+    var frame = new BatchFrame.Writer(header, toPay.cardinality());
+    for (int at = toPay.nextSetBit(0); at >= 0; at = toPay.nextSetBit(at + 1)) {
+      frame.skipTo(at, tree);
+      frame.pay(leaves.apply(at), bodies.apply(at));
     }
+    frame.skipTo(header.message().count(), tree);
     return frame.toBytes();
   }
 }

@@ -7,10 +7,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -45,7 +45,9 @@ public final class Gateways {
   private record Opened(Endpoints.Service service, Sender sender) {}
 
   private final Supplier<Endpoints.Service> service;
-  private final BiFunction<Loop, Endpoints.Service, Sender> senders;
+  private final Function<Loop, GatewayLink.Clients> opening;
+  private final Map<Loop, GatewayLink.Clients> clients = new ConcurrentHashMap<>();
+  private final Map<Loop, GatewayLink> links = new ConcurrentHashMap<>();
   private final Map<URI, Shunning> shunnings = new ConcurrentHashMap<>();
   private final Map<Loop, Opened> byLoop = new ConcurrentHashMap<>();
 
@@ -53,9 +55,9 @@ public final class Gateways {
    * @param service gives {@link Endpoints.Service#UNUSED} while this node has no gateway token
    */
   public Gateways(
-      Supplier<Endpoints.Service> service, BiFunction<Loop, Endpoints.Service, Sender> senders) {
+      Supplier<Endpoints.Service> service, Function<Loop, GatewayLink.Clients> opening) {
     this.service = service;
-    this.senders = senders;
+    this.opening = opening;
   }
 
   /** Makes the way from this loop before any payout needs it, and again when the list changes. */
@@ -63,7 +65,7 @@ public final class Gateways {
     Runnable review =
         () -> {
           if (areKnown()) {
-            from(loop);
+            link(loop).followList();
           }
         };
     loop.execute(review);
@@ -132,12 +134,22 @@ public final class Gateways {
     return heard.thenApply(Optional::isPresent);
   }
 
+  /** Call it on that loop. */
+  public GatewayLink link(Loop loop) {
+    return links.computeIfAbsent(
+        loop, _ -> new GatewayLink(loop, service, clients.computeIfAbsent(loop, opening)));
+  }
+
   /** Call it on that loop, and only if {@link #areKnown}. */
   public Sender from(Loop loop) {
     Endpoints.Service now = service.get();
     Opened opened = byLoop.get(loop);
     if (opened == null || !opened.service().equals(now)) {
-      opened = new Opened(now, senders.apply(loop, now));
+      GatewayLink.Clients http = clients.computeIfAbsent(loop, opening);
+      var endpoints = new Endpoints(Optional.empty(), Endpoints.Service.UNUSED, now);
+      var sender =
+          new Sender(loop, endpoints, http.requests(), http.probes(), new SplittableRandom(0));
+      opened = new Opened(now, sender);
       opened
           .sender()
           .actForLog(url -> shunnings.computeIfAbsent(url, _ -> new Shunning(loop.nanoTime())));

@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.tallyway.client.engine.Endpoints;
-import org.tallyway.client.engine.Sender;
 import org.tallyway.log.book.PayoutRules;
+import org.tallyway.log.link.GatewayLink;
 import org.tallyway.log.link.Gateways;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Operator;
@@ -22,14 +22,15 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Tokens;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
 
 /** Gives a log node's payouts the real clock and the real gateways. */
 final class PayoutWiring {
   /** A payout on its way takes about 3 KiB, so these fill under a quarter of the heap. */
   private static final int HEAP_BYTES_FOR_PAYOUT = 12 << 10;
 
-  /** Among more, a cold one delays few payouts, and a start would take thousands of handshakes. */
-  private static final int MOST_GATEWAYS_KEPT_OPEN = 32;
+  /** For a proxy without HTTP/2, where each request holds one. */
+  private static final int CONNECTIONS_PER_GATEWAY = 1024;
 
   private final NodeContext context;
   private final Supplier<Optional<String>> token;
@@ -68,7 +69,7 @@ final class PayoutWiring {
     return new PayoutWorld(
         operator,
         new PayoutRules(Instant::now, PayoutRules.USUAL_FIRST_TRY, maxAge),
-        new Gateways(wiring::gateways, wiring::sender),
+        new Gateways(wiring::gateways, wiring::clients),
         context.newLoop("log-payouts"),
         context.newLoop("log-dispatch"),
         readers,
@@ -87,13 +88,10 @@ final class PayoutWiring {
     return known.service();
   }
 
-  private Sender sender(Loop loop, Endpoints.Service gateways) {
-    Sender sender =
-        Sender.open(
-            loop, new Endpoints(Optional.of(context.trust()), Endpoints.Service.UNUSED, gateways));
-    if (gateways.urls().size() <= MOST_GATEWAYS_KEPT_OPEN) {
-      sender.keepGatewaysOpen(() -> gateways.equals(gateways()));
-    }
-    return sender;
+  private GatewayLink.Clients clients(Loop loop) {
+    HttpClient.Settings settings =
+        HttpClient.Settings.forNodes(context::trust).withConnections(CONNECTIONS_PER_GATEWAY);
+    return new GatewayLink.Clients(
+        HttpClient.open(loop, settings.multiplexed()), HttpClient.open(loop, settings));
   }
 }

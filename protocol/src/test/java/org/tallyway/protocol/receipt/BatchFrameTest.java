@@ -2,6 +2,7 @@ package org.tallyway.protocol.receipt;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +26,7 @@ class BatchFrameTest {
   private final Map<Integer, String> receipts = new TreeMap<>();
   private int headerBytes;
 
-  private byte[] frameOf(int count) {
+  private byte[] frameOf(int count, int oneIn) {
     var tree = new MemoryTree();
     List<Leaf> leaves = new ArrayList<>();
     List<KeyedBody> bodies = new ArrayList<>();
@@ -48,12 +49,11 @@ class BatchFrameTest {
             new BatchHeader(0, 0, Hash.ZERO, 70, count, tree.head().root()),
             SigningKey.generate(random).sign(new byte[1]));
     headerBytes = header.toBytes().length;
-    var frame = new BatchFrame.Writer(header);
+    var frame = new BatchFrame.Writer(header, count);
     receipts.clear();
     for (int i = 0; i < count; i++) {
-      if (random.nextInt(3) == 0) {
-        frame.skip(leaves.get(i).hash());
-      } else {
+      if (random.nextInt(oneIn) == 0) {
+        frame.skipTo(i, tree);
         frame.pay(leaves.get(i), bodies.get(i));
         receipts.put(
             i,
@@ -61,13 +61,14 @@ class BatchFrameTest {
                 .format());
       }
     }
+    frame.skipTo(count, tree);
     return frame.toBytes();
   }
 
   @Test
   void aFrameOfAnySizeGivesTheReceiptsThatAreToBePaidAndNoOthers() {
     for (int count = 1; count <= BatchHeader.MAX_COUNT; count++) {
-      BatchFrame frame = BatchFrame.parse(frameOf(count));
+      BatchFrame frame = BatchFrame.parse(frameOf(count, 1 << random.nextInt(7)));
       Map<Integer, String> found = new TreeMap<>();
       frame.toPay().stream().forEach(at -> found.put(at, frame.receipt(at).format()));
       assertEquals(receipts, found);
@@ -75,8 +76,29 @@ class BatchFrameTest {
   }
 
   @Test
+  void aSparseFrameHasAFewHashesForEachSlotThatIsToBePaid() {
+    byte[] frame = frameOf(BatchHeader.MAX_COUNT, 64);
+
+    assertTrue(frame.length < headerBytes + receipts.size() * (600 + 8 * (Hash.BYTES + 1)));
+  }
+
+  @Test
+  void aRequestGivesItsFramesInOrderAndHasNoMoreThanTheMost() {
+    List<byte[]> frames = new ArrayList<>();
+    for (int count = 1; count <= BatchFrame.MOST_IN_REQUEST; count++) {
+      frames.add(frameOf(count, 4));
+    }
+
+    assertEquals(
+        frames.stream().map(frame -> BatchFrame.parse(frame).header()).toList(),
+        BatchFrame.parseAll(BatchFrame.join(frames)).stream().map(BatchFrame::header).toList());
+    frames.add(frameOf(1, 1));
+    assertThrows(InvalidException.class, () -> BatchFrame.parseAll(BatchFrame.join(frames)));
+  }
+
+  @Test
   void anyChangeToItsSlotsIsRefused() {
-    byte[] frame = frameOf(9);
+    byte[] frame = frameOf(9, 2);
     for (int at = headerBytes; at < frame.length; at++) {
       byte[] changed = frame.clone();
       changed[at] ^= (byte) (1 << random.nextInt(8));

@@ -2,16 +2,15 @@ package org.tallyway.simulator.cluster;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.tallyway.client.engine.Endpoints;
-import org.tallyway.client.engine.Sender;
 import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.log.book.Calendar;
 import org.tallyway.log.book.PayoutRules;
+import org.tallyway.log.link.GatewayLink;
 import org.tallyway.log.link.Gateways;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Operator;
@@ -32,14 +31,10 @@ final class LogPayouts {
     var gateways =
         new Gateways(
             () -> listed,
-            (loop, service) -> {
+            loop -> {
               HttpClient http = overheard(life.http(loop), life.cluster.onlooker);
-              return new Sender(
-                  loop,
-                  new Endpoints(Optional.empty(), Endpoints.Service.UNUSED, service),
-                  life.platform.forPayments(http, true),
-                  life.platform.forPayments(http, false),
-                  life.random.split());
+              return new GatewayLink.Clients(
+                  life.platform.forPayments(http, true), life.platform.forPayments(http, false));
             });
     Calendar calendar = () -> Instant.EPOCH.plusNanos(life.cluster.clock.nanoTime());
     return new PayoutWorld(
@@ -72,8 +67,9 @@ final class LogPayouts {
 
       private void overhear(Request request) {
         if (request.path().equals(FrameAnswer.PATH)) {
-          BatchFrame frame = BatchFrame.parse(request.body());
-          frame.toPay().stream().mapToObj(frame::receipt).forEach(onlooker::carried);
+          for (BatchFrame frame : BatchFrame.parseAll(request.body())) {
+            frame.toPay().stream().mapToObj(frame::receipt).forEach(onlooker::carried);
+          }
         } else if (request.path().equals("/v1/payments")) {
           List<Presented> receipts = Json.parse(request.body()).list("receipts", Presented::read);
           receipts.forEach(each -> onlooker.carried(each.parse()));

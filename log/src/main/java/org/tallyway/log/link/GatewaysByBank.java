@@ -1,0 +1,217 @@
+package org.tallyway.log.link;
+
+import static java.util.function.Predicate.not;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.runtime.Loop;
+
+/**
+ * Sends each row to a gateway that serves its bank and has room for it. A {@code wrong_bank} may be
+ * about the bank or about one payment, so it rules a gateway out only for that row. For the bank's
+ * others the gateway is merely the last choice. So is one that has called the bank down, since it
+ * may be cut off from it. Used on one loop.
+ */
+final class GatewaysByBank {
+  /** A bank that is full or down gets this many rows now and then, to learn when that ends. */
+  private static final int PROBE_ROWS = 32;
+
+  private static final Duration PROBE_PAUSE = Duration.ofMillis(250);
+
+  /** Rows that are out bring reports by themselves, unless their bank holds them long. */
+  private static final long PROBE_PAUSE_WITH_ROWS_OUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final int MOST_REFUSED_ROWS = 100_000;
+
+  /** The rows of a frame that go to one gateway. {@code banks} is by position. */
+  record Share(LinkedGateway gateway, BitSet positions, @Nullable BankRoom[] banks) {}
+
+  private final Loop loop;
+  private final LinkedGateways gateways;
+
+  /** The gateways that have refused a row as {@code wrong_bank}. */
+  private final LinkedHashMap<SlotId, Set<LinkedGateway>> refusals = new LinkedHashMap<>();
+
+  private final List<Runnable> listeners = new ArrayList<>();
+  private boolean telling;
+  private boolean awaitingProbe;
+
+  GatewaysByBank(Loop loop, LinkedGateways gateways) {
+    this.loop = loop;
+    this.gateways = gateways;
+  }
+
+  /** Counts the rows as being at their gateways. */
+  List<Share> divide(Frame frame, Priority priority) {
+    gateways.beginAt(frame.batch().header().message().lane());
+    LinkedGateway usual = gateways.forFrame(gateways.atWork(_ -> true));
+    long now = loop.nanoTime();
+    List<Share> shares = new ArrayList<>(1);
+    Map<String, LinkedGateway> byBank = new HashMap<>();
+    BitSet positions = frame.positions();
+    for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
+      String bank = frame.banks().apply(at);
+      Set<LinkedGateway> refused =
+          refusals.isEmpty() ? Set.of() : refusals.getOrDefault(frame.slotAt(at), Set.of());
+      LinkedGateway gateway = byBank.isEmpty() ? usual : byBank.getOrDefault(bank, usual);
+      BankRoom room = roomAt(gateway, bank);
+      if (!refused.isEmpty()) {
+        gateway = choose(bank, priority, refused);
+        room = roomAt(gateway, bank);
+      } else if (!suits(room, priority, now) && !byBank.containsKey(bank)) {
+        gateway = choose(bank, priority, refused);
+        room = roomAt(gateway, bank);
+        byBank.put(bank, gateway);
+      }
+      Share share = shareOf(gateway, shares, positions.length());
+      share.positions().set(at);
+      share.banks()[at] = room;
+      gateway.open++;
+      gateway.untaken++;
+      if (priority == Priority.BULK) {
+        room.open++;
+        room.untaken++;
+        room.activeAt = now;
+        if (room.hasJustRunOut()) {
+          // Another gateway may have some left.
+          byBank.put(bank, choose(bank, priority, Set.of()));
+        }
+      }
+    }
+    return shares;
+  }
+
+  private static Share shareOf(LinkedGateway gateway, List<Share> shares, int length) {
+    for (Share share : shares) {
+      if (share.gateway().equals(gateway)) {
+        return share;
+      }
+    }
+    shares.add(new Share(gateway, new BitSet(length), new BankRoom[length]));
+    return shares.getLast();
+  }
+
+  private static boolean suits(BankRoom room, Priority priority, long now) {
+    return priority == Priority.BULK ? room.room() > 0 : !room.unserved && !room.isLatelyDown(now);
+  }
+
+  private LinkedGateway choose(String bank, Priority priority, Set<LinkedGateway> refused) {
+    long now = loop.nanoTime();
+    Predicate<LinkedGateway> allowed = gateway -> !refused.contains(gateway);
+    List<LinkedGateway> able = serving(bank, allowed);
+    List<LinkedGateway> suited =
+        able.stream().filter(its -> suits(roomAt(its, bank), priority, now)).toList();
+    if (!suited.isEmpty()) {
+      return gateways.forFrame(suited);
+    }
+    // None is known to be better, so each is tried in its turn.
+    List<LinkedGateway> left = gateways.all().stream().filter(allowed).toList();
+    return gateways.inTurn(!able.isEmpty() ? able : left.isEmpty() ? gateways.all() : left);
+  }
+
+  /** The gateways at work for a bank: the likeliest sort of which any is up. */
+  private List<LinkedGateway> serving(String bank, Predicate<LinkedGateway> allowed) {
+    long now = loop.nanoTime();
+    Predicate<LinkedGateway> serves = allowed.and(its -> !roomAt(its, bank).unserved);
+    List<LinkedGateway> working =
+        gateways.atWork(serves.and(its -> !roomAt(its, bank).isLatelyDown(now)));
+    working = working.isEmpty() ? gateways.atWork(serves) : working;
+    return working.isEmpty() ? gateways.atWork(allowed) : working;
+  }
+
+  BankRoom roomAt(LinkedGateway gateway, String bank) {
+    BankRoom room = gateway.banks.get(bank);
+    if (room == null) {
+      room = new BankRoom(bank, loop.nanoTime());
+      gateway.banks.put(bank, room);
+    }
+    return room;
+  }
+
+  int room(String bank) {
+    long room = 0;
+    for (LinkedGateway gateway : serving(bank, _ -> true)) {
+      room += roomAt(gateway, bank).room();
+    }
+    if (room > 0) {
+      return (int) Math.min(room, Integer.MAX_VALUE);
+    } else if (isProbeDue(bank)) {
+      return PROBE_ROWS;
+    }
+    if (!awaitingProbe) {
+      awaitingProbe = true;
+      loop.schedule(
+          PROBE_PAUSE,
+          () -> {
+            awaitingProbe = false;
+            roomMayHaveGrown();
+          });
+    }
+    return 0;
+  }
+
+  private boolean isProbeDue(String bank) {
+    for (LinkedGateway gateway : gateways.all()) {
+      BankRoom room = roomAt(gateway, bank);
+      long pause = room.open == 0 ? PROBE_PAUSE.toNanos() : PROBE_PAUSE_WITH_ROWS_OUT_NANOS;
+      if ((room.untaken > 0 && gateway.isUp()) || loop.nanoTime() - room.activeAt < pause) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean isFull(String bank) {
+    return serving(bank, _ -> true).stream().allMatch(its -> roomAt(its, bank).isFull());
+  }
+
+  void whenRoomGrows(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  void roomMayHaveGrown() {
+    if (!telling && !listeners.isEmpty()) {
+      telling = true;
+      loop.execute(
+          () -> {
+            telling = false;
+            listeners.forEach(Runnable::run);
+          });
+    }
+  }
+
+  /** Notes a {@code wrong_bank}, and gives the gateways that have yet to refuse the row. */
+  List<LinkedGateway> refused(SlotId slot, LinkedGateway gateway, BankRoom room) {
+    Set<LinkedGateway> refused = refusals.computeIfAbsent(slot, _ -> new HashSet<>());
+    refused.add(gateway);
+    room.unserved = true;
+    List<LinkedGateway> left = gateways.all().stream().filter(not(refused::contains)).toList();
+    if (left.isEmpty()) {
+      // So it was about the payment.
+      refusals.remove(slot);
+      gateways.all().forEach(its -> roomAt(its, room.bank).unserved = false);
+    } else if (refusals.size() > MOST_REFUSED_ROWS) {
+      refusals.pollFirstEntry();
+    }
+    return left;
+  }
+
+  /** These rows have had a last answer. */
+  void forget(SlotId first, BitSet positions) {
+    if (!refusals.isEmpty()) {
+      positions.stream()
+          .forEach(at -> refusals.remove(new SlotId(first.lane(), first.slot() + at)));
+    }
+  }
+}

@@ -1,0 +1,287 @@
+package org.tallyway.log.link;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.tallyway.runtime.Loop;
+
+/**
+ * Decides which gateway gets new work, and when one loses what it has. No timeout tells a busy
+ * gateway from a frozen one, or a slow gateway from a slow ledger. So work moves only on evidence:
+ * a later frame has passed through another gateway, or this one answers nothing while another does.
+ * Used on one loop.
+ */
+final class LinkedGateways {
+  /**
+   * The gateways that share the work. Hundreds would each run cold code, and make claims so small
+   * that their number buries the ledger (journal/bugs/many-gateways-bury-the-ledger.md).
+   */
+  private static final int AT_WORK = 7;
+
+  /** A gateway with this many rows to take leaves the next frame to another. */
+  private static final int BUSY_ROWS = 128;
+
+  /** Among more, a cold one delays few payouts, and a start would take thousands of handshakes. */
+  private static final int MOST_KEPT_OPEN = 32;
+
+  private static final Duration REVIEW = Duration.ofMillis(25);
+
+  /** Once a cash-out has waited so long to be taken, the next try other gateways. */
+  private static final long LATE_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final long BEHIND_UNTIL_SHUNNED_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long BEHIND_UNTIL_LEFT_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long LEAST_SILENCE_NANOS = Duration.ofMillis(350).toNanos();
+
+  /** What a row may cost a cold gateway on a crowded machine, which then answers no probe. */
+  private static final long COLD_ROW_NANOS = Duration.ofMillis(1).toNanos();
+
+  private static final long LONGEST_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** In times that the overtaking frame took. When all gateways are slow, none gains by a move. */
+  private static final int SLACK = 2;
+
+  private static final long SPREADING_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A gateway is near if it is at most this much further than the nearest that keeps up. */
+  private static final long NEAR_NANOS = Duration.ofMillis(8).toNanos();
+
+  /** Work slows a gateway's answers, so one that has work stays near within this much more. */
+  private static final long NEAR_WHEN_BUSY_NANOS = Duration.ofMillis(12).toNanos();
+
+  private static final long MEASURING_NANOS = Duration.ofMillis(500).toNanos();
+  private static final int MEASURED_AT_ONCE = 10;
+
+  /** The latest sent of the frames of cash-outs that a gateway has taken. */
+  private record Passage(LinkedGateway gateway, long sentAt, long tookNanos) {}
+
+  private final Loop loop;
+  private final GatewayLink.Clients clients;
+  private List<URI> urls = List.of();
+  private List<LinkedGateway> all = List.of();
+
+  /** Those that have requests or have failed, even if they are no longer listed. */
+  private final Set<LinkedGateway> reviewed = new LinkedHashSet<>();
+
+  private final Map<LinkedGateway, Passage> passages = new LinkedHashMap<>();
+  private boolean reviewing;
+  private long reviewedAt;
+  private long spreadUntil;
+  private long measuredAt;
+  private int measuringTurn;
+  private int turn;
+
+  /** The lane of the last frame. Each lane begins at another gateway. */
+  private int first;
+
+  LinkedGateways(Loop loop, GatewayLink.Clients clients) {
+    this.loop = loop;
+    this.clients = clients;
+    spreadUntil = loop.nanoTime();
+    measuredAt = spreadUntil - MEASURING_NANOS;
+  }
+
+  long nanoTime() {
+    return loop.nanoTime();
+  }
+
+  List<LinkedGateway> all() {
+    return all;
+  }
+
+  /** What is known of a gateway that stays on the list is kept. */
+  void follow(List<URI> listed) {
+    if (listed.equals(urls)) {
+      return;
+    }
+    Map<URI, LinkedGateway> known = new HashMap<>();
+    all.forEach(gateway -> known.put(gateway.url(), gateway));
+    urls = listed;
+    all = listed.stream().map(url -> known.computeIfAbsent(url, this::link)).toList();
+    passages.keySet().retainAll(all);
+  }
+
+  private LinkedGateway link(URI url) {
+    var gateway = new LinkedGateway(url, loop, clients, this::review);
+    gateway.keepOpen(() -> all.size() <= MOST_KEPT_OPEN && all.contains(gateway));
+    return gateway;
+  }
+
+  /** Has the next frames go to the gateways in turn for a while. */
+  void spread() {
+    spreadUntil = loop.nanoTime() + SPREADING_NANOS;
+  }
+
+  void beginAt(int lane) {
+    first = lane;
+  }
+
+  /**
+   * The first few of the allowed gateways that are up and near. Another joins them for each that is
+   * full, but not for one that is only late, since the ledger is as likely to be the cause.
+   */
+  List<LinkedGateway> atWork(Predicate<LinkedGateway> allowed) {
+    long nearest = Long.MAX_VALUE - NEAR_NANOS - NEAR_WHEN_BUSY_NANOS;
+    for (LinkedGateway gateway : all) {
+      if (gateway.roundTripNanos() > 0 && keepsUp(gateway) && allowed.test(gateway)) {
+        nearest = Math.min(nearest, gateway.roundTripNanos());
+      }
+    }
+    List<LinkedGateway> working = new ArrayList<>();
+    int able = 0;
+    for (int i = 0; i < all.size() && able < AT_WORK && working.size() < 2 * AT_WORK; i++) {
+      LinkedGateway gateway = all.get((first + i) % all.size());
+      long farthest = nearest + NEAR_NANOS + (gateway.open > 0 ? NEAR_WHEN_BUSY_NANOS : 0);
+      if (gateway.isUp() && gateway.roundTripNanos() <= farthest && allowed.test(gateway)) {
+        working.add(gateway);
+        able += gateway.isFull() ? 0 : 1;
+      }
+    }
+    return working;
+  }
+
+  /** The first that is not busy, so that under a light load the others sleep. Else the idlest. */
+  LinkedGateway forFrame(List<LinkedGateway> working) {
+    measure();
+    boolean spreading = loop.nanoTime() - spreadUntil < 0;
+    LinkedGateway best = null;
+    for (LinkedGateway gateway : working) {
+      if (!spreading && keepsUp(gateway) && gateway.untaken < BUSY_ROWS) {
+        return gateway;
+      }
+      if (best == null || load(gateway, spreading) < load(best, spreading)) {
+        best = gateway;
+      }
+    }
+    return best == null ? inTurn(all) : best;
+  }
+
+  /** One that lags counts as busy, so it still gets work once the others are busier. */
+  private long load(LinkedGateway gateway, boolean spreading) {
+    long rows = spreading ? gateway.open : gateway.untaken;
+    return keepsUp(gateway) ? rows : 2 * (rows + BUSY_ROWS);
+  }
+
+  LinkedGateway forQuestion() {
+    measure();
+    List<LinkedGateway> working = atWork(_ -> true);
+    List<LinkedGateway> prompt = working.stream().filter(this::keepsUp).toList();
+    return inTurn(!prompt.isEmpty() ? prompt : working.isEmpty() ? all : working);
+  }
+
+  LinkedGateway inTurn(List<LinkedGateway> some) {
+    return some.get(Math.floorMod(turn++, some.size()));
+  }
+
+  boolean anyUpBut(LinkedGateway gateway) {
+    return all.stream().anyMatch(other -> other.isUp() && !other.equals(gateway));
+  }
+
+  private boolean keepsUp(LinkedGateway gateway) {
+    return gateway.isUp()
+        && !gateway.isShunned()
+        && !gateway.isFull()
+        && (gateway.awaited.isEmpty()
+            || loop.nanoTime() - gateway.awaited.getFirst().sentAt() < LATE_NANOS);
+  }
+
+  private void measure() {
+    if (all.size() > 1 && loop.nanoTime() - measuredAt >= MEASURING_NANOS) {
+      measuredAt = loop.nanoTime();
+      for (int i = 0; i < Math.min(MEASURED_AT_ONCE, all.size()); i++) {
+        measuringTurn = (measuringTurn + 1) % all.size();
+        all.get(measuringTurn).probe(true);
+      }
+    }
+  }
+
+  /** A gateway has taken all the cash-outs of a request, and turned none away. */
+  void passed(LinkedGateway gateway, long sentAt) {
+    passages.put(gateway, new Passage(gateway, sentAt, loop.nanoTime() - sentAt));
+  }
+
+  private void review(LinkedGateway gateway) {
+    reviewed.add(gateway);
+    if (!reviewing) {
+      reviewing = true;
+      reviewedAt = loop.nanoTime();
+      loop.schedule(REVIEW, this::reviewAll);
+    }
+  }
+
+  private void reviewAll() {
+    // After a pause of this process, answers may lie unread.
+    long elapsed = Math.min(loop.nanoTime() - reviewedAt, 2 * REVIEW.toNanos());
+    reviewedAt = loop.nanoTime();
+    for (LinkedGateway gateway : List.copyOf(reviewed)) {
+      gateway.review(elapsed);
+      judgeSilence(gateway);
+      judgeLag(gateway, elapsed);
+    }
+    reviewed.removeIf(its -> its.requestsOut() == 0 && (!its.needsReview() || !all.contains(its)));
+    reviewing = !reviewed.isEmpty();
+    if (reviewing) {
+      loop.schedule(REVIEW, this::reviewAll);
+    }
+  }
+
+  /** A gateway that answers nothing loses all that it has. It has longer if it may be busy. */
+  private void judgeSilence(LinkedGateway gateway) {
+    long silence = gateway.silentNanos();
+    if (silence < LEAST_SILENCE_NANOS || gateway.requestsOut() == 0 || !anyUpBut(gateway)) {
+      return;
+    }
+    long ifBusy = Math.min(gateway.untaken * COLD_ROW_NANOS, LONGEST_SILENCE_NANOS);
+    long more =
+        overtaking(gateway, loop.nanoTime() - silence)
+            .map(passage -> SLACK * passage.tookNanos())
+            .orElse(ifBusy);
+    if (silence >= (LEAST_SILENCE_NANOS + more) << gateway.doublings()) {
+      gateway.leave();
+    }
+  }
+
+  /**
+   * A gateway that is overtaken becomes the last choice. If it takes no cash-out at all, as when it
+   * is cut off from the ledger, it also loses those that it has not taken.
+   */
+  private void judgeLag(LinkedGateway gateway, long elapsed) {
+    boolean lost = false;
+    for (FrameRequest request : List.copyOf(gateway.awaited)) {
+      Passage passage = overtaking(gateway, request.sentAt()).orElse(null);
+      if (passage == null) {
+        break;
+      }
+      long behind = request.fellBehind(elapsed) - SLACK * passage.tookNanos();
+      if (behind >= BEHIND_UNTIL_SHUNNED_NANOS) {
+        gateway.shun();
+      }
+      // Once the oldest is given up, the later ones that were overtaken would only follow it.
+      lost |=
+          behind >= BEHIND_UNTIL_LEFT_NANOS << gateway.doublings()
+              && loop.nanoTime() - gateway.tookAt >= BEHIND_UNTIL_LEFT_NANOS;
+      if (lost) {
+        request.giveUpUntaken();
+      }
+    }
+    if (lost) {
+      gateway.lostWork();
+    }
+  }
+
+  /** The quickest passage through another gateway of a frame that was sent after this time. */
+  private Optional<Passage> overtaking(LinkedGateway gateway, long sentAt) {
+    return passages.values().stream()
+        .filter(passage -> !passage.gateway().equals(gateway) && passage.sentAt() - sentAt > 0)
+        .min(Comparator.comparingLong(Passage::tookNanos));
+  }
+}

@@ -1,0 +1,396 @@
+package org.tallyway.log.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.client.engine.Endpoints;
+import org.tallyway.client.gateway.FrameAnswer;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.log.state.SignedBatch;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.merkle.MemoryTree;
+import org.tallyway.protocol.receipt.BatchFrame;
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.testkit.SimulatedClock;
+
+class GatewayLinkTest {
+  private static final PaymentReply WRONG_BANK =
+      new PaymentReply(new PaymentResult.Refused(PaymentResult.Refusal.WRONG_BANK, "", true));
+  private static final PaymentReply BANK_DOWN =
+      new PaymentReply(new PaymentResult.Retry(PaymentResult.Delay.BANK_DOWN, "", 500));
+
+  private final SimulatedClock clock = new SimulatedClock();
+  private final Loop loop = clock.newLoop();
+  private final SplittableRandom random = new SplittableRandom(3);
+  private final List<Fake> gateways = new ArrayList<>();
+  private final List<String> heard = new ArrayList<>();
+  private long nextSlot;
+
+  private final HttpClient http =
+      new HttpClient() {
+        @Override
+        public void send(Request request, Consumer<HttpResult> done) {
+          send(request, () -> true, _ -> {}, done);
+        }
+
+        @Override
+        public void send(
+            Request request,
+            BooleanSupplier wanted,
+            Consumer<Response> parts,
+            Consumer<HttpResult> done) {
+          gateways.get(request.server().getPort()).serve(request, parts, done);
+        }
+
+        @Override
+        public Loop loop() {
+          return loop;
+        }
+
+        @Override
+        public void close() {}
+      };
+
+  /** A gateway that takes each request in its turn, and whose bank then takes its time. */
+  private final class Fake {
+    final URI url = URI.create("http://gateway:" + gateways.size());
+    Duration distance = Duration.ofMillis(1);
+    Duration claiming = Duration.ofMillis(5);
+    Duration atBank = Duration.ofMillis(10);
+    Function<String, Optional<PaymentReply>> refusal = _ -> Optional.empty();
+    int room = 1000;
+    boolean frozen;
+    boolean crowded;
+    int requests;
+    int rows;
+
+    void serve(Request request, Consumer<Response> parts, Consumer<HttpResult> done) {
+      Loop.Timer timeout =
+          loop.schedule(request.timeout(), () -> done.accept(new HttpResult.Unknown("too late")));
+      Consumer<Response> end =
+          response -> {
+            timeout.cancel();
+            done.accept(new HttpResult.Answered(response));
+          };
+      if (!request.path().equals(FrameAnswer.PATH)) {
+        after(distance, () -> end.accept(Response.json(200, new byte[0])));
+        return;
+      }
+      requests++;
+      var first = new FrameAnswer.Writer();
+      var last = new FrameAnswer.Writer();
+      List<BatchFrame> frames = BatchFrame.parseAll(request.body());
+      for (int i = 0; i < frames.size(); i++) {
+        for (int at : frames.get(i).toPay().stream().toArray()) {
+          int row = FrameAnswer.row(i, at);
+          String bank = frames.get(i).body(at).decrypt().bank();
+          rows++;
+          first.room(bank, room);
+          refusal
+              .apply(bank)
+              .ifPresentOrElse(
+                  reply -> first.result(row, reply),
+                  () -> {
+                    first.taken(row);
+                    last.executed(row);
+                  });
+        }
+      }
+      if (crowded) {
+        first.crowded();
+      }
+      after(distance.plus(claiming), () -> parts.accept(first.drain()));
+      after(distance.plus(claiming).plus(atBank), () -> end.accept(last.drain()));
+    }
+
+    private void after(Duration time, Runnable then) {
+      loop.schedule(
+          time,
+          () -> {
+            if (!frozen) {
+              then.run();
+            }
+          });
+    }
+  }
+
+  private GatewayLink linkTo(int count) {
+    while (gateways.size() < count) {
+      gateways.add(new Fake());
+    }
+    var service = new Endpoints.Service(gateways.stream().map(its -> its.url).toList(), "token");
+    return new GatewayLink(loop, () -> service, new GatewayLink.Clients(http, http));
+  }
+
+  private Frame frameOf(List<String> banks) {
+    var tree = new MemoryTree();
+    List<Leaf> leaves = new ArrayList<>();
+    List<KeyedBody> bodies = new ArrayList<>();
+    var passbook = new Passbook(Hash.random(random));
+    for (String bank : banks) {
+      bodies.add(
+          passbook.encrypt(
+              Decision.of("id", "w", Kind.PAY, 5, "EUR", bank, "A1", "r", null, null)));
+      leaves.add(
+          new Leaf(nextSlot++, passbook.tag(), 1, bodies.getLast().published().commitment()));
+      tree.add(leaves.getLast().hash());
+    }
+    var header =
+        new BatchHeader(
+            0, 0, Hash.ZERO, leaves.getFirst().slot(), banks.size(), tree.head().root());
+    var signed = new Signed<>(header, SigningKey.generate(random).sign(new byte[1]));
+    var all = new BitSet();
+    all.set(0, banks.size());
+    return new Frame(new SignedBatch(signed, tree, leaves::get), all, bodies::get, banks::get);
+  }
+
+  private Frame frameOf(int rows) {
+    return frameOf(Collections.nCopies(rows, "a"));
+  }
+
+  private void send(GatewayLink link, String name, Frame frame, Priority priority) {
+    link.send(
+        frame,
+        priority,
+        Duration.ofHours(1),
+        new FrameListener() {
+          @Override
+          public void taken(BitSet positions) {}
+
+          @Override
+          public void executed(BitSet positions) {
+            heard.add(name + " executed " + positions);
+          }
+
+          @Override
+          public void spent(BitSet positions) {
+            heard.add(name + " spent " + positions);
+          }
+
+          @Override
+          public void replied(BitSet positions, PaymentReply reply) {
+            heard.add(name + " replied " + positions);
+          }
+
+          @Override
+          public void unanswered(BitSet positions, Silence why, long pauseMillis) {
+            heard.add(name + " " + why + " " + positions + " " + pauseMillis);
+          }
+        });
+  }
+
+  /** A cash-out every 20 ms. */
+  private void sendFor(GatewayLink link, int millis) {
+    for (int i = 0; i < millis / 20; i++) {
+      send(link, "later", frameOf(1), Priority.INSTANT);
+      run(20);
+    }
+  }
+
+  private void run(int millis) {
+    clock.runFor(Duration.ofMillis(millis));
+  }
+
+  private List<Integer> rows() {
+    return gateways.stream().map(its -> its.rows).toList();
+  }
+
+  @Test
+  void smallFramesOfOneTurnShareARequestAndEachHearsOfItsOwnRows() {
+    GatewayLink link = linkTo(2);
+    Frame whole = frameOf(200);
+    for (int at : new int[] {3, 199}) {
+      var one = new BitSet();
+      one.set(at);
+      send(link, "f", new Frame(whole.batch(), one, whole.bodies(), whole.banks()), Priority.BULK);
+    }
+    run(100);
+
+    assertThat(heard).containsExactly("f executed {3}", "f executed {199}");
+    assertThat(gateways).map(its -> its.requests).containsExactly(1, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 3"})
+  void framesKeepToOneGatewayUnlessItsBankIsCrowded(boolean crowded, int used) {
+    GatewayLink link = linkTo(3);
+    for (Fake gateway : gateways) {
+      gateway.crowded = crowded;
+      gateway.atBank = Duration.ofSeconds(1);
+    }
+    sendFor(link, 200);
+
+    assertThat(rows()).filteredOn(rows -> rows > 0).hasSize(used);
+  }
+
+  @Test
+  void aFrozenGatewayLosesEvenTheRowsAtItsBankWithinHalfASecondAndIsUsedAgainOnceItThaws() {
+    GatewayLink link = linkTo(2);
+    gateways.getFirst().atBank = Duration.ofSeconds(5);
+    send(link, "first", frameOf(2), Priority.INSTANT);
+    run(1000);
+    assertThat(heard).isEmpty();
+
+    gateways.getFirst().frozen = true;
+    sendFor(link, 500);
+    assertThat(heard).contains("first UNKNOWN {0, 1} 0");
+
+    gateways.getFirst().frozen = false;
+    sendFor(link, 13_000);
+    int before = gateways.getLast().rows;
+    sendFor(link, 100);
+    assertThat(gateways.getLast().rows).isEqualTo(before);
+  }
+
+  @Test
+  void aLoneFrameLeavesAFrozenGatewayOnlyIfAnotherIsUp() {
+    for (int count : new int[] {1, 2}) {
+      GatewayLink link = linkTo(count);
+      gateways.getFirst().frozen = true;
+      send(link, "of " + count, frameOf(1), Priority.INSTANT);
+      run(450);
+    }
+
+    assertThat(heard).containsExactly("of 2 UNKNOWN {0} 0");
+  }
+
+  @Test
+  void gatewaysThatAreAllTooBusyToAnswerAProbeKeepTheirFrames() {
+    GatewayLink link = linkTo(2);
+    gateways.forEach(its -> its.distance = Duration.ofMillis(1500));
+    for (int i = 0; i < 50; i++) {
+      send(link, "f", frameOf(100), Priority.INSTANT);
+      run(20);
+    }
+    run(2000);
+
+    assertThat(heard).hasSize(50).allMatch(its -> its.contains("executed"));
+  }
+
+  @Test
+  void aSlowLedgerMovesNothingAndKeepsTheWorkOnSevenGateways() {
+    GatewayLink link = linkTo(40);
+    gateways.forEach(its -> its.claiming = Duration.ofSeconds(3));
+    sendFor(link, 4000);
+    run(4000);
+
+    assertThat(heard).hasSize(200).allMatch(its -> its.contains("executed"));
+    assertThat(rows()).filteredOn(rows -> rows > 0).hasSize(7);
+  }
+
+  @Test
+  void anOvertakenGatewayLosesOnlyTheRowsThatItHasNotTaken() {
+    GatewayLink link = linkTo(2);
+    gateways.getFirst().atBank = Duration.ofSeconds(2);
+    send(link, "taken", frameOf(1), Priority.INSTANT);
+    run(20);
+    gateways.getFirst().claiming = Duration.ofSeconds(3);
+    send(link, "stuck", frameOf(1), Priority.INSTANT);
+    sendFor(link, 760);
+    assertThat(heard).contains("stuck UNKNOWN {0} 0");
+
+    int before = gateways.getFirst().rows;
+    sendFor(link, 6000);
+    assertThat(heard).contains("taken executed {0}").doesNotContain("stuck executed {0}");
+    assertThat(gateways.getFirst().rows).isEqualTo(before);
+  }
+
+  @Test
+  void aDistantGatewayGetsWorkOnlyWhileNoNearOneIsUp() {
+    GatewayLink link = linkTo(2);
+    gateways.getFirst().distance = Duration.ofMillis(40);
+    sendFor(link, 2000);
+    int before = gateways.getFirst().rows;
+    sendFor(link, 1000);
+    assertThat(gateways.getFirst().rows).isEqualTo(before);
+
+    gateways.getLast().frozen = true;
+    sendFor(link, 500);
+    assertThat(gateways.getFirst().rows).isGreaterThan(before);
+  }
+
+  @Test
+  void aRowIsRefusedAsWrongBankOnlyOnceEveryGatewayHasRefusedIt() {
+    GatewayLink link = linkTo(3);
+    gateways.forEach(its -> its.refusal = _ -> Optional.of(WRONG_BANK));
+    Frame frame = frameOf(1);
+    for (int i = 0; i < 3; i++) {
+      send(link, "f", frame, Priority.INSTANT);
+      run(50);
+    }
+
+    assertThat(heard).containsExactly("f NOT_SENT {0} 0", "f NOT_SENT {0} 0", "f replied {0}");
+    assertThat(rows()).containsExactly(1, 1, 1);
+  }
+
+  @Test
+  void aFrameIsSplitAmongTheGatewaysThatCanReachItsBanks() {
+    GatewayLink link = linkTo(2);
+    gateways.getFirst().refusal =
+        bank -> Optional.ofNullable(Map.of("b", WRONG_BANK, "c", BANK_DOWN).get(bank));
+    send(link, "first", frameOf(List.of("a", "b", "c")), Priority.INSTANT);
+    run(50);
+    heard.clear();
+
+    send(link, "f", frameOf(List.of("a", "b", "c", "a")), Priority.INSTANT);
+    run(50);
+
+    assertThat(heard).containsExactlyInAnyOrder("f executed {0, 3}", "f executed {1, 2}");
+  }
+
+  @Test
+  void bulkRowsUseUpTheReportedRoomAndAFullBankGetsOnlyProbes() {
+    GatewayLink link = linkTo(2);
+    var growths = new AtomicInteger();
+    link.whenRoomGrows(growths::incrementAndGet);
+    gateways.forEach(its -> its.room = 0);
+    while (link.room("a") > 0) {
+      send(link, "f", frameOf(Math.min(200, link.room("a"))), Priority.BULK);
+    }
+    assertThat(link.isFull("a")).isFalse();
+    run(100);
+    assertThat(rows()).containsExactly(512, 512);
+    assertThat(link.room("a")).isZero();
+    assertThat(link.isFull("a")).isTrue();
+    assertThat(link.room("b")).isPositive();
+
+    growths.set(0);
+    run(250);
+    assertThat(growths).hasPositiveValue();
+    assertThat(link.room("a")).isEqualTo(32);
+    gateways.forEach(its -> its.room = 300);
+    send(link, "probe", frameOf(32), Priority.BULK);
+    assertThat(link.room("a")).isZero();
+    run(50);
+    assertThat(link.room("a")).isEqualTo(300);
+  }
+}

@@ -60,6 +60,7 @@ final class BatchOrder extends Order implements PlainRun.Owner {
         results.concerns(bank);
       }
       if (decision.kind() != Kind.PAY
+          || decision.follows()
           || bank == null
           || bank.key() == null
           || bank.desk().cannotBarLateTransfers()) {

@@ -1874,6 +1874,8 @@ components:
         peer_version: {type: integer, description: "It must be the same on every log, ledger and gateway node."}
         detail: {type: string}
         concerns: {type: array, items: {type: string}, description: "What needs a person's attention, whether or not the node is ready."}
+        term: {type: integer, description: "From a log or ledger replica: its Raft term. Of two nodes that say they lead, the later term does."}
+        standing: {type: string, enum: [elected, following, none], description: "Whether it has won this term's election, has just heard from the node that did, or neither."}
         voters: {type: array, items: {type: string}, description: "From a log or ledger replica that has a log: the voters of its group."}
     Decision:
       type: object

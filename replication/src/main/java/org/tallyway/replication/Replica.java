@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.GroupStanding;
 
 /**
  * One node's copy of a replicated state machine.
@@ -72,6 +73,11 @@ public interface Replica<R> extends AutoCloseable {
 
   /** The name of the node believed to lead, which may be this one. Any thread. */
   Optional<String> leader();
+
+  /** This node's term, and its place in it. Any thread. */
+  default GroupStanding standing() {
+    return GroupStanding.UNKNOWN;
+  }
 
   /** The voter that this node has just told to take over, as the quicker. Any thread may ask. */
   default Optional<String> successor() {

@@ -36,6 +36,7 @@ public final class Replications {
       NodeContext context, Loop loop, CopyCheck check, RosterRegister register) {
     RaftReplication replication = seat(context, loop, check, register);
     context.reportVoters(replication::voters);
+    context.reportStanding(replication::standing);
     BackupSnapshot.serve(
         context.config().dataDir(),
         loop,

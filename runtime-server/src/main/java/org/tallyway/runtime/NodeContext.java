@@ -80,6 +80,7 @@ public final class NodeContext implements AutoCloseable {
   private final KnownReplicas replicas;
   private volatile Supplier<List<String>> voters = List::of;
   private volatile boolean olderPeersAreExpected;
+  private volatile Supplier<Optional<GroupStanding>> standing = Optional::empty;
   private volatile BooleanSupplier incomplete = () -> false;
   private final Reloaded<View> listing;
   private final Executor reloader;
@@ -529,6 +530,11 @@ public final class NodeContext implements AutoCloseable {
     voters = source;
   }
 
+  /** Has {@code GET /health} give this replica's term and place. Asked on the main loop. */
+  public void reportStanding(Supplier<GroupStanding> source) {
+    standing = () -> Optional.of(source.get());
+  }
+
   /** Operators take a ready node for a whole copy, and go on to replace the next. */
   public void reportIncompleteWhile(BooleanSupplier source) {
     incomplete = source;
@@ -546,6 +552,7 @@ public final class NodeContext implements AutoCloseable {
                 false, own.leader(), "It is fetching old history from its peers.", own.concerns())
             : own;
     List<String> voting = voters.get();
+    Optional<GroupStanding> inGroup = standing.get();
     List<String> all = new ArrayList<>(health.concerns());
     concerns.forEach(source -> all.addAll(source.get()));
     return Response.json(
@@ -555,6 +562,9 @@ public final class NodeContext implements AutoCloseable {
               out.writeBooleanField("ready", health.ready());
               out.writeBooleanField("leader", health.leader());
               out.writeNumberField(SameRelease.FIELD, SameRelease.PEER_VERSION);
+              if (inGroup.isPresent()) {
+                inGroup.get().writeFields(out);
+              }
               if (!health.detail().isEmpty()) {
                 out.writeStringField("detail", health.detail());
               }

@@ -24,6 +24,7 @@ final class Attempt<T, R> {
 
   private record Read<R>(R result, JsonValue json) {}
 
+  private final Outbox outbox;
   private final ListApi<T, R> api;
   private final Route route;
   private final Priority priority;
@@ -32,23 +33,19 @@ final class Attempt<T, R> {
   /** An entry is cleared at its result, so that one slow item keeps no neighbour in memory. */
   private final List<Delivery.@Nullable Item<T, R>> items = new ArrayList<>();
 
-  Attempt(ListApi<T, R> api, Route route, Priority priority, Duration timeout) {
+  Attempt(Outbox outbox, ListApi<T, R> api, Route route, Priority priority, Duration timeout) {
+    this.outbox = outbox;
     this.api = api;
     this.route = route;
     this.priority = priority;
     this.timeout = timeout;
   }
 
-  int size() {
-    return items.size();
-  }
-
   void add(List<Delivery.Item<T, R>> more) {
     items.addAll(more);
   }
 
-  void send() {
-    Server server = route.pick();
+  void send(Server server) {
     var values = new ArrayList<T>(items.size());
     items.forEach(item -> values.add(requireNonNull(item).value));
     var reading = new Reading(server);
@@ -88,16 +85,20 @@ final class Attempt<T, R> {
     private boolean learned;
     private boolean anyEnded;
 
+    /** The items that were put off for no reason of their own, and the pause that was asked for. */
+    private int turnedAway;
+
+    private long askedMillis;
+
     Reading(Server server) {
       this.server = server;
       answer = new ListAnswer<>(items.size(), json -> new Read<>(api.read(json), json), this);
     }
 
     void part(Response part) {
+      learn(part);
       answer.part(part);
       catchUp();
-      // Last, since news of another leader can end this very request.
-      learn(part);
     }
 
     void ended(HttpResult result) {
@@ -124,7 +125,29 @@ final class Attempt<T, R> {
       if (anyEnded) {
         told.forEach(Delivery::taken);
       }
+      if (route.isLane()) {
+        paceQueue();
+      }
       catchUp();
+    }
+
+    /**
+     * A node that has failed gets nothing more for now, so only then may the rest go on at once.
+     */
+    private void paceQueue() {
+      RouteQueue queue = outbox.queueOf(route, priority);
+      if (anyEnded) {
+        queue.progressed();
+      }
+      if (turnedAway == items.size() && (server.isUp() || !route.anyUp())) {
+        queue.pause(askedMillis);
+      }
+    }
+
+    private void keep(
+        Delivery.Item<T, R> item, ListApi.Again again, Outcome<R> standing, boolean ofLane) {
+      anyEnded |= !item.delivery.keep(item, again, standing, !ofLane);
+      told.add(item.delivery);
     }
 
     @Override
@@ -146,7 +169,11 @@ final class Attempt<T, R> {
                 ? new Outcome.NotSent<>(
                     server.url() + " cannot take it, and another node has yet to answer")
                 : outcome;
-        anyEnded |= !item.delivery.keep(item, again.get(), standing);
+        if (api.speaksOfLane(read.result())) {
+          turnedAway++;
+          askedMillis = Math.max(askedMillis, again.get().afterMillis());
+        }
+        keep(item, again.get(), standing, route.awaitsLeader());
       }
     }
 
@@ -158,7 +185,7 @@ final class Attempt<T, R> {
     private void learn(Response response) {
       if (!learned) {
         learned = true;
-        api.learn(route, response);
+        api.learn(route, server, response);
       }
     }
 
@@ -188,9 +215,10 @@ final class Attempt<T, R> {
       Outcome<R> outcome =
           again.mayHaveHappened() ? new Outcome.Unknown<>(why) : new Outcome.NotSent<>(why);
       for (Delivery.Item<T, R> item : unanswered()) {
-        anyEnded |= !item.delivery.keep(item, again, outcome);
-        told.add(item.delivery);
+        keep(item, again, outcome, route.isLane());
       }
+      turnedAway = items.size();
+      askedMillis = again.afterMillis();
     }
 
     private List<Delivery.Item<T, R>> unanswered() {

@@ -1,5 +1,7 @@
 package org.tallyway.client.engine;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
@@ -57,7 +59,7 @@ final class DecisionsApi implements ListApi<Decision, DecisionResult> {
   /** Until an added lane's nodes are running, its ids stay with the lane that had them. */
   private int laneToAsk(Genesis genesis, Hash idHash) {
     int lane = IdLanes.laneOf(genesis, idHash, lanes.size());
-    while (lane >= genesis.lanes() && !lanes.get(lane).anyUp()) {
+    while (lane >= genesis.lanes() && lanes.get(lane).seemsUnstarted()) {
       lane = IdLanes.laneOf(genesis, idHash, lane);
     }
     return lane;
@@ -122,10 +124,25 @@ final class DecisionsApi implements ListApi<Decision, DecisionResult> {
   }
 
   @Override
-  public void learn(Route route, Response response) {
+  public boolean speaksOfLane(DecisionResult result) {
+    return result instanceof DecisionResult.Retry retry
+        && retry.reason() == DecisionResult.Delay.OVERLOADED;
+  }
+
+  @Override
+  public void learn(Route route, Server from, Response response) {
     Server leader = byName.get(response.header(LEADER_HEADER));
     if (leader != null) {
-      route.follow(leader);
+      route.follow(leader, termOf(response), from);
+    }
+  }
+
+  /** Release 0.4.0 names no term. */
+  private static long termOf(Response response) {
+    try {
+      return Long.parseLong(requireNonNullElse(response.header(Response.TERM_HEADER), "0"));
+    } catch (NumberFormatException garbled) {
+      return 0;
     }
   }
 }

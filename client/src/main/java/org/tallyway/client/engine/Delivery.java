@@ -1,11 +1,13 @@
 package org.tallyway.client.engine;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.Patience;
@@ -28,6 +30,7 @@ final class Delivery<T, R> {
 
   private static final long GATHERING_NANOS = Duration.ofMillis(25).toNanos();
   private static final String OVERLOADED = "overloaded";
+  private static final String FULL = "Its lane's queue in this client is full. Send it again.";
 
   /** One item, and what its attempts have come to so far. */
   static final class Item<T, R> {
@@ -53,6 +56,8 @@ final class Delivery<T, R> {
   private final ListApi<T, R> api;
   private final Priority priority;
   private final Progress<R> progress;
+  private final long place;
+  private final long beganAt;
   private final long deadline;
 
   /**
@@ -61,6 +66,9 @@ final class Delivery<T, R> {
   private List<Item<T, R>> unsettled = new ArrayList<>(0);
 
   private long pauseMillis = MAX_PAUSE_MILLIS;
+
+  /** And those that go straight back to their places in the queue. */
+  private List<Item<T, R>> returning = new ArrayList<>(0);
 
   /** The first refusal of a whole request. Nothing is sent after it. */
   private Optional<Problem> refusal = Optional.empty();
@@ -81,7 +89,35 @@ final class Delivery<T, R> {
     this.priority = priority;
     this.progress = progress;
     loop = outbox.loop();
-    deadline = Patience.deadline(loop.nanoTime(), patience);
+    place = outbox.nextPlace();
+    beganAt = loop.nanoTime();
+    deadline = Patience.deadline(beganAt, patience);
+  }
+
+  ListApi<T, R> api() {
+    return api;
+  }
+
+  /** Its place in line among its sender's calls. */
+  long place() {
+    return place;
+  }
+
+  long beganAt() {
+    return beganAt;
+  }
+
+  boolean isRefused() {
+    return refusal.isPresent();
+  }
+
+  /** The time limit of a request that leaves now. */
+  Duration timeoutNow() {
+    return timeoutWithin(deadline - loop.nanoTime());
+  }
+
+  static long backoffMillis(long failures) {
+    return Math.min(MAX_BACKOFF_MILLIS, 5 * failures * failures);
   }
 
   static Duration timeoutWithin(long leftNanos) {
@@ -89,12 +125,20 @@ final class Delivery<T, R> {
   }
 
   void start(List<T> values) {
-    send(itemsOf(values));
+    byRoute(itemsOf(values))
+        .forEach(
+            (route, items) -> {
+              if (outbox.isFull(route, priority)) {
+                loop.execute(() -> giveUp(items, FULL));
+              } else {
+                enqueue(route, items);
+              }
+            });
   }
 
   /** Starts from an attempt that was made some other way, and is yet to be told how it went. */
   Attempt<T, R> alreadySent(List<T> values, Route route) {
-    var attempt = new Attempt<>(api, route, priority, Duration.ZERO);
+    var attempt = new Attempt<>(outbox, api, route, priority, Duration.ZERO);
     attempt.add(itemsOf(values));
     return attempt;
   }
@@ -109,17 +153,36 @@ final class Delivery<T, R> {
   }
 
   private void send(List<Item<T, R>> items) {
-    if (refusal.isPresent()) {
-      items.forEach(item -> refuse(item, refusal.get()));
-      caughtUp();
-      return;
-    }
+    byRoute(items).forEach(this::enqueue);
+  }
+
+  private Map<Route, List<Item<T, R>>> byRoute(List<Item<T, R>> items) {
     var byRoute = new LinkedHashMap<Route, List<Item<T, R>>>();
     for (Item<T, R> item : items) {
       byRoute.computeIfAbsent(api.routeOf(item.value), _ -> new ArrayList<>()).add(item);
     }
-    Duration timeout = timeoutWithin(deadline - loop.nanoTime());
-    byRoute.forEach((route, routed) -> outbox.post(api, route, priority, timeout, routed));
+    return byRoute;
+  }
+
+  /**
+   * A last attempt has a moment to find room. Nothing leaves later than that, even after a pause of
+   * the process, since whoever set the deadline may be counting on it.
+   */
+  private void enqueue(Route route, List<Item<T, R>> items) {
+    long grace = Math.clamp(loop.nanoTime() - deadline + MIN_ATTEMPT_NANOS, 0, MIN_ATTEMPT_NANOS);
+    outbox.queueOf(route, priority).add(this, items, deadline + grace);
+  }
+
+  /** These will not be sent, so each ends as it stands. */
+  void giveUp(List<Item<T, R>> items, String why) {
+    for (Item<T, R> item : items) {
+      if (refusal.isPresent()) {
+        refuse(item, refusal.get());
+      } else {
+        end(item, requireNonNullElse(item.standing, new Outcome.NotSent<>(why)));
+      }
+    }
+    caughtUp();
   }
 
   void end(Item<T, R> item, Outcome<R> outcome) {
@@ -130,8 +193,10 @@ final class Delivery<T, R> {
   /**
    * Says whether the item will be sent again. "Nothing was done" speaks for one attempt, so it
    * never replaces an earlier doubt.
+   *
+   * @param pausesAlone false if the delay is its whole lane's, so that it waits in the queue
    */
-  boolean keep(Item<T, R> item, ListApi.Again again, Outcome<R> outcome) {
+  boolean keep(Item<T, R> item, ListApi.Again again, Outcome<R> outcome, boolean pausesAlone) {
     if (again.mayHaveHappened() || !item.inDoubt) {
       item.standing = outcome;
     }
@@ -141,8 +206,12 @@ final class Delivery<T, R> {
       return false;
     }
     item.overloadsInARow = again.reason().equals(OVERLOADED) ? item.overloadsInARow + 1 : 0;
-    unsettled.add(item);
-    pauseMillis = Math.min(pauseMillis, again.afterMillis());
+    if (pausesAlone) {
+      unsettled.add(item);
+      pauseMillis = Math.min(pauseMillis, again.afterMillis());
+    } else {
+      returning.add(item);
+    }
     progress.delayed(item.index, again.reason(), again.mayHaveHappened());
     return true;
   }
@@ -166,6 +235,13 @@ final class Delivery<T, R> {
 
   /** All that has come of an answer so far has been dealt with. */
   void caughtUp() {
+    if (!returning.isEmpty()) {
+      List<Item<T, R>> items = returning;
+      returning = new ArrayList<>(0);
+      if (!endedIfLate(items)) {
+        send(items);
+      }
+    }
     if (!unsettled.isEmpty()) {
       List<Item<T, R>> items = unsettled;
       long askedMillis = pauseMillis;
@@ -182,9 +258,7 @@ final class Delivery<T, R> {
   }
 
   private void sendAgain(List<Item<T, R>> items, long askedMillis) {
-    long leftNanos = deadline - loop.nanoTime();
-    if (leftNanos <= 0) {
-      items.forEach(item -> end(item, requireNonNull(item.standing)));
+    if (endedIfLate(items)) {
       return;
     }
     long round = Integer.MAX_VALUE;
@@ -196,22 +270,21 @@ final class Delivery<T, R> {
     // Refusing costs a node too, so a backlog that kept coming back would leave it no time to work.
     long backoffMillis =
         Math.max(
-            Math.min(MAX_BACKOFF_MILLIS, 5 * round * round),
+            backoffMillis(round),
             Math.min(MAX_PAUSE_MILLIS, MAX_BACKOFF_MILLIS * earlierOverloads * earlierOverloads));
     long pauseNanos = Duration.ofMillis(Math.max(askedMillis, backoffMillis)).toNanos();
     if (askedMillis >= LONG_PAUSE_MILLIS) {
       pauseNanos += Math.floorMod(-(loop.nanoTime() + pauseNanos), GATHERING_NANOS);
     }
-    loop.schedule(Duration.ofNanos(Math.min(pauseNanos, leftNanos)), () -> sendUnlessLate(items));
+    pauseNanos = Math.min(pauseNanos, deadline - loop.nanoTime());
+    loop.schedule(Duration.ofNanos(pauseNanos), () -> send(items));
   }
 
-  /** After a pause of the process, whoever set the deadline may be counting on it. */
-  private void sendUnlessLate(List<Item<T, R>> items) {
-    if (loop.nanoTime() - deadline < MIN_ATTEMPT_NANOS) {
-      send(items);
-    } else {
+  private boolean endedIfLate(List<Item<T, R>> items) {
+    boolean late = loop.nanoTime() - deadline >= 0;
+    if (late) {
       items.forEach(item -> end(item, requireNonNull(item.standing)));
-      caughtUp();
     }
+    return late;
   }
 }

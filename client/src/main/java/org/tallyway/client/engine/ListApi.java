@@ -39,11 +39,16 @@ interface ListApi<T, R> {
     return false;
   }
 
+  /** Whether a result that is not final says that the lane can take nothing new just now. */
+  default boolean speaksOfLane(R result) {
+    return false;
+  }
+
   /** What to send in place of an item whose result was not final. */
   default T again(T item, JsonValue result) {
     return item;
   }
 
   /** Lets an answer's headers steer later requests. */
-  default void learn(Route route, Response response) {}
+  default void learn(Route route, Server from, Response response) {}
 }

@@ -69,8 +69,13 @@ record PayoutsApi(
   }
 
   @Override
-  public void learn(Route route, Response response) {
-    lanes.learn(route, response);
+  public boolean speaksOfLane(PayoutResult result) {
+    return result instanceof PayoutResult.NotLogged(DecisionResult why) && lanes.speaksOfLane(why);
+  }
+
+  @Override
+  public void learn(Route route, Server from, Response response) {
+    lanes.learn(route, from, response);
   }
 
   @Override

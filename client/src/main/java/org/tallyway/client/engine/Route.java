@@ -3,12 +3,13 @@ package org.tallyway.client.engine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes that can take some items: the leader if one is known and works, or else each of a few
- * near ones in turn.
+ * The nodes that can take some items: a lane's leader if it is known and within reach, or else each
+ * of a few near ones in turn.
  */
 final class Route {
   /** A node loses its turn if it has this many more requests out than the next. */
@@ -28,32 +29,57 @@ final class Route {
   private final List<Server> servers;
   private final Nearness nearness;
   private final UntakenFrames untaken = new UntakenFrames();
-  private @Nullable Server leader;
+  private final boolean lane;
+  private final @Nullable LaneLeader leader;
   private int first;
   private int turn;
   private OptionalLong spreadUntil = OptionalLong.empty();
 
   Route(List<Server> servers, int firstTurn) {
+    this(servers, firstTurn, false);
+  }
+
+  private Route(List<Server> servers, int firstTurn, boolean lane) {
     this.servers = new ArrayList<>(servers);
+    this.lane = lane;
     nearness = new Nearness(this.servers);
     turn = firstTurn;
+    leader =
+        lane && servers.size() > 1 ? new LaneLeader(servers.getFirst().loop(), this.servers) : null;
   }
 
   /** The replicas of one lane. */
   static Route toLeaderOf(List<Server> replicas) {
-    var route = new Route(replicas, 0);
-    if (replicas.size() > 1) {
-      var search = new LeaderSearch(replicas.getFirst().loop(), replicas, route::follow);
-      replicas.forEach(replica -> replica.whenDoubted(search::replace));
+    return new Route(replicas, 0, true);
+  }
+
+  /** Whether its nodes all lead to one door, so that what one has no room for must wait. */
+  boolean isLane() {
+    return lane;
+  }
+
+  /** Whether nothing should be sent until the listeners of {@link #whenOpened} have run. */
+  boolean awaitsLeader() {
+    return leader != null && leader.reachable().isEmpty() && leader.isAwaited();
+  }
+
+  void whenOpened(Runnable listener) {
+    if (leader != null) {
+      leader.whenFound(listener);
     }
-    return route;
+  }
+
+  /** Whether its nodes are down, or have had no leader for as long as this client has known. */
+  boolean seemsUnstarted() {
+    return !anyUp() || (leader != null && !leader.wasEverFound() && awaitsLeader());
   }
 
   /** A node that is up if there is one, and any node otherwise. */
   Server pick() {
     nearness.review(servers.getFirst().nanoTime());
-    if (leader != null && leader.isUp() && !leader.isStalled()) {
-      return leader;
+    Optional<Server> leading = leader == null ? Optional.empty() : leader.reachable();
+    if (leading.isPresent()) {
+      return leading.get();
     }
     if (servers.stream().noneMatch(this::isNearAndKeepsUp)) {
       nearness.findNearest();
@@ -112,12 +138,10 @@ final class Route {
     return servers.stream().anyMatch(Server::isUp);
   }
 
-  void follow(Server newLeader) {
-    Server former = leader;
-    leader = newLeader;
-    newLeader.takeForLeader();
-    if (former != null && !former.equals(newLeader)) {
-      former.takeForFollower();
+  /** See {@link LaneLeader#named}. */
+  void follow(Server named, long term, Server by) {
+    if (leader != null) {
+      leader.named(named, term, by);
     }
   }
 

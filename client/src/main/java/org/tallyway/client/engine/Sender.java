@@ -122,9 +122,17 @@ public final class Sender {
         gateway -> gateway.judgeBy(LOG_PROBE_TIMEOUT, shunningOf.apply(gateway.url())));
   }
 
-  /** See {@link HttpClient#pushedBackNanos}. A caller may shed load by it. */
+  /**
+   * From now on, a cash-out that finds this many waiting for its lane ends at once, as not sent.
+   * See {@link TallywayClient#limitWaitingCashOuts}.
+   */
+  public void limitWaitingCashOuts(int most) {
+    outbox.limitWaitingCashOuts(most);
+  }
+
+  /** For how long a node's lack of room has kept the oldest item here. A caller may shed by it. */
   public long pushedBackNanos() {
-    return requests.pushedBackNanos();
+    return Math.max(outbox.pushedBackNanos(), requests.pushedBackNanos());
   }
 
   public Loop loop() {
@@ -153,7 +161,7 @@ public final class Sender {
           () -> true,
           result -> {
             if (result instanceof HttpResult.Answered(var response)) {
-              api.learn(route, response);
+              api.learn(route, server, response);
             }
           });
     }

@@ -9,14 +9,13 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.RecentTimes;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
-import org.tallyway.runtime.json.Json;
-import org.tallyway.runtime.json.JsonException;
 
 /**
  * One node, and whether it is worth sending to. A request may rightly take seconds, as with a slow
@@ -30,7 +29,7 @@ final class Server {
   /** With no request waiting on the answer, a distant node gets the time that it needs. */
   private static final Duration IDLE_PROBE_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A leader that has settled no item for this long gets no more than its turn. */
+  /** A node that has settled no item for this long gets no more than its turn. */
   private static final Duration STALL = Duration.ofSeconds(1);
 
   /** A node that says it is overloaded shares its work with more distant ones for this long. */
@@ -46,20 +45,19 @@ final class Server {
 
   private static final int MOST_DOUBLINGS = 3;
 
-  /** A silent leader's requests wait this long for a successor, before any node will do. */
+  /** A silent leader is still sent requests for this long, as far as its window allows. */
   private static final Duration LEADERS_PROBE_TIMEOUT = Duration.ofMillis(600);
 
-  /** What a leader that pushes back was sent within this long may not have been logged yet. */
-  private static final long LATELY_NANOS = Duration.ofMillis(500).toNanos();
+  /** Hears that a log node may not be the way to a leader. */
+  interface Doubts {
+    /** Unless it has said that it knows of no leader, it is a leader that does not answer. */
+    void arose(Server server, boolean knowsOfNoLeader);
+  }
 
   /** A request that is out. */
   private static final class Flight {
     private final BooleanSupplier canGoElsewhere;
     private final Consumer<HttpResult> done;
-    private boolean queued = true;
-
-    /** When it was queued, and then when it left the queue. */
-    private long movedAt;
 
     Flight(BooleanSupplier canGoElsewhere, Consumer<HttpResult> done) {
       this.canGoElsewhere = canGoElsewhere;
@@ -75,9 +73,10 @@ final class Server {
   private final RecentTimes roundTrips = new RecentTimes(ROUND_TRIPS_KEPT);
   private OptionalLong roundTrip = OptionalLong.empty();
   private Duration probeTimeout;
-  private Consumer<Server> whenDoubted = _ -> {};
+  private Doubts doubts = (_, _) -> {};
   private boolean leads;
   private boolean doubted;
+  private long doubtedSince;
   private long heardAt;
   private Shunning shunning;
   private boolean measuring;
@@ -112,67 +111,37 @@ final class Server {
     probeTimeout = timeout;
   }
 
-  /** For a log node. See {@link #isDoubted}. */
-  void whenDoubted(Consumer<Server> listener) {
-    whenDoubted = listener;
+  void whenDoubted(Doubts listener) {
+    doubts = listener;
   }
 
-  /** How its last term ended says nothing of this one. */
-  void takeForLeader() {
-    if (!leads) {
-      fruitlessSinceNanos = OptionalLong.empty();
+  /** A leader is never left for its silence alone: {@link LaneLeader} decides that. */
+  void takeForLeader(boolean leader) {
+    leads = leader;
+  }
+
+  /** Whether it has requests, and has been a lost leader or known of none for this long. */
+  boolean isDoubtedFor(long nanos) {
+    return doubted && !flights.isEmpty() && loop.nanoTime() - doubtedSince >= nanos;
+  }
+
+  private void doubt(boolean knowsOfNoLeader) {
+    if (!doubted) {
+      doubted = true;
+      doubtedSince = loop.nanoTime();
     }
-    leads = true;
+    doubts.arose(this, knowsOfNoLeader);
   }
 
-  /**
-   * A slow leader pushes back. What has queued for it, or has only just left, would now pass
-   * through it twice.
-   */
-  void takeForFollower() {
-    leads = false;
-    long now = loop.nanoTime();
-    if (flights.stream()
-        .anyMatch(flight -> flight.queued && now - flight.movedAt >= QUIET.toNanos())) {
-      for (Flight flight : List.copyOf(flights)) {
-        if (flight.queued || now - flight.movedAt < LATELY_NANOS) {
-          giveUp(flight);
-        }
-      }
-    }
+  void clearOfDoubt() {
+    up = true;
+    doubted = false;
+    unreachable = null;
   }
 
-  /** Whether it has requests, and has last been a silent leader or has known of none. */
-  boolean isDoubted() {
-    return doubted && !flights.isEmpty();
-  }
-
-  private void doubt() {
-    doubted = true;
-    whenDoubted.accept(this);
-  }
-
-  void askWhetherItLeads(Consumer<Boolean> done) {
+  void askHowItStands(Consumer<ReplicaStanding> done) {
     probes.send(
-        healthRequest(IDLE_PROBE_TIMEOUT),
-        health -> {
-          boolean leader = isReady(health) && saysItLeads(health);
-          if (leader) {
-            up = true;
-            doubted = false;
-            unreachable = null;
-          }
-          done.accept(leader);
-        });
-  }
-
-  private static boolean saysItLeads(HttpResult health) {
-    try {
-      return health instanceof HttpResult.Answered(Response response)
-          && Json.parse(response.body()).bool("leader");
-    } catch (JsonException notANodesAnswer) {
-      return false;
-    }
+        healthRequest(IDLE_PROBE_TIMEOUT), health -> done.accept(ReplicaStanding.of(health)));
   }
 
   Loop loop() {
@@ -189,6 +158,11 @@ final class Server {
 
   URI url() {
     return url;
+  }
+
+  /** See {@link HttpClient#isBackedUp}. */
+  boolean isBackedUp(Priority priority, Runnable cleared) {
+    return requests.isBackedUp(url, priority == Priority.BULK, cleared);
   }
 
   int requestsOut() {
@@ -295,17 +269,12 @@ final class Server {
       return () -> {};
     }
     var flight = new Flight(canGoElsewhere, done);
-    flight.movedAt = loop.nanoTime();
     flights.add(flight);
     watch();
     requests.send(
         request,
         // Or a node that thaws would be sent everything that has since gone elsewhere.
-        () -> {
-          flight.queued = false;
-          flight.movedAt = loop.nanoTime();
-          return flights.contains(flight);
-        },
+        () -> flights.contains(flight),
         part -> {
           if (flights.contains(flight)) {
             hear(part);
@@ -320,6 +289,9 @@ final class Server {
               fellBehind();
             } else {
               avoid();
+              if (leads) {
+                doubt(false);
+              }
             }
             done.accept(result);
           }
@@ -358,9 +330,10 @@ final class Server {
     }
     heard = true;
     heardAt = loop.nanoTime();
-    doubted = false;
     if (response.header(Response.NO_LEADER_HEADER) != null) {
-      doubt();
+      doubt(true);
+    } else {
+      doubted = false;
     }
   }
 
@@ -446,7 +419,7 @@ final class Server {
   /** A follower could only pass requests on to the same silent leader, so that keeps them. */
   private void suspect() {
     if (leads && !heard) {
-      doubt();
+      doubt(false);
     } else {
       up &= heard;
     }
@@ -455,12 +428,14 @@ final class Server {
   private void probed(HttpResult health) {
     boolean answered = health instanceof HttpResult.Answered;
     up = answered ? isReady(health) : up && heard;
-    if (!up && !heard && (!answered || leftWhenUnready)) {
-      leave();
-    } else if (leads && saysItLeads(health)) {
-      doubted = false;
-    } else if (leads && answered && !heard) {
-      doubt();
+    if (!leads) {
+      if (!up && !heard && (!answered || leftWhenUnready)) {
+        leave();
+      }
+    } else if (ReplicaStanding.of(health).leads()) {
+      clearOfDoubt();
+    } else if (!heard) {
+      doubt(answered);
     }
     watching = false;
     watch();

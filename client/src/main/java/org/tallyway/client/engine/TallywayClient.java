@@ -67,6 +67,7 @@ public final class TallywayClient implements AutoCloseable {
   private final AtomicInteger unfinishedItems = new AtomicInteger();
   private @Nullable HttpClient queries;
   private volatile boolean closed;
+  private volatile int mostWaitingCashOuts = Integer.MAX_VALUE;
   private volatile Endpoints endpoints;
 
   public TallywayClient(Endpoints endpoints) {
@@ -96,6 +97,34 @@ public final class TallywayClient implements AutoCloseable {
     endpoints = before.under(amended);
     if (!endpoints.log().equals(before.log()) || !endpoints.gateways().equals(before.gateways())) {
       senders = senders.stream().map(old -> Sender.open(old.loop(), endpoints)).toList();
+      shareLimit();
+    }
+  }
+
+  /**
+   * Bounds each lane's queue of cash-outs, and of other instant items. One that finds it full ends
+   * at once as {@link Outcome.NotSent}, so under lasting overload the others wait only as long as
+   * the lane takes for this many.
+   *
+   * <p>There is no such bound by default, because it also refuses part of a fault's backlog, which
+   * would have been paid seconds later. Set it if a worker would rather be told to try again than
+   * wait. See journal/one-queue-at-the-engine.md.
+   */
+  public void limitWaitingCashOuts(int most) {
+    if (most < 1) {
+      throw new IllegalArgumentException("the limit must be at least 1");
+    }
+    mostWaitingCashOuts = most;
+    shareLimit();
+  }
+
+  private void shareLimit() {
+    List<Sender> all = senders;
+    for (Sender sender : all) {
+      sender
+          .loop()
+          .execute(
+              () -> sender.limitWaitingCashOuts(Math.ceilDiv(mostWaitingCashOuts, all.size())));
     }
   }
 

@@ -36,17 +36,17 @@ class EndingOnceTest {
   private boolean callerThrows;
 
   EndingOnceTest() {
-    route.follow(leader);
+    route.follow(leader, 1, successor);
     Duration patience = Duration.ofMinutes(1);
     new Delivery<>(new Outbox(loop), new Api(), Priority.BULK, patience, new Caller())
         .start(List.of("first", "second"));
-    leader.send(Request.get(leader.url(), "/queued", patience), route::anyUp, _ -> {});
     clock.runFor(Duration.ofMillis(150));
   }
 
   @Test
   void aResultThatComesWithNewsOfAnotherLeaderIsNotSentAgain() {
     answerTheFirst();
+    leader.leave();
     clock.runFor(Duration.ofMillis(50));
 
     assertThat(sent).containsExactly(List.of("first", "second"), List.of("second"));
@@ -101,8 +101,8 @@ class EndingOnceTest {
     }
 
     @Override
-    public void learn(Route used, Response response) {
-      used.follow(successor);
+    public void learn(Route used, Server from, Response response) {
+      used.follow(successor, 2, from);
     }
   }
 
@@ -126,7 +126,7 @@ class EndingOnceTest {
     }
   }
 
-  /** Ends no request, and never finds room for one to "/queued". */
+  /** Ends no request. */
   private final class Streaming implements HttpClient {
     @Override
     public void send(Request request, Consumer<HttpResult> done) {}
@@ -137,7 +137,7 @@ class EndingOnceTest {
         BooleanSupplier wanted,
         Consumer<Response> parts,
         Consumer<HttpResult> done) {
-      if (!request.path().equals("/queued") && wanted.getAsBoolean()) {
+      if (wanted.getAsBoolean()) {
         streams.add(parts);
       }
     }

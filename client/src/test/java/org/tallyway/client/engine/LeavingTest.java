@@ -9,12 +9,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
@@ -27,8 +23,7 @@ class LeavingTest {
   private final SimulatedClock clock = new SimulatedClock();
   private final SimulatedLoop loop = clock.newLoop();
   private final Set<String> frozen = new HashSet<>();
-  private final ScriptedHttp script = new ScriptedHttp(loop, this::answer);
-  private final HttpClient http = new Queueing();
+  private final ScriptedHttp http = new ScriptedHttp(loop, this::answer);
   private final List<Server> servers =
       Stream.of("a", "b", "c")
           .map(
@@ -42,10 +37,13 @@ class LeavingTest {
   private final Route route = Route.toLeaderOf(servers);
   private final List<Server> givenUp = new ArrayList<>();
   private String leader = "a";
+  private String elected = "";
+  private long term = 7;
+  private boolean followersHear = true;
 
   @Test
   void aSilentLeadersRequestsWaitForItsSuccessorAndGoStraightThere() {
-    route.follow(a);
+    follow(a);
     frozen.add("a");
     send(a, "/at-bank");
     runFor(400);
@@ -60,18 +58,18 @@ class LeavingTest {
 
   @Test
   void aFormerLeaderThatLeadsAgainGetsEverythingThoughItsLastRequestsFailed() {
-    route.follow(a);
+    follow(a);
     a.settled(false);
-    route.follow(b);
+    follow(b);
     runFor(5000);
-    route.follow(a);
+    follow(a);
 
     assertThat(List.of(route.pick(), route.pick())).containsOnly(a);
   }
 
   @Test
   void aLeaderThatOnlyThisClientCannotHearIsLeftForAnyNode() {
-    route.follow(a);
+    follow(a);
     frozen.add("a");
     send(a, "/at-bank");
     runFor(750);
@@ -93,30 +91,80 @@ class LeavingTest {
 
   @Test
   void aLeaderThatHandsOverKeepsWhatItHasAtTheBanks() {
-    route.follow(a);
+    follow(a);
     send(a, "/at-bank");
     send(a, "/leaderless");
     leader = "b";
     runFor(60);
     send(a, "/paid");
-    route.follow(b);
+    follow(b);
     runFor(2000);
 
     assertThat(givenUp).isEmpty();
   }
 
   @Test
-  void whatHasQueuedForALeaderGoesToItsSuccessor() {
-    route.follow(a);
+  void aLeaderThatNoFollowerHearsEitherKeepsItsRequestsUntilItIsBack() {
+    follow(a);
+    frozen.add("a");
+    followersHear = false;
     send(a, "/at-bank");
-    runFor(600);
-    send(a, "/queued");
-    runFor(150);
-    route.follow(a);
+    runFor(5000);
+    assertThat(route.awaitsLeader()).isTrue();
+
+    frozen.clear();
+    followersHear = true;
+    runFor(2200);
+    assertThat(givenUp).isEmpty();
+    assertThat(route.awaitsLeader()).isFalse();
+    assertThat(route.pick()).isEqualTo(a);
+  }
+
+  @Test
+  void aLaneThatStandsStillAsAWholeKeepsItsLeadersRequests() {
+    follow(a);
+    frozen.addAll(List.of("a", "b", "c"));
+    send(a, "/at-bank");
+    runFor(5000);
+    frozen.clear();
+    runFor(3000);
+
+    assertThat(givenUp).isEmpty();
+    assertThat(route.pick()).isEqualTo(a);
+  }
+
+  @Test
+  void aLeaderOfAnEarlierTermIsNotTakenForASuccessor() {
+    route.follow(a, term, b);
+    route.follow(c, term - 1, b);
+    assertThat(route.pick()).isEqualTo(a);
+
+    frozen.add("a");
+    followersHear = false;
+    leader = "c";
+    term--;
+    send(a, "/at-bank");
+    runFor(900);
     assertThat(givenUp).isEmpty();
 
-    route.follow(b);
+    runFor(500);
+    assertThat(route.pick()).as("the lane may have been restored").isEqualTo(c);
+  }
+
+  @Test
+  void aWinnerThatIsStillReplayingItsLogIsWaitedFor() {
+    follow(a);
+    frozen.add("a");
+    elected = "b";
+    send(a, "/at-bank");
+    runFor(3000);
+    assertThat(route.awaitsLeader()).isTrue();
+    assertThat(givenUp).isEmpty();
+
+    leader = "b";
+    runFor(100);
     assertThat(givenUp).containsExactly(a);
+    assertThat(route.pick()).isEqualTo(b);
   }
 
   @Test
@@ -149,31 +197,8 @@ class LeavingTest {
     assertThat(route.pickSteadily(0)).isEqualTo(a);
   }
 
-  /** Never finds room for a request to "/queued". */
-  private final class Queueing implements HttpClient {
-    @Override
-    public void send(Request request, Consumer<HttpResult> done) {
-      script.send(request, done);
-    }
-
-    @Override
-    public void send(
-        Request request,
-        BooleanSupplier wanted,
-        Consumer<Response> parts,
-        Consumer<HttpResult> done) {
-      if (!request.path().equals("/queued") && wanted.getAsBoolean()) {
-        send(request, done);
-      }
-    }
-
-    @Override
-    public Loop loop() {
-      return loop;
-    }
-
-    @Override
-    public void close() {}
+  private void follow(Server named) {
+    route.follow(named, term, named);
   }
 
   private UntakenFrames.Ending frameTo(Server gateway) {
@@ -196,7 +221,14 @@ class LeavingTest {
     if (frozen.contains(node) || request.path().equals("/at-bank")) {
       return Optional.empty();
     }
-    Response plain = Response.json(out -> out.writeBooleanField("leader", node.equals(leader)));
+    String following = followersHear ? "following" : "none";
+    Response plain =
+        Response.json(
+            out -> {
+              out.writeBooleanField("leader", node.equals(leader));
+              out.writeNumberField("term", term);
+              out.writeStringField("standing", node.equals(elected) ? "elected" : following);
+            });
     return Optional.of(
         new HttpResult.Answered(
             request.path().equals("/leaderless")

@@ -303,54 +303,6 @@ class SenderTest {
   }
 
   @Test
-  void aLeaderThatSettlesNothingIsLeftThoughItAnswersAndSaysThatItIsReady() {
-    Server stalled = new Server(A, loop, http, http, Duration.ofSeconds(1));
-    var route = new Route(List.of(stalled, new Server(B, loop, http, http, Duration.ZERO)), 0);
-    route.follow(stalled);
-    var api = new PaymentsApi("/v1/payments", List.of(), "token", 0);
-    serve(A, () -> answer(new Problem(429, "overloaded", "Too many.").response()));
-    serve(B, () -> results(PAID));
-    var collector = new Collector<PaymentResult>(1, () -> {});
-
-    new Delivery<>(
-            new Outbox(loop),
-            new OneRoute<>(api, route),
-            Priority.INSTANT,
-            Duration.ofSeconds(5),
-            collector)
-        .start(List.of(new Presented("receipt")));
-
-    assertThat(clock.await(collector.all())).containsExactly(new Outcome.Answered<>(PAID));
-  }
-
-  private record OneRoute<T, R>(ListApi<T, R> api, Route route) implements ListApi<T, R> {
-    @Override
-    public Route routeOf(T item) {
-      return route;
-    }
-
-    @Override
-    public List<Route> routes() {
-      return List.of(route);
-    }
-
-    @Override
-    public Request request(URI server, List<T> items, Duration timeout) {
-      return api.request(server, items, timeout);
-    }
-
-    @Override
-    public R read(JsonValue result) {
-      return api.read(result);
-    }
-
-    @Override
-    public Optional<Again> judge(T item, R result, Server from) {
-      return api.judge(item, result, from);
-    }
-  }
-
-  @Test
   void aRetryNeverHidesAnEarlierUnknown() {
     var first = new ArrayDeque<>(List.of(Optional.<HttpResult>of(new HttpResult.Unknown("lost"))));
     serve(A, () -> first.isEmpty() ? results(LATER) : first.remove());

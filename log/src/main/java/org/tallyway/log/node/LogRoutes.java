@@ -140,6 +140,7 @@ public final class LogRoutes {
         .successor()
         .or(replica::leader)
         .map(name -> response.withHeader(LEADER_HEADER, name))
+        .map(named -> named.withHeader(Response.TERM_HEADER, "" + replica.standing().term()))
         .orElseGet(() -> response.withHeader(Response.NO_LEADER_HEADER, "true"));
   }
 

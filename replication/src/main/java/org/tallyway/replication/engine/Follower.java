@@ -12,6 +12,7 @@ import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Position;
 import org.tallyway.replication.wire.Message;
 import org.tallyway.replication.wire.Outbox;
+import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.Halt;
 
 /** Takes the leader's entries, and acknowledges them once they are durable. */
@@ -28,6 +29,7 @@ final class Follower {
   private long acknowledged;
   private long heldByAll;
   private long leaderCommit;
+  private int silentTicks = Tuning.TICKS_PER_TIMEOUT;
 
   Follower(
       GroupLog log,
@@ -50,6 +52,15 @@ final class Follower {
   /** The commit index that a leader last announced, which this log may not reach yet. */
   long leaderCommit() {
     return leaderCommit;
+  }
+
+  void tick() {
+    silentTicks = Math.min(silentTicks + 1, Tuning.TICKS_PER_TIMEOUT);
+  }
+
+  /** Whether the leader's last message is no older than two of an idle leader's heartbeats. */
+  boolean hearsLeader() {
+    return silentTicks <= Tuning.TICKS_PER_TIMEOUT / 2;
   }
 
   void append(String from, Message.Append append) {
@@ -132,6 +143,7 @@ final class Follower {
       acknowledged = 0;
     }
     serial = Math.max(serial, leaderSerial);
+    silentTicks = 0;
     return true;
   }
 

@@ -34,6 +34,7 @@ import org.tallyway.replication.wire.Links;
 import org.tallyway.replication.wire.Message;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.GroupStanding;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.RosterRegister;
@@ -203,6 +204,11 @@ public final class RaftReplica<R> implements Replica<R> {
   @Override
   public Optional<String> leader() {
     return standing.leader();
+  }
+
+  @Override
+  public GroupStanding standing() {
+    return standing.inGroup();
   }
 
   @Override
@@ -472,6 +478,7 @@ public final class RaftReplica<R> implements Replica<R> {
     tickDueAt = now + world.tuning().tick().toNanos();
     restartRollCall.tick();
     voter.tick();
+    follower.tick();
     mending.tick();
     comparison.tick(voter.leader());
     asLeader(Leadership::tick);
@@ -505,7 +512,7 @@ public final class RaftReplica<R> implements Replica<R> {
       return;
     }
     voter.seeTerm(restartRollCall.leastTerm());
-    standing.setLeader(voter.leader());
+    standing.setLeader(voter.leader(), log.ballot().term(), place());
     followElection();
     applier.advance();
     if (!applier.whole()) {
@@ -524,6 +531,15 @@ public final class RaftReplica<R> implements Replica<R> {
     if (serving) {
       barriers.release(applier.applied());
     }
+  }
+
+  private GroupStanding.Place place() {
+    if (voter.leader().isEmpty()) {
+      return GroupStanding.Place.NONE;
+    } else if (voter.leader().get().equals(seat.name())) {
+      return GroupStanding.Place.ELECTED;
+    }
+    return follower.hearsLeader() ? GroupStanding.Place.FOLLOWING : GroupStanding.Place.NONE;
   }
 
   private void followElection() {

@@ -21,6 +21,7 @@ import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.GroupStanding;
 import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.store.FileWork;
 
@@ -86,6 +87,10 @@ public final class RaftReplication implements Replication {
   /** The voters by this node's log, or none if it has no log. */
   public List<String> voters() {
     return Optional.ofNullable(replica).map(RaftReplica::voters).orElse(List.of());
+  }
+
+  public GroupStanding standing() {
+    return Optional.ofNullable(replica).map(RaftReplica::standing).orElse(GroupStanding.UNKNOWN);
   }
 
   /** What the operator should know although the replica works. Call it on the loop. */

@@ -2,6 +2,7 @@ package org.tallyway.replication.engine;
 
 import java.util.Optional;
 import org.tallyway.replication.Replica;
+import org.tallyway.runtime.GroupStanding;
 
 /** What the role is told about its replica. Written on the loop, and read from any thread. */
 final class Standing {
@@ -10,6 +11,7 @@ final class Standing {
   private final Replica.Listener listener;
   private final System.Logger.Level level;
   private volatile Optional<String> leader = Optional.empty();
+  private volatile GroupStanding inGroup = GroupStanding.UNKNOWN;
   private volatile boolean leading;
   private volatile boolean serving;
 
@@ -30,8 +32,15 @@ final class Standing {
     return serving;
   }
 
-  void setLeader(Optional<String> now) {
+  GroupStanding inGroup() {
+    return inGroup;
+  }
+
+  void setLeader(Optional<String> now, int term, GroupStanding.Place place) {
     leader = now;
+    if (inGroup.term() != term || inGroup.place() != place) {
+      inGroup = new GroupStanding(term, place);
+    }
   }
 
   void setServing(boolean now) {

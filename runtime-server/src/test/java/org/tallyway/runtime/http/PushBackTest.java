@@ -8,13 +8,12 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.TestDeployment;
 import org.tallyway.runtime.config.Address;
@@ -64,14 +63,16 @@ class PushBackTest {
         .hasSizeGreaterThan(FLOOD * 3 / 4);
   }
 
-  @ParameterizedTest
-  @CsvSource({"instant, 2100, true", "unknown, 2100, false"})
-  void onlyAnInstantRequestOvertakesThoseThatHaveLongBeenPushedBack(
-      String priority, int millis, boolean overtakes) throws InterruptedException {
-    Request old = post(1024, LONG).withHeader(Request.PRIORITY_HEADER, priority);
+  @Test
+  void aFloodLeavesInOrderAndItsSenderHearsWhenNoneOfItWaits() throws InterruptedException {
+    Request old = post(1024, LONG).withHeader(Request.PRIORITY_HEADER, "instant");
     IntStream.range(0, FLOOD).forEach(_ -> http2.send(old, _ -> {}));
-    assertThat(http2.send(post(1, Duration.ofMillis(millis))).join())
+    assertThat(http2.send(post(1, Duration.ofMillis(2100))).join())
         .isInstanceOf(HttpResult.NotSent.class);
+    var cleared = new CompletableFuture<Void>();
+    Supplier<Boolean> backedUp =
+        () -> http2.isBackedUp(address.url(), false, () -> cleared.complete(null));
+    assertThat(CompletableFuture.supplyAsync(backedUp, http2.loop()).join()).isTrue();
 
     http2.send(old.withHeader("fresh", "1"), _ -> {});
     int before = 0;
@@ -80,7 +81,8 @@ class PushBackTest {
       before++;
     }
 
-    assertThat(before < FLOOD / 2).isEqualTo(overtakes);
+    assertThat(before).isGreaterThan(FLOOD / 2);
+    assertThat(cleared.thenApplyAsync(_ -> backedUp.get(), http2.loop()).join()).isFalse();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.tallyway.runtime.http;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -185,6 +186,14 @@ public interface HttpClient extends AutoCloseable {
     var result = new CompletableFuture<HttpResult>();
     send(request, result::complete);
     return result;
+  }
+
+  /**
+   * Whether a request to this server would wait behind another for an HTTP/2 connection with room.
+   * If so, {@code cleared} runs once none waits. So a caller can keep its own queue. On the loop.
+   */
+  default boolean isBackedUp(URI server, boolean bulk, Runnable cleared) {
+    return false;
   }
 
   /** For how long a server's flow control has kept the oldest request waiting. On the loop. */

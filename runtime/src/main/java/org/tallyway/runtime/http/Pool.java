@@ -6,6 +6,11 @@ interface Pool {
 
   void submit(Call call);
 
+  /** See {@link HttpClient#isBackedUp}. */
+  default boolean isBackedUp(Runnable cleared) {
+    return false;
+  }
+
   /** See {@link HttpClient#pushedBackNanos}. */
   default long pushedBackNanos() {
     return 0;

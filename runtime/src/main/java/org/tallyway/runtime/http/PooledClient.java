@@ -102,6 +102,12 @@ final class PooledClient implements HttpClient {
   }
 
   @Override
+  public boolean isBackedUp(URI server, boolean bulk, Runnable cleared) {
+    Pool pool = (bulk ? bulkPools : pools).get(server);
+    return pool != null && pool.isBackedUp(cleared);
+  }
+
+  @Override
   public long pushedBackNanos() {
     return Stream.concat(pools.values().stream(), bulkPools.values().stream())
         .mapToLong(Pool::pushedBackNanos)

@@ -45,10 +45,6 @@ public record Request(
     return new Request(method, server, path, more, body, timeout);
   }
 
-  boolean isInstant() {
-    return "instant".equals(headers.get(PRIORITY_HEADER));
-  }
-
   boolean isBulk() {
     return "bulk".equals(headers.get(PRIORITY_HEADER));
   }

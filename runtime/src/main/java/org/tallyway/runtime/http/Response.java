@@ -17,6 +17,9 @@ public record Response(int status, Map<String, String> headers, byte[] body) {
   /** Present when a log node knows of no leader, so that callers look for one. */
   public static final String NO_LEADER_HEADER = "tallyway-no-leader";
 
+  /** Beside the name of a leader: the term in which the answering node heard of it. */
+  public static final String TERM_HEADER = "tallyway-term";
+
   private static final Map<String, String> JSON =
       Map.of("content-type", "application/json", "cache-control", "no-store");
 

@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.EventLoop;
@@ -35,15 +37,13 @@ final class StreamPool implements Pool {
   /** A server that lacks HTTP/2 is asked again this often, since a proxy or a bank may change. */
   private static final long ASK_AGAIN_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** The queue that a change of leader leaves is gone by then, and is best sent in order. */
-  private static final long LONGEST_WAIT_IN_ORDER_NANOS = Duration.ofSeconds(2).toNanos();
-
   private final BooleanSupplier pushedBack = this::isPushedBack;
   private final EventLoop loop;
   private final HttpClient.Settings settings;
   private final Destination server;
   private final Pool serial;
   private final Deque<Call> waiting = new ArrayDeque<>();
+  private final Set<Runnable> whenCleared = new LinkedHashSet<>();
 
   /** Those that take new calls. */
   private final List<StreamConnection> usable = new ArrayList<>();
@@ -75,7 +75,7 @@ final class StreamPool implements Pool {
     if (speaksOnlySerial) {
       serial.submit(call);
       dialIf(isTimeToAskAgain());
-    } else if (waiting.size() >= MAX_WAITING_CALLS && !dropOldestIfOvertaken()) {
+    } else if (waiting.size() >= MAX_WAITING_CALLS) {
       call.fail("too many requests are waiting");
       serveWaiting();
     } else {
@@ -92,6 +92,17 @@ final class StreamPool implements Pool {
     serial.close();
     waiting.forEach(call -> call.fail("the client is closed"));
     List.copyOf(all).forEach(StreamConnection::close);
+  }
+
+  @Override
+  public boolean isBackedUp(Runnable cleared) {
+    while (!waiting.isEmpty() && !waiting.element().mayGo()) {
+      waiting.remove();
+    }
+    if (!waiting.isEmpty()) {
+      whenCleared.add(cleared);
+    }
+    return !waiting.isEmpty();
   }
 
   @Override
@@ -131,30 +142,16 @@ final class StreamPool implements Pool {
         lackedWindow = usable.stream().anyMatch(StreamConnection::lacksWindow);
         return;
       }
-      Call next = isOvertaken(waiting.element()) ? waiting.removeLast() : waiting.remove();
-      if (next.mayGo()) {
-        best.send(next);
-      }
+      best.send(waiting.remove());
     }
+    tellIfCleared();
   }
 
-  /**
-   * In order, an overloaded server would get every instant request late, and many too late to be
-   * answered. With the newest first, those that it can take are prompt, and the rest are not sent.
-   */
-  private boolean isOvertaken(Call oldest) {
-    return (oldest.ageNanos() > LONGEST_WAIT_IN_ORDER_NANOS
-            || waiting.size() >= MAX_WAITING_CALLS - MAX_WAITING_CALLS / 4)
-        && oldest.request().isInstant()
-        && isPushedBack();
-  }
-
-  private boolean dropOldestIfOvertaken() {
-    boolean overtaken = isOvertaken(waiting.element());
-    if (overtaken) {
-      waiting.remove().fail(HttpResult.NotSent.PUSHED_BACK);
+  private void tellIfCleared() {
+    if (waiting.isEmpty() && !whenCleared.isEmpty()) {
+      whenCleared.forEach(loop::execute);
+      whenCleared.clear();
     }
-    return overtaken;
   }
 
   /** A connection whose server has fallen silent is not usable. */
@@ -219,6 +216,7 @@ final class StreamPool implements Pool {
     while (usable.isEmpty() && !waiting.isEmpty()) {
       waiting.remove().fail(failure);
     }
+    tellIfCleared();
   }
 
   /** The server answered the greeting in HTTP/2. */
@@ -238,6 +236,7 @@ final class StreamPool implements Pool {
     while (speaksOnlySerial && !waiting.isEmpty()) {
       serial.submit(waiting.remove());
     }
+    tellIfCleared();
   }
 
   /** A connection will take no more calls. */

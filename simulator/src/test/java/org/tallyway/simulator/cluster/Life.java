@@ -167,6 +167,9 @@ final class Life {
     Json.Fields health =
         out -> {
           out.writeBooleanField("leader", host.leads());
+          if (replica != null) {
+            replica.standing().writeFields(out);
+          }
           Json.writeList(out, "concerns", concerns.get(), JsonGenerator::writeString);
         };
     Routes routes =

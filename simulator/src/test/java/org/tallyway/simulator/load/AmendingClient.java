@@ -1,5 +1,6 @@
 package org.tallyway.simulator.load;
 
+import java.net.URI;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.tallyway.runtime.Loop;
@@ -17,6 +18,16 @@ abstract class AmendingClient implements HttpClient {
   }
 
   abstract Request leaving(Request request);
+
+  /** Where {@link #leaving} sends a server's requests. */
+  URI addressOf(URI server) {
+    return server;
+  }
+
+  @Override
+  public final boolean isBackedUp(URI server, boolean bulk, Runnable cleared) {
+    return inner.isBackedUp(addressOf(server), bulk, cleared);
+  }
 
   @Override
   public final void send(Request request, Consumer<HttpResult> done) {

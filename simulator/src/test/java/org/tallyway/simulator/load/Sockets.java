@@ -86,6 +86,11 @@ final class Sockets {
       return new AmendingClient(
           HttpClient.open(loop, multiplexed ? settings.multiplexed() : settings)) {
         @Override
+        URI addressOf(URI server) {
+          return standIn(server);
+        }
+
+        @Override
         Request leaving(Request request) {
           return new Request(
               request.method(),

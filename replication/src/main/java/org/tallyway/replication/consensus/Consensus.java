@@ -104,6 +104,11 @@ public final class Consensus {
     publishCommit();
   }
 
+  /** Starts the wait for the leader afresh. */
+  public void heardFromLeader() {
+    node.leaderHeartbeatReceived();
+  }
+
   /** Makes the next tick stop waiting for the leader. */
   public void doubtLeader() {
     executor.expire();

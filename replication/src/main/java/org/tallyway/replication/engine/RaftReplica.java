@@ -72,6 +72,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private final Standing standing;
   private final GroupAdmin admin;
   private final Placement placement;
+  private final BusyNotices busyNotices;
   private final CompletableFuture<Void> filesClosed = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final List<Loop.Timer> timers = new ArrayList<>();
@@ -120,6 +121,7 @@ public final class RaftReplica<R> implements Replica<R> {
     readiness =
         new Readiness(seat.name(), log, applier, restartRollCall, voter, follower, comparison);
     placement = new Placement(listed, world, log, links);
+    busyNotices = new BusyNotices(seat, world, voter::notePause);
     admin =
         new GroupAdmin(
             seat,
@@ -149,6 +151,7 @@ public final class RaftReplica<R> implements Replica<R> {
     ReplicaGauges.register(world.metrics(), log, applier, restartRollCall, standing);
     tickDueAt = world.loop().nanoTime();
     repeat(world.tuning().tick(), this::tick);
+    busyNotices.start();
     // The board's parties do not trust each other's readings.
     if (seat.role() != Role.BOARD && !seat.isPractice()) {
       placement.listen();
@@ -373,6 +376,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private void shutDown() {
     stopped = true;
     timers.forEach(Loop.Timer::cancel);
+    busyNotices.stop();
     voter.stop();
     endLeadership();
     standing.setServing(false);
@@ -391,6 +395,10 @@ public final class RaftReplica<R> implements Replica<R> {
       case Message.Jump jump -> follower.jump(from, jump);
       case Message.Election election -> voter.receive(from, election);
       case Message.VoteComing(int term) -> voter.voteComing(term);
+      case Message.Busy(int term) -> {
+        voter.isBusy(from, term);
+        asLeader(leader -> leader.isBusy(from, term));
+      }
       case Message.AskEntries(Position after) -> mending.answer(from, after);
       case Message.Entries(Run run) -> mending.hear(run);
       case Message.AskCompare _ -> asLeader(_ -> comparison.propose());
@@ -474,7 +482,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private void tick() {
     long now = world.loop().nanoTime();
     placement.notePause(now - tickDueAt);
-    voter.notePause(now - tickDueAt);
+    busyNotices.beat(log.ballot().term(), waiters());
     tickDueAt = now + world.tuning().tick().toNanos();
     restartRollCall.tick();
     voter.tick();
@@ -505,6 +513,15 @@ public final class RaftReplica<R> implements Replica<R> {
       }
       repair.startIfDue(log.outline(), voter.leader());
     }
+  }
+
+  /** Those that wait for this node's word. A board's older nodes know no notices. */
+  private List<String> waiters() {
+    if (seat.role() == Role.BOARD) {
+      return List.of();
+    }
+    List<String> waiting = leadership == null ? voter.leader().stream().toList() : log.voters();
+    return waiting.stream().filter(links::isOpenTo).toList();
   }
 
   private void settle() {

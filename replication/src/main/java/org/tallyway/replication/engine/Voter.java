@@ -100,7 +100,7 @@ final class Voter {
     }
   }
 
-  /** Takes the time by which the next tick is late. */
+  /** Takes the time for which this process has just waited for a processor. */
   void notePause(long nanos) {
     electionBackoff.notePause(nanos);
   }
@@ -147,6 +147,13 @@ final class Voter {
   void disconnected(String node) {
     if (leader().equals(Optional.of(node))) {
       hungUp = leader();
+    }
+  }
+
+  /** Only the leader of the present term is waited for, and only until it has been given up. */
+  void isBusy(String node, int term) {
+    if (consensus != null && term == log.ballot().term() && leader().equals(Optional.of(node))) {
+      consensus.heardFromLeader();
     }
   }
 

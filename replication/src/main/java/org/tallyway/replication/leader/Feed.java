@@ -72,6 +72,10 @@ final class Feed {
     return counts ? held : 0;
   }
 
+  boolean counts() {
+    return counts;
+  }
+
   /** The life that gave the last acknowledgement. */
   OptionalLong boot() {
     return boot;

@@ -114,6 +114,14 @@ public final class Leadership {
     count();
   }
 
+  /** Keeps this leader from stepping down for want of a follower that is only behind. */
+  public void isBusy(String from, int busyInTerm) {
+    Feed feed = feeds.get(from);
+    if (feed != null && busyInTerm == term && feed.counts()) {
+      consensus.heardFrom(from);
+    }
+  }
+
   public void rejected(String from, Message.Reject reject) {
     Feed feed = feeds.get(from);
     if (feed != null && reject.term() == term) {

@@ -36,8 +36,12 @@ public final class Links implements Outbox {
     this.seat = seat;
     this.world = world;
     this.onDisconnect = onDisconnect;
-    method = RpcMethod.of("raft.message", seat.role());
+    method = methodOf(seat);
     witnessing = RpcMethod.of("raft.witness", seat.role());
+  }
+
+  public static RpcMethod methodOf(Seat seat) {
+    return RpcMethod.of("raft.message", seat.role());
   }
 
   /** Passes on each message from the group, with its sender. */
@@ -82,6 +86,11 @@ public final class Links implements Outbox {
       }
     }
     return Optional.ofNullable(peer);
+  }
+
+  /** Whether this replica has had anything to do with that other node. */
+  public boolean isOpenTo(String node) {
+    return peers.containsKey(node);
   }
 
   public void close() {

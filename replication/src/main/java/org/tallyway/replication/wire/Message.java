@@ -96,6 +96,9 @@ public sealed interface Message {
   /** Tells the other voters that the sender's ballot in this term is still being synced. */
   record VoteComing(int term) implements Message {}
 
+  /** The sender runs, in this term, but its loop is too busy to send what is expected of it. */
+  record Busy(int term) implements Message {}
+
   /** Tells a follower that holds the whole log to stand at once. */
   record TakeOver(int term, Position last) implements Election {}
 

@@ -43,7 +43,8 @@ public final class MessageCodec {
     ENTRIES,
     ASK_COMPARE,
     ASK_DIGEST,
-    DIGEST
+    DIGEST,
+    BUSY
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -90,6 +91,7 @@ public final class MessageCodec {
       case Message.Vote(int term, boolean trial, boolean granted, Optional<Entry> claim) ->
           out.choice(Kind.VOTE).i32(term).bool(trial).bool(granted).optional(claim);
       case Message.VoteComing(int term) -> out.choice(Kind.VOTE_COMING).i32(term);
+      case Message.Busy(int term) -> out.choice(Kind.BUSY).i32(term);
       case Message.TakeOver(int term, Position last) ->
           out.choice(Kind.TAKE_OVER).i32(term).put(last);
       case Message.RollCall(long nonce, Optional<Entry> claim) ->
@@ -154,6 +156,7 @@ public final class MessageCodec {
               decodeEras(in));
       case VOTE -> new Message.Vote(in.i32(), in.bool(), in.bool(), decodeClaim(in));
       case VOTE_COMING -> new Message.VoteComing(in.i32());
+      case BUSY -> new Message.Busy(in.i32());
       case TAKE_OVER -> new Message.TakeOver(in.i32(), Position.decode(in));
       case ROLL_CALL -> new Message.RollCall(in.i64(), decodeClaim(in));
       case ASK_ENTRIES -> new Message.AskEntries(Position.decodeWithEra(in));

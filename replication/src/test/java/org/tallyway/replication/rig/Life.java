@@ -30,6 +30,7 @@ import org.tallyway.testkit.SimulatedLoop;
 public final class Life implements Replica.Listener {
   public final String name;
   public final SimulatedLoop loop;
+  public final SimulatedLoop bulkLoop;
   public final Rpc rpc;
   public final Metrics metrics = new Metrics();
   public final RaftReplica<Long> replica;
@@ -43,6 +44,7 @@ public final class Life implements Replica.Listener {
   Life(
       Seat seat,
       SimulatedLoop loop,
+      SimulatedLoop bulkLoop,
       Rpc rpc,
       Disk disk,
       Tuning tuning,
@@ -52,6 +54,7 @@ public final class Life implements Replica.Listener {
       CompletableFuture<Void> rest) {
     name = seat.name();
     this.loop = loop;
+    this.bulkLoop = bulkLoop;
     this.rpc = rpc;
     LongSupplier quick = () -> random.nextLong(Duration.ofMillis(2).toNanos());
     Executor writer =
@@ -60,7 +63,7 @@ public final class Life implements Replica.Listener {
     var world =
         new World(
             loop,
-            loop,
+            bulkLoop,
             writer,
             Worlds.worker(loop, quick),
             Worlds.worker(loop, quick),

@@ -30,6 +30,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 import org.tallyway.testkit.SimulatedClock;
+import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.testkit.SimulatedNetwork;
 
 /**
@@ -67,6 +68,9 @@ public final class Rig {
 
   /** What a node that starts from now on waits for, once it has copied a peer. */
   public CompletableFuture<Void> rest = CompletableFuture.completedFuture(null);
+
+  /** Whether a life that starts has a second thread. Pausing its loop then makes it only busy. */
+  public boolean twoThreads;
 
   private final RosterRegister register = RosterRegister.inMemory();
   private final Map<Long, Long> applied = new HashMap<>();
@@ -121,9 +125,11 @@ public final class Rig {
   public Life startOn(String name, Path directory) {
     var seat =
         new Seat(name, role, () -> List.copyOf(listedAt.getOrDefault(name, listed)), directory);
+    SimulatedLoop loop = clock.newLoop();
     return new Life(
         seat,
-        clock.newLoop(),
+        loop,
+        twoThreads ? clock.newLoop() : loop,
         network.attach(name, role),
         machines,
         tunings.get(),
@@ -141,6 +147,7 @@ public final class Rig {
 
   public void killProcess(String name) {
     life(name).loop.crash();
+    life(name).bulkLoop.crash();
     lives.remove(name);
     network.detach(name);
   }

@@ -49,12 +49,13 @@ final class DropDuty implements Duty {
     return places
         .askEachStore(store -> store.probe(id))
         .thenCompose(
-            probes -> allFound(probes) ? dropIfReadBack(id) : completedFuture(Result.FAILED));
+            probes ->
+                allFound(probes) ? dropIfReadBack(id, isRecent) : completedFuture(Result.FAILED));
   }
 
-  private CompletableFuture<Result> dropIfReadBack(ObjectId id) {
+  private CompletableFuture<Result> dropIfReadBack(ObjectId id, boolean isRecent) {
     return places
-        .askEachStore(store -> readBack(store, id))
+        .askEachStore(store -> readBack(store, id, isRecent))
         .thenApplyAsync(
             copies -> {
               if (!allFound(copies) || !storesAreIndependent.getAsBoolean()) {
@@ -67,9 +68,10 @@ final class DropDuty implements Duty {
             places.world.workers());
   }
 
-  private CompletableFuture<ObjectRead<?>> readBack(Places.Store store, ObjectId id) {
-    return places
-        .verify(store, id)
+  /** Only a node that has fallen behind reads as fast as it can. */
+  private CompletableFuture<ObjectRead<?>> readBack(
+      Places.Store store, ObjectId id, boolean isRecent) {
+    return (isRecent ? places.verifyGently(store, id) : places.verify(store.remote(), id))
         .whenComplete(
             (read, _) -> {
               if (read instanceof ObjectRead.Damaged) {

@@ -26,7 +26,12 @@ final class Gathering {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private static final Duration PAUSE = Duration.ofMillis(250);
-  private static final int AT_ONCE = 4;
+
+  /** At 60 ms a question, ten years' million objects then take four minutes. */
+  private static final int AT_ONCE = 256;
+
+  /** Peers are asked only about what no store has, and then send the object whole. */
+  private static final int AT_ONCE_OF_PEERS = 4;
 
   private final StoredObjects.World world;
   private final Supplier<Places> places;
@@ -34,9 +39,11 @@ final class Gathering {
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final AtomicInteger running = new AtomicInteger(AT_ONCE);
 
-  /** These three are guarded by this. */
+  /** These are guarded by this. */
   private final Queue<Catalog> catalogs;
 
+  private final Queue<Runnable> awaitingPeers = new ArrayDeque<>();
+  private int askingPeers;
   private long number;
   private OptionalLong silentSinceNanos = OptionalLong.empty();
 
@@ -101,20 +108,49 @@ final class Gathering {
                 });
   }
 
-  /** Stores and peers are asked together, since either's answer can make the other's needless. */
   private CompletableFuture<Boolean> settle(ObjectId id) {
     if (world.local().has(id)) {
       return completedFuture(true);
     }
-    CompletableFuture<Boolean> stored = places.get().isInAStore(id);
-    CompletableFuture<Boolean> ofPeers =
-        askPeers(id, peer -> peer.probe(id))
-            .thenCompose(
-                probes ->
-                    probes.stream().anyMatch(ObjectRead.Found.class::isInstance)
-                        ? stored.thenCompose(is -> is ? completedFuture(true) : fetch(id))
-                        : completedFuture(isBeyondPeers(probes)));
-    return Places.anyHolds(List.of(stored, ofPeers));
+    return places
+        .get()
+        .isInAStore(id)
+        .thenCompose(stored -> stored ? completedFuture(true) : inTurn(() -> settleWithPeers(id)));
+  }
+
+  private CompletableFuture<Boolean> settleWithPeers(ObjectId id) {
+    if (done.isDone()) {
+      return completedFuture(false);
+    }
+    return askPeers(id, peer -> peer.probe(id))
+        .thenCompose(
+            probes ->
+                probes.stream().anyMatch(ObjectRead.Found.class::isInstance)
+                    ? fetch(id)
+                    : completedFuture(isBeyondPeers(probes)));
+  }
+
+  private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> work) {
+    var turn = new CompletableFuture<Void>();
+    CompletableFuture<Boolean> result =
+        turn.thenCompose(_ -> work.get()).whenComplete((_, _) -> giveTurns(1));
+    synchronized (this) {
+      awaitingPeers.add(() -> turn.complete(null));
+    }
+    giveTurns(0);
+    return result;
+  }
+
+  private void giveTurns(int ended) {
+    Runnable next;
+    synchronized (this) {
+      askingPeers -= ended;
+      next = askingPeers < AT_ONCE_OF_PEERS ? awaitingPeers.poll() : null;
+      askingPeers += next == null ? 0 : 1;
+    }
+    if (next != null) {
+      world.workers().execute(next);
+    }
   }
 
   /** After a failure, only whole reads tell a damaged copy from a broken transfer. */

@@ -231,6 +231,9 @@ final class Keeper {
   }
 
   private CompletableFuture<Duration> revisit(Walk.Stop stop) {
+    if (!hasBeenTried(stop)) {
+      return completedFuture(MOST_BETWEEN_RETRIES);
+    }
     return visit(stop, () -> duty.revisit(stop.id(), stop.isRecent()), false)
         .thenApply(passed -> passed ? pace.revisit() : MOST_BETWEEN_RETRIES);
   }
@@ -240,6 +243,9 @@ final class Keeper {
       stop.walk().moveTo(stop.number() + 1, true);
       return completedFuture(pace.revisit());
     }
+    if (!hasBeenTried(stop)) {
+      return completedFuture(MOST_BETWEEN_RETRIES);
+    }
     Duration earned =
         pace.revisit().plusMillis(1000 * stop.id().size() / pace.verifiedBytesPerSecond());
     return visit(stop, () -> duty.verify(stop.id()), false)
@@ -247,8 +253,12 @@ final class Keeper {
   }
 
   private synchronized boolean wasPlaced(Walk.Stop stop) {
-    return !retries.containsKey(stop.id())
-        && walks.values().stream().anyMatch(each -> each.placing().hasPassed(stop));
+    return !retries.containsKey(stop.id()) && hasBeenTried(stop);
+  }
+
+  /** Until then it is left to the placing, which may be waiting for another replica. */
+  private boolean hasBeenTried(Walk.Stop stop) {
+    return walks.values().stream().anyMatch(each -> each.placing().hasPassed(stop));
   }
 
   /**

@@ -40,6 +40,7 @@ public final class NodeObjects {
     var objects =
         new StoredObjects(
             new StoredObjects.World(
+                config.name(),
                 config.role(),
                 LocalFolder.open(config.dataDir().resolve(LocalFolder.NAME)),
                 loop,

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -37,6 +38,11 @@ final class Places {
 
   /** A peer is near, and gives each caller only a share of its memory. */
   private static final int PEER_PIECES_AHEAD = 2;
+
+  /** Half as much again as a lane makes at 55,000 decisions a second. */
+  private static final int GENTLE_BYTES_A_MILLI = 20_000;
+
+  private static final int GENTLE_PIECES_AHEAD = 4;
 
   final StoredObjects.World world;
   final StorePlan plan;
@@ -78,27 +84,31 @@ final class Places {
                     peer.name(), _ -> new Remote(peer, world.loop(), PEER_PIECES_AHEAD)));
   }
 
-  /** It leaves a store that is failing to the upkeep, or each object would wait for that again. */
+  /**
+   * Asks the stores in turn, from the quickest on. It leaves one that is failing to the upkeep, or
+   * each object would wait for that again.
+   */
   CompletableFuture<Boolean> isInAStore(ObjectId id) {
-    return anyHolds(
-        stores.stream()
-            .filter(store -> store.remote().failure().isEmpty())
-            .map(store -> store.probe(id).thenApply(ObjectRead.Found.class::isInstance))
-            .toList());
+    return supplyAsync(
+            () ->
+                stores.stream()
+                    .map(Store::remote)
+                    .filter(store -> store.failure().isEmpty())
+                    .sorted(Comparator.comparingLong(Remote::rank))
+                    .toList(),
+            world.loop())
+        .thenCompose(working -> isInAny(id, working.iterator()));
   }
 
-  /** True as soon as one answer is. */
-  static CompletableFuture<Boolean> anyHolds(List<CompletableFuture<Boolean>> answers) {
-    var first = new CompletableFuture<Boolean>();
-    answers.forEach(
-        answer ->
-            answer.thenAccept(
-                holds -> {
-                  if (holds) {
-                    first.complete(true);
-                  }
-                }));
-    return first.applyToEither(allOf(answers).thenApply(all -> all.contains(true)), any -> any);
+  private static CompletableFuture<Boolean> isInAny(ObjectId id, Iterator<Remote> stores) {
+    return stores.hasNext()
+        ? stores
+            .next()
+            .probe(id)
+            .thenCompose(
+                read ->
+                    read instanceof ObjectRead.Found ? completedFuture(true) : isInAny(id, stores))
+        : completedFuture(false);
   }
 
   /** What each store of the plan answers. */
@@ -120,8 +130,23 @@ final class Places {
         world.workers());
   }
 
-  CompletableFuture<ObjectRead<?>> verify(Store store, ObjectId id) {
-    return verify(store.remote(), id);
+  /** Every replica reads each new object back at the same moment, so none does it in a burst. */
+  CompletableFuture<ObjectRead<?>> verifyGently(Store store, ObjectId id) {
+    long began = world.loop().nanoTime();
+    WholeRead.Copy paced =
+        (offset, length) -> {
+          var due = new CompletableFuture<Void>();
+          Duration wait =
+              Duration.ofMillis(offset / GENTLE_BYTES_A_MILLI)
+                  .minusNanos(world.loop().nanoTime() - began);
+          if (wait.isPositive()) {
+            world.loop().schedule(wait, () -> due.complete(null));
+          } else {
+            due.complete(null);
+          }
+          return due.thenCompose(_ -> store.remote().get(id, offset, length));
+        };
+    return WholeRead.of(id, paced, GENTLE_PIECES_AHEAD, _ -> {}, world.workers());
   }
 
   CompletableFuture<ObjectRead<?>> verify(Remote source, ObjectId id) {

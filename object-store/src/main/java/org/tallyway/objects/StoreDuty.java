@@ -14,9 +14,11 @@ final class StoreDuty implements Duty {
 
   private final Places places;
   private final Places.Store store;
+  private final UploadTurn turn;
   private volatile Optional<String> refusal = Optional.empty();
 
-  StoreDuty(Places places, Places.Store store) {
+  StoreDuty(Places places, Places.Store store, UploadTurn turn) {
+    this.turn = turn;
     this.places = places;
     this.store = store;
   }
@@ -28,12 +30,28 @@ final class StoreDuty implements Duty {
 
   @Override
   public CompletableFuture<Result> place(ObjectId id, boolean isRecent) {
+    return store
+        .probe(id)
+        .thenCompose(
+            read -> {
+              if (read instanceof ObjectRead.Found) {
+                turn.noteFound(id, isRecent);
+              }
+              return read instanceof ObjectRead.Missing && !turn.isDue(id)
+                  ? completedFuture(Result.BLOCKED)
+                  : uploadUnlessSound(id, read);
+            });
+  }
+
+  /** No other replica may have noticed a loss, so this one mends it at once. */
+  @Override
+  public CompletableFuture<Result> revisit(ObjectId id, boolean isRecent) {
     return store.probe(id).thenCompose(read -> uploadUnlessSound(id, read));
   }
 
   @Override
   public CompletableFuture<Result> verify(ObjectId id) {
-    return places.verify(store, id).thenCompose(read -> uploadUnlessSound(id, read));
+    return places.verifyGently(store, id).thenCompose(read -> uploadUnlessSound(id, read));
   }
 
   private CompletableFuture<Result> uploadUnlessSound(ObjectId id, ObjectRead<?> stored) {

@@ -45,6 +45,7 @@ public final class StoredObjects {
    * @param hasRoomFor whether the disk can spare so many bytes for a copy that nobody waits for
    */
   public record World(
+      String name,
       Role role,
       LocalFolder local,
       Loop loop,
@@ -62,6 +63,7 @@ public final class StoredObjects {
   private final Counter coldBytes;
   private final Counter failedReads;
   private volatile Supplier<CompletableFuture<?>> planReview = () -> completedFuture(true);
+  private volatile List<String> followers = List.of();
   private volatile Places places;
   private volatile CompletableFuture<Void> gathered = completedFuture(null);
   private volatile Optional<Upkeep> upkeep = Optional.empty();
@@ -105,6 +107,7 @@ public final class StoredObjects {
   private static World alone(
       LocalFolder local, Loop loop, Executor workers, Map<StoreUrl, ObjectStore> stores) {
     return new World(
+        "alone",
         Role.LOG,
         local,
         loop,
@@ -266,11 +269,19 @@ public final class StoredObjects {
     upkeep.ifPresent(Upkeep::stop);
     var next = new Places(world, plan);
     places = next;
-    var work = new Upkeep(next, id -> replaceUnder(next, id));
+    var work = new Upkeep(next, id -> replaceUnder(next, id), () -> followers);
     catalogs.forEach(work::keep);
     upkeep = Optional.of(work);
     work.report().forEach(place -> measure(place.place()));
     work.start();
+  }
+
+  /**
+   * Names the replicas that have the same objects and stores, and do not lead. One of them then
+   * uploads to each store, and this node does so only in its turn. Dropping relies on none of them.
+   */
+  public void shareUploadsWith(List<String> followers) {
+    this.followers = followers;
   }
 
   /**

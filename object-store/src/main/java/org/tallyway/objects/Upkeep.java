@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.runtime.config.Role;
@@ -38,7 +39,13 @@ final class Upkeep {
   private final List<Keeper> keepers = new ArrayList<>();
   private final Set<String> loggedAsFailing = new HashSet<>();
 
-  Upkeep(Places places, Function<ObjectId, CompletableFuture<Boolean>> download) {
+  /**
+   * @param followers see {@link StoredObjects#shareUploadsWith}
+   */
+  Upkeep(
+      Places places,
+      Function<ObjectId, CompletableFuture<Boolean>> download,
+      Supplier<List<String>> followers) {
     this.places = places;
     StoredObjects.World world = places.world;
     chores = new Chores(world.loop(), world.workers());
@@ -53,7 +60,11 @@ final class Upkeep {
     var pace = new Keeper.Pace(STORE_REVISIT, world.storeCheckBytesPerSecond());
     for (Places.Store store : places.stores) {
       String number = String.valueOf(stores.size() + 1);
-      var duty = new StoreDuty(places, store);
+      int first = stores.size();
+      var turn =
+          new UploadTurn(
+              () -> replicasBefore(world.name(), followers.get(), first), world.loop()::nanoTime);
+      var duty = new StoreDuty(places, store, turn);
       stores.add(
           new Kept(number, store, duty, add(store.url().place(), duty, pace, mendedIn(number))));
     }
@@ -65,6 +76,12 @@ final class Upkeep {
               (store, id) -> suspect(store, id, true));
       var _ = add("no folder", duty, LOCAL_PACE, Optional.empty());
     }
+  }
+
+  /** Each store's line begins at another follower, and a node that is none comes last. */
+  private static int replicasBefore(String node, List<String> followers, int first) {
+    int place = followers.indexOf(node);
+    return place < 0 ? followers.size() : Math.floorMod(place - first, followers.size());
   }
 
   private Keeper add(String name, Duty duty, Keeper.Pace pace, Optional<Counter> mended) {

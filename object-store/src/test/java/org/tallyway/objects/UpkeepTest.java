@@ -219,6 +219,26 @@ class UpkeepTest {
   }
 
   @Test
+  void gatheringAsksOneStoreAboutManyObjectsAtOnceAndLeavesThePeersAlone() {
+    for (int i = 0; i < 5000; i++) {
+      byte[] bytes = {(byte) i};
+      ids.add(ObjectId.of("history/" + i, bytes));
+      a.plant(ids.getLast(), bytes);
+      b.plant(ids.getLast(), bytes);
+    }
+    a.delay(Duration.ofMillis(60));
+    b.delay(Duration.ofMillis(60));
+    objects.follow(DROP);
+
+    CompletableFuture<Void> gathered = objects.gather();
+    clock.runFor(Duration.ofMillis(1500));
+
+    assertThat(gathered).isCompleted();
+    assertThat(a.gets() + b.gets()).isLessThan(5500);
+    assertThat(peer.gets()).isZero();
+  }
+
+  @Test
   void aCheckFindsALossThatNoWalkHasMet() {
     add(20);
     run(DROP);
@@ -442,6 +462,7 @@ class UpkeepTest {
     var started =
         new StoredObjects(
             new StoredObjects.World(
+                "replica",
                 role,
                 LocalFolder.withoutSyncs(folder),
                 loop,

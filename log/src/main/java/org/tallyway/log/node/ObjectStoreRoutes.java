@@ -52,6 +52,9 @@ public final class ObjectStoreRoutes {
 
   /** A replica that is repaired goes back to older terms for a while, and the plan must not. */
   private void follow() {
+    String leader = lane.replica().leader().orElse("");
+    objects.shareUploadsWith(
+        lane.replica().voters().stream().filter(name -> !name.equals(leader)).sorted().toList());
     lane.newestTerms()
         .ifPresent(
             terms -> {

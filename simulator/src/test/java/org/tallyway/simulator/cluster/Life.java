@@ -148,6 +148,7 @@ final class Life {
     Loop on = newLoop();
     return new StoredObjects(
         new StoredObjects.World(
+            host.name(),
             host.node().role(),
             LocalFolder.withoutSyncs(dataDir.resolve(LocalFolder.NAME)),
             on,

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -45,6 +46,10 @@ import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.config.WatchTeam;
 import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.runtime.store.BackupSnapshot;
 import org.tallyway.runtime.store.DiskAppendFile;
@@ -55,6 +60,7 @@ import org.tallyway.runtime.store.RocksKeyValue;
 import org.tallyway.watch.Watch;
 import org.tallyway.watch.audit.LaneWatch;
 import org.tallyway.watch.board.BoardAccount;
+import org.tallyway.watch.mirror.LeaderLast;
 import org.tallyway.watch.statement.ConvictionIndex;
 import org.tallyway.watch.statement.ConvictionRoute;
 import org.tallyway.watch.statement.PinningFeed;
@@ -304,6 +310,7 @@ public final class WatchNode {
   /** The lane's log nodes, then the other watches. Pages are checked on the clients' loops. */
   private static Supplier<List<ArchiveApi>> sources(
       NodeContext node, List<HttpClient> clients, int lane) {
+    var leaderLast = new LeaderLast(node.loop()::nanoTime);
     return () -> {
       HttpClient http = clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
       Trust trust = node.trust();
@@ -316,9 +323,23 @@ public final class WatchNode {
                               || other.party().equals(node.config().self().party())))
           .filter(other -> !other.name().equals(node.config().name()))
           .<ArchiveApi>map(
-              other -> new HttpArchive(http, trust.genesis(), _ -> List.of(other.url())))
+              other -> {
+                var archive = new HttpArchive(http, trust.genesis(), _ -> List.of(other.url()));
+                return other.role() == Role.LOG
+                    ? leaderLast.source(other.name(), archive, () -> leads(other, http))
+                    : archive;
+              })
           .toList();
     };
+  }
+
+  private static CompletableFuture<Boolean> leads(Node log, HttpClient http) {
+    return http.send(Request.get(log.url(), "/health", Duration.ofSeconds(5)))
+        .thenApply(
+            result ->
+                result instanceof HttpResult.Answered(Response health)
+                    && Json.parse(health.body()).bool("leader"))
+        .exceptionally(_ -> false);
   }
 
   private static Optional<BoardAccount> account(NodeConfig config) {

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
@@ -19,8 +18,6 @@ import org.tallyway.runtime.store.FileWork;
 
 /** One attempt to copy one peer's files. Its state lives on the bulk loop. */
 final class Download {
-  private static final int CHUNKS_IN_FLIGHT = 8;
-
   private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration OFFER_POLL = Duration.ofMillis(20);
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(4);
@@ -40,8 +37,6 @@ final class Download {
   private List<CopyProtocol.Item> items = List.of();
   private int item;
   private long offset;
-  private int inFlight;
-  private long nextChunkNanos;
   private boolean throttled;
   private boolean finished;
 
@@ -77,15 +72,19 @@ final class Download {
             return;
           }
           var files = new IncomingFiles(target, world.disk(), items);
-          nextChunkNanos = world.bulkLoop().nanoTime();
-          onMover(files::create, () -> requestMore(files));
+          var pace =
+              new CopyPace(
+                  world.tuning().copyBytesPerSecond(),
+                  items.stream().mapToLong(CopyProtocol.Item::size).sum(),
+                  world.bulkLoop().nanoTime());
+          onMover(files::create, () -> requestMore(files, pace));
         });
   }
 
-  private void requestMore(IncomingFiles files) {
-    while (!finished && !throttled && inFlight < CHUNKS_IN_FLIGHT && item < items.size()) {
+  private void requestMore(IncomingFiles files, CopyPace pace) {
+    while (!finished && !throttled && pace.hasRoom() && item < items.size()) {
       long left = items.get(item).size() - offset;
-      long wait = nextChunkNanos - world.bulkLoop().nanoTime();
+      long wait = pace.waitNanos(world.bulkLoop().nanoTime());
       if (left == 0) {
         item++;
         offset = 0;
@@ -97,25 +96,25 @@ final class Download {
                 Duration.ofNanos(wait),
                 () -> {
                   throttled = false;
-                  requestMore(files);
+                  requestMore(files, pace);
                 });
       } else {
         request(
             files,
+            pace,
             new CopyProtocol.Chunk(
                 need.id(), item, offset, (int) Math.min(left, CopyProtocol.CHUNK_BYTES)));
       }
     }
-    if (!finished && inFlight == 0 && item == items.size()) {
+    if (!finished && pace.isIdle() && item == items.size()) {
       onMover(files::makeDurable, () -> finish(Optional.empty()));
     }
   }
 
-  private void request(IncomingFiles files, CopyProtocol.Chunk chunk) {
-    inFlight++;
+  private void request(IncomingFiles files, CopyPace pace, CopyProtocol.Chunk chunk) {
     offset += chunk.length();
-    long cost = TimeUnit.SECONDS.toNanos(chunk.length()) / world.tuning().copyBytesPerSecond();
-    nextChunkNanos = Math.max(nextChunkNanos + cost, world.bulkLoop().nanoTime());
+    long askedNanos = world.bulkLoop().nanoTime();
+    pace.noteAsked(chunk.length(), askedNanos);
     call(
         protocol.read(),
         chunk,
@@ -129,9 +128,9 @@ final class Download {
           onMover(
               () -> files.write(chunk, answer),
               () -> {
-                inFlight--;
+                pace.noteStored(chunk.length(), world.bulkLoop().nanoTime() - askedNanos);
                 copied.add(chunk.length());
-                requestMore(files);
+                requestMore(files, pace);
               });
         });
   }

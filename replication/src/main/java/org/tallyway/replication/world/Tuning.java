@@ -12,7 +12,8 @@ import java.time.Duration;
  * @param retainedBytes the most log kept on disk for a member that is away
  * @param persistBytes commands applied between persists, which bounds the replay after a crash
  * @param persistInterval the longest that an applied command waits for a persist
- * @param copyBytesPerSecond the rate at which this node copies a peer's files
+ * @param copyBytesPerSecond the rate at which this node copies a peer's files, or {@link
+ *     #COPY_RATE_BY_SIZE}
  */
 public record Tuning(
     Duration electionTimeout,
@@ -26,6 +27,9 @@ public record Tuning(
   /** Heartbeats in an election timeout. Every wait in a replica is counted in these ticks. */
   public static final int TICKS_PER_TIMEOUT = 12;
 
+  /** Has a large state copied faster than a small one. */
+  public static final long COPY_RATE_BY_SIZE = 0;
+
   public static final Tuning DEFAULT =
       new Tuning(
           Duration.ofMillis(300),
@@ -35,7 +39,7 @@ public record Tuning(
           2L << 30,
           256L << 20,
           Duration.ofSeconds(10),
-          200L << 20);
+          COPY_RATE_BY_SIZE);
 
   public Duration tick() {
     return electionTimeout.dividedBy(TICKS_PER_TIMEOUT);

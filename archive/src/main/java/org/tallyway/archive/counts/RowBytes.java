@@ -18,6 +18,10 @@ final class RowBytes {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  /** For copying, which need not turn the bytes round. */
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
   /** The rows begin where a record's content does, so that they stay where they were read. */
   private static final int FIRST = AppendFile.OVERHEAD;
 
@@ -146,9 +150,21 @@ final class RowBytes {
   }
 
   private void append(RowBytes stored, int from, int to) {
+    if (width == Rows.BYTES) {
+      System.arraycopy(stored.bytes, from, bytes, end, to - from);
+      end += to - from;
+      return;
+    }
+    byte[] in = stored.bytes;
+    byte[] out = bytes;
     int write = end;
-    for (int read = from; read < to; read += Rows.BYTES, write += width) {
-      System.arraycopy(stored.bytes, read, bytes, write, width);
+    // A call of arraycopy for each row took a sixth of a decision's time.
+    for (int read = from; read < to; read += Rows.BYTES, write += CountsTree.ROW_BYTES) {
+      WORDS.set(out, write, (long) WORDS.get(in, read));
+      WORDS.set(out, write + 8, (long) WORDS.get(in, read + 8));
+      WORDS.set(out, write + 16, (long) WORDS.get(in, read + 16));
+      WORDS.set(out, write + 24, (long) WORDS.get(in, read + 24));
+      WORDS.set(out, write + 32, (long) WORDS.get(in, read + 32));
     }
     end = write;
   }

@@ -8,7 +8,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentReply;
-import org.tallyway.gateway.pay.BatchResults;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.gateway.pay.OrderResults;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.runtime.Loop;
@@ -44,9 +45,9 @@ final class BatchAnswers {
   }
 
   /** Gives what takes the results of each of a request's frames. */
-  List<BatchResults> open(Exchange call, List<BatchFrame> frames) {
+  List<OrderResults> open(Exchange call, List<BatchFrame> frames) {
     var answer = new Answer(call);
-    List<BatchResults> parts = new ArrayList<>(frames.size());
+    List<OrderResults> parts = new ArrayList<>(frames.size());
     for (BatchFrame frame : frames) {
       answer.expect(FrameAnswer.row(parts.size(), 0), frame.toPay());
       parts.add(answer.new Part(FrameAnswer.row(parts.size(), 0)));
@@ -107,7 +108,7 @@ final class BatchAnswers {
       inHand.addAndGet(positions.cardinality());
     }
 
-    private final class Part implements BatchResults {
+    private final class Part implements OrderResults {
       private final int firstRow;
 
       Part(int firstRow) {
@@ -115,15 +116,12 @@ final class BatchAnswers {
       }
 
       @Override
-      public void executed(int position) {
-        uncounted++;
-        writer().executed(firstRow + position);
-        wroteResult(firstRow + position);
-      }
-
-      @Override
       public void put(int position, PaymentReply reply) {
-        counts.count(reply.result());
+        if (reply.result() instanceof PaymentResult.Executed) {
+          uncounted++;
+        } else {
+          counts.count(reply.result());
+        }
         writer().result(firstRow + position, reply);
         wroteResult(firstRow + position);
       }

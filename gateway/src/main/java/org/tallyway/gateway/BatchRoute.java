@@ -9,7 +9,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.payout.Priority;
-import org.tallyway.gateway.pay.BatchResults;
+import org.tallyway.gateway.pay.OrderResults;
 import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.WarmUp;
 import org.tallyway.protocol.receipt.BatchFrame;
@@ -118,7 +118,7 @@ final class BatchRoute {
 
   private void pay(Loop loop, Exchange call, Priority priority, List<BatchFrame> frames) {
     call.forgetBody();
-    List<BatchResults> results = answersOn(loop).open(call, frames);
+    List<OrderResults> results = answersOn(loop).open(call, frames);
     Payments payments = Objects.requireNonNull(cores.get(loop)).payments();
     for (int i = 0; i < frames.size(); i++) {
       payments.payBatch(frames.get(i), priority.urgencyOf(call), results.get(i));

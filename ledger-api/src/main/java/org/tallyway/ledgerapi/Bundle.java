@@ -52,6 +52,14 @@ public record Bundle(List<Presentation> presentations, byte[] receipts, Optional
         new Presentation.Claim(bank, attempt, "", true));
   }
 
+  /** Whether a plain bundle could have it. */
+  public static boolean isPlain(Presentation presented) {
+    return presented.seal() == Presentation.SealCheck.NOT_MADE
+        && presented.intent() instanceof Presentation.Claim claim
+        && claim.forLog()
+        && claim.sender().isEmpty();
+  }
+
   /**
    * Whether a call begins with a claim that a person may be waiting for. One with a proof has
    * already waited for its seal. It reads only a few bytes.

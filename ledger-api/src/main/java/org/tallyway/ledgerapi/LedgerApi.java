@@ -73,6 +73,9 @@ public interface LedgerApi extends OutcomeReader {
    */
   void unattended(int shard, List<SlotId> slots, Consumer<Optional<List<OpenClaim>>> done);
 
+  /** How each of these slots stands, whichever receipt has it. It changes nothing. */
+  void rivals(int shard, List<SlotId> slots, Consumer<Optional<List<Rival>>> done);
+
   /** Records a return, if the payment was executed, and says how it stands afterwards. */
   void returned(Return word, Consumer<Optional<PaymentReport>> done);
 

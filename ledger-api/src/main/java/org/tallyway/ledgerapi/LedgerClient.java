@@ -188,6 +188,16 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void rivals(int shard, List<SlotId> slots, Consumer<Optional<List<Rival>>> done) {
+    call(
+        shard,
+        LedgerMethods.RIVALS,
+        LedgerWire.SLOTS_IN_RUNS.encode(slots),
+        LedgerWire.RIVALS,
+        done);
+  }
+
+  @Override
   public void returns(int shard, SlotId from, Consumer<Optional<ReturnList<SlotId>>> done) {
     call(shard, LedgerMethods.RETURNS, LedgerWire.SLOT.encode(from), LedgerWire.RETURNS, done);
   }
@@ -218,7 +228,7 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   public void attend(int shard, List<SlotId> slots) {
     for (int from = 0; from < slots.size(); from += LedgerWire.MAX_ITEMS) {
       List<SlotId> some = slots.subList(from, Math.min(slots.size(), from + LedgerWire.MAX_ITEMS));
-      shards.get(shard).tellAll(LedgerMethods.ATTEND, LedgerWire.SLOTS.encode(some));
+      shards.get(shard).tellAll(LedgerMethods.ATTEND, LedgerWire.SLOTS_IN_RUNS.encode(some));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.ledgerapi;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,14 @@ public final class LedgerWire {
 
   public static final Format<SlotId> SLOT = new Format<>(SlotId::encode, SlotId::decode);
   public static final Format<List<SlotId>> SLOTS = SLOT.list();
+
+  /** The same for slots that mostly follow each other. No stored command has it. */
+  public static final Format<List<SlotId>> SLOTS_IN_RUNS =
+      new Format<>(LedgerWire::writeRuns, LedgerWire::readRuns);
+
+  public static final Format<List<Rival>> RIVALS =
+      new Format<Rival>((rival, out) -> out.choice(rival), in -> in.choice(Rival.values())).list();
+
   public static final Format<SlotState> STATE =
       new Format<>(LedgerWire::writeState, LedgerWire::readState);
   public static final Format<List<SlotState>> STATES = STATE.list();
@@ -175,6 +184,32 @@ public final class LedgerWire {
   /** A watch before 0.3.0 halts at any outcome that was added after {@code RETURNED}. */
   private static PaymentReport inFirstTerms(PaymentReport report) {
     return report.outcome().compareTo(PaymentOutcome.RETURNED) > 0 ? PaymentReport.UNKNOWN : report;
+  }
+
+  private static void writeRuns(List<SlotId> slots, Encoder out) {
+    out.number(slots.size());
+    for (int from = 0, to; from < slots.size(); from = to) {
+      SlotId first = slots.get(from);
+      to = from + 1;
+      while (to < slots.size()
+          && slots.get(to).lane() == first.lane()
+          && slots.get(to).slot() == first.slot() + to - from) {
+        to++;
+      }
+      out.put(first).number(to - from - 1L);
+    }
+  }
+
+  private static List<SlotId> readRuns(Decoder in) {
+    int count = in.number(MAX_ITEMS);
+    List<SlotId> slots = new ArrayList<>();
+    while (slots.size() < count) {
+      slots.add(SlotId.decode(in));
+      for (int more = in.number(count - slots.size()); more > 0; more--) {
+        slots.add(slots.getLast().next());
+      }
+    }
+    return slots;
   }
 
   private static void writeState(SlotState state, Encoder out) {

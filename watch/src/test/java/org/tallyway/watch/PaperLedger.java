@@ -26,6 +26,7 @@ import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.ReturnList;
 import org.tallyway.ledgerapi.ReturnsRead;
+import org.tallyway.ledgerapi.Rival;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardFacts;
 import org.tallyway.ledgerapi.ShardFreezes;
@@ -170,6 +171,11 @@ final class PaperLedger implements LedgerApi {
   @Override
   public void attend(int shard, List<SlotId> slots) {
     throw new UnsupportedOperationException("only gateways wait for banks");
+  }
+
+  @Override
+  public void rivals(int shard, List<SlotId> slots, Consumer<Optional<List<Rival>>> done) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

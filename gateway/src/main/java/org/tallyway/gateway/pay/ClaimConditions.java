@@ -76,13 +76,19 @@ final class ClaimConditions {
   }
 
   /**
-   * Whether {@link #judge} would say to spend a readable receipt, given that it has just said so,
-   * without a proof, of another in the same signed batch. The two share the signature, the window
-   * and its audit.
+   * The same, given that {@link #judge} has said in this very turn to spend {@code sound}, without
+   * a proof. Two payments of one signed batch share the signature, the window and its audit.
    */
-  boolean allowsSibling(Decision decision, ServedBank bank, int shard) {
-    return uncarried(bank, decision) == null
-        && inSoundWindow(decision, bank, shard, Audit.EXPECTED) instanceof Spend;
+  Verdict judgeBeside(Payment sound, Payment payment) {
+    ServedBank bank = payment.bank;
+    boolean alike =
+        bank != null
+            && payment.isCheckedReadable
+            && payment.isInBatchOf(sound)
+            && uncarried(bank, payment.decision()) == null
+            && inSoundWindow(payment.decision(), bank, ledger.shardOf(payment.slot), Audit.EXPECTED)
+                instanceof Spend;
+    return alike ? SPEND : judge(payment);
   }
 
   private static @Nullable Verdict uncarried(ServedBank bank, Decision decision) {
@@ -110,7 +116,7 @@ final class ClaimConditions {
       // The receipt may be true in the other history, and its slot another shard's there.
       return new Answer(Answers.FORKED);
     }
-    PublicPart part = payment.part;
+    PublicPart part = payment.part();
     if (part.lane() >= status.lanes().size()) {
       return laneNotShown(payment, status);
     }
@@ -153,11 +159,11 @@ final class ClaimConditions {
     if (!payment.statusReadAgain) {
       return new ReadStatusAgain();
     }
-    if (!isSigned(payment.part, status)) {
+    if (!isSigned(payment.part(), status)) {
       return payment.statusRose ? FORGED : new Answer(Answers.WINDOW_NOT_SHOWN);
     }
     // The board judges by its own state, so a status that only lags convicts nobody.
-    Evidence outside = new Evidence.ReceiptOutsideWindow(payment.part);
+    Evidence outside = new Evidence.ReceiptOutsideWindow(payment.part());
     if (boardView.hasConvicted(outside)) {
       return new Answer(Answers.OUTSIDE_WINDOW);
     }
@@ -171,14 +177,14 @@ final class ClaimConditions {
       return new ReadStatusAgain();
     }
     return payment.statusRose
-            && !payment.part.isSignedBy(status.keys().terms().getLast().key(), genesis)
+            && !payment.part().isSignedBy(status.keys().terms().getLast().key(), genesis)
         ? FORGED
         : new Answer(Answers.WINDOW_NOT_SHOWN);
   }
 
   private Verdict inOpenWindow(
       Payment payment, ReservedWindow window, Status status, boolean fresh, ServedBank bank) {
-    if (!payment.part.header().isWithin(window)) {
+    if (!payment.part().header().isWithin(window)) {
       return outside(payment);
     }
     Audit audit = audit(payment);
@@ -206,18 +212,18 @@ final class ClaimConditions {
   }
 
   private Verdict inSealedWindow(Payment payment, LaneStatus lane) {
-    if (Windows.windowOf(payment.slot.slot()) != payment.part.window()) {
+    if (Windows.windowOf(payment.slot.slot()) != payment.part().window()) {
       return outside(payment);
     }
     // Spares the watches a proof for a hold that has to wait anyway.
     boolean early = !payment.decision().kind().paysWorker() && audit(payment) == Audit.EXPECTED;
     return early
-        ? new Answer(Answers.awaitingVouch(lane.sealedWindows() - payment.part.window()))
+        ? new Answer(Answers.awaitingVouch(lane.sealedWindows() - payment.part().window()))
         : new CompareWithSeal();
   }
 
   private Verdict compared(Payment payment, WindowRecord window, ServedBank bank) {
-    if (!payment.part.header().isWithin(window.reserved())) {
+    if (!payment.part().header().isWithin(window.reserved())) {
       return outside(payment);
     }
     if (payment.contradiction != null) {
@@ -244,7 +250,7 @@ final class ClaimConditions {
   }
 
   private Audit audit(Payment payment) {
-    return boardView.audit(payment.part.lane(), payment.part.window());
+    return boardView.audit(payment.part().lane(), payment.part().window());
   }
 
   private Verdict awaitAudit(Audit audit) {
@@ -258,7 +264,7 @@ final class ClaimConditions {
 
   private static Verdict outside(Payment payment) {
     return new AnswerIfUnspent(
-        Answers.OUTSIDE_WINDOW, Optional.of(new Evidence.ReceiptOutsideWindow(payment.part)));
+        Answers.OUTSIDE_WINDOW, Optional.of(new Evidence.ReceiptOutsideWindow(payment.part())));
   }
 
   private Verdict spendAt(ServedBank bank, Decision decision, int shard) {

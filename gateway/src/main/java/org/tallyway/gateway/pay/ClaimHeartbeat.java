@@ -3,7 +3,6 @@ package org.tallyway.gateway.pay;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.bank.ClockReading;
@@ -18,30 +17,20 @@ import org.tallyway.runtime.Loop;
 final class ClaimHeartbeat {
   private static final Duration PERIOD = Duration.ofMillis(150);
 
-  /**
-   * The time that some consecutive slots of one run, which were claimed together, spend at their
-   * banks.
-   */
+  /** The time that one grant spends at its bank. */
   static final class Wait {
-    private final SlotId first;
+    private final SlotId slot;
     private final long presentedAt;
-    private final @Nullable BankDesk[] banks;
-    private int left;
+    private @Nullable BankDesk bank;
 
-    private Wait(SlotId first, int slots, ClockReading presentedAt) {
-      this.first = first;
-      this.presentedAt = presentedAt.nanos();
-      banks = new BankDesk[slots];
+    private Wait(SlotId slot, BankDesk bank, long presentedAt) {
+      this.slot = slot;
+      this.bank = bank;
+      this.presentedAt = presentedAt;
     }
 
-    void add(int place, BankDesk bank) {
-      banks[place] = bank;
-      left++;
-    }
-
-    void end(int place) {
-      banks[place] = null;
-      left--;
+    void end() {
+      bank = null;
     }
   }
 
@@ -55,9 +44,8 @@ final class ClaimHeartbeat {
     this.ledger = ledger;
   }
 
-  /** Add the granted ones in the same turn. */
-  Wait begin(SlotId first, int slots, ClockReading presentedAt) {
-    var wait = new Wait(first, slots, presentedAt);
+  Wait begin(SlotId slot, BankDesk bank, ClockReading presentedAt) {
+    var wait = new Wait(slot, bank, presentedAt.nanos());
     waiting.add(wait);
     schedule();
     return wait;
@@ -73,22 +61,14 @@ final class ClaimHeartbeat {
   private void tell() {
     scheduled = false;
     long lately = loop.nanoTime() - PERIOD.toNanos();
-    var byShard = new TreeMap<Integer, List<SlotId>>();
-    waiting.removeIf(wait -> wait.left == 0);
+    var slots = new SlotsByShard<SlotId>(ledger);
+    waiting.removeIf(wait -> wait.bank == null);
     for (Wait wait : waiting) {
-      if (wait.presentedAt - lately <= 0) {
-        List<SlotId> ofShard =
-            byShard.computeIfAbsent(ledger.shardOf(wait.first), _ -> new ArrayList<>());
-        for (int place = 0; place < wait.banks.length; place++) {
-          BankDesk bank = wait.banks[place];
-          if (bank != null && !bank.isDown()) {
-            ofShard.add(new SlotId(wait.first.lane(), wait.first.slot() + place));
-          }
-        }
+      if (wait.presentedAt - lately <= 0 && wait.bank != null && !wait.bank.isDown()) {
+        slots.add(wait.slot, wait.slot);
       }
     }
-    byShard.values().removeIf(List::isEmpty);
-    byShard.forEach(ledger::attend);
+    slots.forEach(ledger::attend);
     schedule();
   }
 }

@@ -3,31 +3,37 @@ package org.tallyway.gateway.pay;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.BankDesk;
-import org.tallyway.protocol.decision.BankKey;
-import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.flow.Urgency;
-import org.tallyway.runtime.http.ResultSink;
 
 /** One request's payments, from their admission until each has its result. Used on one loop. */
-abstract class Order implements ReceiptCheckQueue.Work {
+final class Order implements ReceiptCheckQueue.Work {
   /** A request that has waited longer is of no use to its caller any more. */
   private static final long CLAIM_PATIENCE_NANOS = Duration.ofSeconds(45).toNanos();
 
   /** What the orders of one loop share. */
   record Parts(World world, Payer payer, PaymentsUnderWay underWay, Standstills standstills) {}
 
-  final Parts parts;
+  /** The request's receipts, in whatever form they came. */
+  interface Receipts {
+    /** Asked once for each. Refuses with an {@link InvalidException}. */
+    Payment read(Order order, int index);
+  }
+
   final Priority priority;
-  private final Urgency urgency;
+
+  /** Whether the log sent it by itself. */
   final boolean forLog;
+
+  private final Parts parts;
+  private final Urgency urgency;
   private final long readAt;
-  private final ResultSink<PaymentReply> results;
+  private final Receipts receipts;
+  private final OrderResults results;
   private final @Nullable AtomicInteger[] atBanks;
   private final BitSet unstarted;
 
@@ -40,17 +46,19 @@ abstract class Order implements ReceiptCheckQueue.Work {
   private boolean ledgerIsLost;
 
   /**
-   * @param indexes by which {@code results} knows the payments
+   * @param indexes by which {@code receipts} and {@code results} know the payments
    */
   Order(
       Parts parts,
       Urgency urgency,
       boolean forLog,
       BitSet indexes,
-      ResultSink<PaymentReply> results) {
+      Receipts receipts,
+      OrderResults results) {
     this.parts = parts;
     this.urgency = urgency;
     this.forLog = forLog;
+    this.receipts = receipts;
     this.results = results;
     priority = Priority.of(urgency);
     readAt = parts.world().loop().nanoTime();
@@ -59,21 +67,22 @@ abstract class Order implements ReceiptCheckQueue.Work {
     untaken = (BitSet) indexes.clone();
   }
 
-  /** Reads a payment, and sets it going. */
-  abstract void start(int index);
+  World world() {
+    return parts.world();
+  }
 
   @Override
-  public final int unstarted() {
+  public int unstarted() {
     return unstarted.cardinality();
   }
 
   /** For an order that was not admitted. */
-  final void turnAway() {
+  void turnAway() {
     unstarted.stream().forEach(index -> results.put(index, new PaymentReply(Answers.OVERLOADED)));
   }
 
   @Override
-  public final void refuseRest() {
+  public void refuseRest() {
     while (!unstarted.isEmpty()) {
       finish(takeNext(), new PaymentReply(Answers.OVERLOADED));
     }
@@ -82,13 +91,16 @@ abstract class Order implements ReceiptCheckQueue.Work {
   @Override
   public void startSome(int count) {
     boolean unwanted = isUnwanted();
+    Payment sound = null;
     for (int i = 0; i < count; i++) {
+      int index = takeNext();
       if (unwanted || ledgerIsLost) {
-        finish(
-            takeNext(),
-            new PaymentReply(unwanted ? Answers.OVERLOADED : Answers.LEDGER_UNREACHABLE));
-      } else {
-        start(takeNext());
+        finish(index, new PaymentReply(unwanted ? Answers.OVERLOADED : Answers.LEDGER_UNREACHABLE));
+        continue;
+      }
+      Payment payment = read(index);
+      if (payment != null && parts.payer().begin(payment, sound)) {
+        sound = payment;
       }
     }
   }
@@ -99,90 +111,66 @@ abstract class Order implements ReceiptCheckQueue.Work {
     return next;
   }
 
-  private boolean isUnwanted() {
+  /** Gives nothing if the payment has ended here. */
+  private @Nullable Payment read(int index) {
+    Payment payment;
+    try {
+      payment = receipts.read(this, index);
+    } catch (InvalidException invalid) {
+      finish(index, new PaymentReply(Answers.invalid(invalid.getMessage())));
+      return null;
+    }
+    ServedBank bank = payment.bank;
+    if (bank == null) {
+      return payment;
+    }
+    if (priority == Priority.BULK) {
+      results.concerns(bank);
+    }
+    if (!countAt(index, bank)) {
+      finish(index, new PaymentReply(Answers.BANK_BACKED_UP));
+      return null;
+    }
+    return payment;
+  }
+
+  /** Whether its caller has gone, or asked too long ago. Then nothing of it is claimed. */
+  boolean isUnwanted() {
     return urgency.isAbandoned()
         || parts.world().loop().nanoTime() - readAt > CLAIM_PATIENCE_NANOS
         || (forLog && parts.standstills().mayHaveDelayed(readAt));
   }
 
-  /** Refuses with an {@link InvalidException}. */
-  final Payment read(int index, Payment.Goal goal, Receipt receipt) {
-    return adopt(
-        index,
-        Payment.read(
-            goal, receipt, parts.world().genesis(), this::keyOf, result -> finish(index, result)));
-  }
-
-  final Payment adopt(int index, Payment payment) {
-    payment.priority = priority;
-    payment.unwanted = this::isUnwanted;
-    payment.forLog = forLog;
-    // The log keeps on its disk the bulk payouts that must wait for a bank.
-    payment.waitsBriefly = forLog && priority == Priority.BULK;
-    payment.onGrant = () -> noteTaken(index);
-    return payment;
-  }
-
-  /** Gives a payment to the {@link Payer}, unless {@code reading} refuses it. */
-  final void startSingly(int index, Supplier<Payment> reading) {
-    Payment payment;
-    try {
-      payment = reading.get();
-    } catch (InvalidException invalid) {
-      finish(index, new PaymentReply(Answers.invalid(invalid.getMessage())));
-      return;
-    }
-    ServedBank bank =
-        payment.goal == Payment.Goal.CANCEL
-            ? null
-            : parts.world().banks().get(payment.decision().bank());
-    if (bank == null || countAt(index, bank)) {
-      parts.payer().advance(payment);
-    } else {
-      finish(index, new PaymentReply(Answers.BANK_BACKED_UP));
-    }
-  }
-
-  /** Counts a payment as its bank's, once, and says whether that bank may have so many. */
-  final boolean countAt(int index, ServedBank bank) {
+  /** Counts a payment as its bank's, and says whether that bank may have so many. */
+  private boolean countAt(int index, ServedBank bank) {
     if (parts.world().banks().size() == 1) {
       return true;
     }
     AtomicInteger atBank = parts.underWay().at(bank.name());
-    int others = atBanks[index] == null ? atBank.getAndIncrement() : atBank.get() - 1;
     atBanks[index] = atBank;
-    return !parts.underWay().isTooManyForOneBank(others, priority)
+    return !parts.underWay().isTooManyForOneBank(atBank.getAndIncrement(), priority)
         || bank.desk().condition() != BankDesk.Condition.SLOW;
   }
 
-  final void finish(int index, PaymentReply result) {
-    leave(index);
-    ledgerIsLost |= Answers.LEDGER_UNREACHABLE.equals(result.result());
-    results.put(index, result);
-    noteTaken(index);
-  }
-
-  /** Gives a payment's room back. */
-  final void leave(int index) {
+  void finish(int index, PaymentReply result) {
     parts.underWay().finished(priority);
     AtomicInteger atBank = atBanks[index];
     if (atBank != null) {
       atBank.decrementAndGet();
     }
+    ledgerIsLost |= Answers.LEDGER_UNREACHABLE.equals(result.result());
+    results.put(index, result);
+    taken(index);
   }
 
-  final void noteTaken(int index) {
+  void taken(int index) {
     if (untaken.get(index)) {
       untaken.clear(index);
-      taken(index, untaken.isEmpty());
+      results.taken(index);
     }
   }
 
-  /** A payment now only waits, as for its bank, or has ended. A sender may pace itself by this. */
-  abstract void taken(int index, boolean wasLast);
-
-  private @Nullable BankKey keyOf(String bank) {
-    ServedBank served = parts.world().banks().get(bank);
-    return served == null ? null : served.key();
+  void crowded() {
+    results.crowded();
   }
 }

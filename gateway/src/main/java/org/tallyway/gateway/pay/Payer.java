@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
@@ -15,6 +16,7 @@ import org.tallyway.gateway.bank.Resends;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
+import org.tallyway.ledgerapi.Rival;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.evidence.Evidence;
@@ -34,16 +36,20 @@ import org.tallyway.spend.SlotState;
 
 /**
  * Takes a payment from its verdict to its result, by carrying out the steps of {@link PayerRule}.
- * Only {@link #handOver}, {@link #resend} and {@link PlainRun} send money.
+ * Only {@link #handOver} and {@link #resend} send money.
  */
 final class Payer {
   /** Once this many attempts have come to nothing, the bank is said not to take the payment. */
   private static final int MAX_ROUNDS = 5;
 
+  /** A younger claim has hardly ever been shared. If it has, a look-up settles it. */
+  private static final long UNSHARED_NANOS =
+      Duration.ofMillis(OpenClaim.GRACE_MILLIS / 2).toNanos();
+
   private final World world;
   private final ClaimConditions claimConditions;
   private final Prover prover;
-  private final Presenter presenter;
+  private final ShardQueues shards;
   private final Settler settler;
   private final OwnSends sends;
   private final PendingNotes notes;
@@ -51,24 +57,42 @@ final class Payer {
   private final RivalWaits rivalWaits;
   private long unansweredClaims;
 
-  Payer(World world, Settler settler, OwnSends sends, ClaimHeartbeat claimHeartbeat) {
+  Payer(World world, Settler settler, OwnSends sends) {
     this.sends = sends;
     this.world = world;
     this.settler = settler;
     notes = new PendingNotes(world.loop(), world.ledger());
     claimConditions = new ClaimConditions(world);
     prover = new Prover(world.loop(), world.archive());
-    presenter = new Presenter(world);
-    rivalWaits = new RivalWaits(world.loop(), this::advance, this::conclude);
-    this.claimHeartbeat = claimHeartbeat;
+    shards = new ShardQueues(world, settler);
+    rivalWaits =
+        new RivalWaits(
+            world.loop(),
+            new RivalWatch(world.loop(), world.ledger()),
+            this::afterWaiting,
+            this::conclude);
+    claimHeartbeat = new ClaimHeartbeat(world.loop(), world.ledger());
   }
 
-  ClaimConditions conditions() {
-    return claimConditions;
+  /**
+   * Sets a payment going, and says whether it was found payable at once.
+   *
+   * @param sound one that was, in this turn
+   */
+  boolean begin(Payment payment, @Nullable Payment sound) {
+    ClaimConditions.Verdict verdict =
+        sound == null
+            ? claimConditions.judge(payment)
+            : claimConditions.judgeBeside(sound, payment);
+    follow(payment, verdict);
+    return verdict instanceof ClaimConditions.Spend && payment.goal == Payment.Goal.PAY;
   }
 
-  void advance(Payment payment) {
-    ClaimConditions.Verdict verdict = claimConditions.judge(payment);
+  private void advance(Payment payment) {
+    follow(payment, claimConditions.judge(payment));
+  }
+
+  private void follow(Payment payment, ClaimConditions.Verdict verdict) {
     payment.payable = verdict instanceof ClaimConditions.Spend && payment.goal == Payment.Goal.PAY;
     if (!(verdict instanceof ClaimConditions.Spend)) {
       payment.unbook();
@@ -112,6 +136,7 @@ final class Payer {
   }
 
   private void compareWithSeal(Payment payment, PaymentResult ifNoProof) {
+    payment.stepAside();
     prover.compare(
         payment,
         proved -> {
@@ -124,7 +149,7 @@ final class Payer {
   }
 
   private void claim(Payment payment) {
-    if (payment.unwanted.getAsBoolean()) {
+    if (payment.isUnwanted()) {
       payment.unbook();
       payment.finish(Answers.OVERLOADED);
       return;
@@ -136,26 +161,24 @@ final class Payer {
     }
     payment.bookedAt = bank;
     Attempt attempt = bank.newAttempt(payment.reference, world.random());
-    String sender = bank.cannotBarLateTransfers() ? sends.begin(heldAs(payment, attempt)) : "";
-    presenter.present(
+    payment.isOwnSend = bank.cannotBarLateTransfers();
+    String sender = payment.isOwnSend ? sends.begin(heldAs(payment, attempt)) : "";
+    shards.present(
         payment,
         new Presentation.Claim(payment.decision().bank(), attempt.number(), sender, payment.forLog),
-        (reply, mayStand) -> claimEnded(payment, bank, attempt, reply, mayStand));
+        (reply, mayStand) -> {
+          if (reply.isPresent()) {
+            claimed(payment, bank, attempt, reply.get());
+          } else {
+            unanswered(payment, attempt, mayStand);
+          }
+        });
   }
 
-  /** Goes on from the ledger's reply to a claim, for which room at the bank is booked. */
-  void claimEnded(
-      Payment payment,
-      BankDesk bank,
-      Attempt attempt,
-      Optional<SlotState> reply,
-      boolean mayStand) {
-    payment.bookedAt = bank;
-    payment.payable = true;
-    if (reply.isPresent()) {
-      claimed(payment, bank, attempt, reply.get());
-    } else {
-      unanswered(payment, attempt, mayStand);
+  /** Call it once the attempt will not be handed over, or its bank's adapter has answered. */
+  private void endSending(Payment payment, Attempt attempt) {
+    if (payment.isOwnSend) {
+      sends.end(heldAs(payment, attempt));
     }
   }
 
@@ -167,15 +190,16 @@ final class Payer {
     if (PayerRule.afterClaim(reply) == Step.SEND) {
       handOver(payment, bank, attempt);
     } else {
-      sends.end(heldAs(payment, attempt));
+      endSending(payment, attempt);
       payment.unbook();
+      payment.stepAside();
       notGranted(payment, reply);
     }
   }
 
   private void unanswered(Payment payment, Attempt attempt, boolean mayStand) {
     payment.unbook();
-    sends.end(heldAs(payment, attempt));
+    endSending(payment, attempt);
     unansweredClaims++;
     if (PayerRule.afterUnansweredClaim(mayStand) == Step.GIVE_BACK) {
       settler.releaseUnanswered(payment.slot, attempt.number());
@@ -187,13 +211,11 @@ final class Payer {
   private void awaitRoom(Payment payment, BankDesk bank) {
     long failuresBefore = unansweredClaims;
     long queuedAt = world.loop().nanoTime();
-    if (payment.forLog) {
-      // Or this bank would set the pace for all that the log reads.
-      payment.onGrant.run();
-    }
+    payment.foundNoRoom();
+    payment.stepAside();
     bank.awaitBooking(
         payment.priority,
-        payment.waitsBriefly,
+        payment.waitsBriefly(),
         booked -> {
           world.stepEnded(SlowSteps.Stage.BANK_QUEUE, payment.decision().bank(), queuedAt);
           payment.bookedAt = booked ? bank : null;
@@ -213,31 +235,46 @@ final class Payer {
   private void handOver(Payment payment, BankDesk bank, Attempt attempt) {
     payment.bookedAt = null;
     ClockReading presentedAt = Objects.requireNonNull(payment.presentedAt);
-    ClaimHeartbeat.Wait wait = claimHeartbeat.begin(payment.slot, 1, presentedAt);
-    wait.add(0, bank);
-    payment.onGrant.run();
+    ClaimHeartbeat.Wait wait = claimHeartbeat.begin(payment.slot, bank, presentedAt);
+    payment.taken();
     bank.handOver(
         payment.transfer(attempt, bank),
         presentedAt,
         answer -> {
-          wait.end(0);
+          wait.end();
           world.stepEnded(SlowSteps.Stage.AT_BANK, payment.decision().bank(), presentedAt.nanos());
           sent(payment, bank, attempt, answer);
         });
   }
 
-  /** Goes on from the bank's answer to the payment's own attempt. */
-  void sent(Payment payment, BankDesk bank, Attempt attempt, BankAnswer answer) {
+  private void sent(Payment payment, BankDesk bank, Attempt attempt, BankAnswer answer) {
     payment.ownAttempt = OptionalLong.of(attempt.number());
-    sends.end(heldAs(payment, attempt));
+    endSending(payment, attempt);
     if (PayerRule.afterSending(answer.word()) == Step.FENCE) {
       bank.enquire(attempt, true, last -> conclude(payment, attempt.number(), last));
+    } else if (answer.word().ending() == Ending.EXECUTED
+        && payment.isRepeatedUntilRecorded()
+        && !payment.isOwnSend
+        && settler.hasRoom()) {
+      answerThenRecord(payment, bank, attempt.number());
     } else {
       conclude(payment, attempt.number(), answer);
     }
   }
 
+  /** Even at a bank with keys, since the log makes up for a settlement that is lost. */
+  private void answerThenRecord(Payment payment, BankDesk bank, long attempt) {
+    settler.soon(new Settlement(payment.slot, attempt, Ending.EXECUTED));
+    long claimedAt = Objects.requireNonNull(payment.presentedAt).nanos();
+    if (bank.hasKeys() && world.loop().nanoTime() - claimedAt > UNSHARED_NANOS) {
+      long shared = new AttemptNumber(attempt).shared().bits();
+      settler.soon(new Settlement(payment.slot, shared, Ending.EXECUTED));
+    }
+    payment.finish(payment.executedBy(attempt));
+  }
+
   private void findRef(Payment payment) {
+    payment.stepAside();
     RefSearch.find(world, payment.decision())
         .thenAcceptAsync(
             found -> {
@@ -252,11 +289,11 @@ final class Payer {
   }
 
   private void recordOnly(Payment payment) {
-    if (payment.unwanted.getAsBoolean()) {
+    if (payment.isUnwanted()) {
       payment.finish(Answers.OVERLOADED);
       return;
     }
-    presenter.present(
+    shards.present(
         payment,
         new Presentation.RecordOnly(payment.decision().bank(), payment.forLog),
         (reply, mayStand) -> {
@@ -279,7 +316,7 @@ final class Payer {
       payment.finish(Answers.WINDOW_NOT_SHOWN);
       return;
     }
-    presenter.present(
+    shards.present(
         payment,
         new Presentation.Cancel(),
         (reply, _) ->
@@ -295,7 +332,7 @@ final class Payer {
       verdict.evidence().ifPresent(world.outlook()::report);
       return;
     }
-    presenter.present(
+    shards.present(
         payment,
         new Presentation.Ask(),
         (reply, _) -> {
@@ -396,7 +433,7 @@ final class Payer {
   private void conflict(Payment payment, Optional<PublicPart> rival) {
     PaymentResult result = neverPayable(payment, Answers.SLOT_CONFLICT);
     if (rival.isPresent()) {
-      world.outlook().report(new Evidence.DoubleReceipt(rival.get(), payment.part));
+      world.outlook().report(new Evidence.DoubleReceipt(rival.get(), payment.part()));
     } else if (payment.sealedIn == null) {
       // The rival has been checked against the seal, so the seal is the evidence.
       compareWithSeal(payment, result);
@@ -433,6 +470,15 @@ final class Payer {
     }
   }
 
+  /** The log's receipt held the slot a moment ago, and the log knows a payment by its slot. */
+  private void afterWaiting(Payment payment, Rival rival) {
+    if (rival == Rival.EXECUTED && payment.forLog) {
+      notGranted(payment, new SlotState.Settled(Fate.EXECUTED));
+    } else {
+      advance(payment);
+    }
+  }
+
   private void heardOfRival(Payment payment, OpenClaim rival, BankDesk bank, BankAnswer answer) {
     if (PayerRule.afterEnquiry(
             answer.word(), RivalWaits.forResending(payment, rival, bank), payment.payable)
@@ -453,7 +499,7 @@ final class Payer {
     long grantedAt = world.loop().nanoTime() - Duration.ofMillis(held.ageMillis()).toNanos();
     world.stepEnded(SlowSteps.Stage.LYING_UNSENT, held.bank(), grantedAt);
     // It is not attended, or it would leave the list for a person with each try.
-    payment.onGrant.run();
+    payment.taken();
     if (bank.book(payment.priority)) {
       shareAndResend(payment, held, bank, resends);
       return;

@@ -1,7 +1,10 @@
 package org.tallyway.gateway.pay;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.payout.Priority;
@@ -11,40 +14,38 @@ import org.tallyway.runtime.http.ResultSink;
 
 /** Takes clients' lists of receipts, and answers each receipt once. Used on one loop. */
 public final class Payments {
-  /** Four full batches, so a loop has at most 32,768 plain claims of each priority at a shard. */
-  private static final int PLAIN_CLAIMS_IN_CALL = 1024;
-
   private final PaymentsUnderWay paymentsUnderWay;
   private final ReceiptCheckQueue receiptCheckQueue;
   private final Order.Parts parts;
-  private final PlainRun.Parts runParts;
 
   public Payments(World world, Settler settler, PaymentsUnderWay paymentsUnderWay, OwnSends sends) {
     this.paymentsUnderWay = paymentsUnderWay;
     receiptCheckQueue = new ReceiptCheckQueue(world.loop(), paymentsUnderWay);
-    var heartbeat = new ClaimHeartbeat(world.loop(), world.ledger());
-    var payer = new Payer(world, settler, sends, heartbeat);
+    var payer = new Payer(world, settler, sends);
     parts = new Order.Parts(world, payer, paymentsUnderWay, new Standstills(world.loop()));
-    var claims =
-        new ShardQueues<PlainRun>(
-            world, PLAIN_CLAIMS_IN_CALL, runs -> runs.stream().map(PlainRun::bundle).toList());
-    runParts = new PlainRun.Parts(world, payer, settler, heartbeat, claims);
   }
 
   /** Pays each receipt at most once across all gateways. */
   public void pay(List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results) {
-    start(new ListOrder(parts, Payment.Goal.PAY, urgency, false, receipts, results));
+    start(listOf(Payment.Goal.PAY, urgency, false, receipts, results));
   }
 
   /** The same for the log, which keeps on its disk the bulk payouts that must wait for a bank. */
   public void payForLog(
       List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results) {
-    start(new ListOrder(parts, Payment.Goal.PAY, urgency, true, receipts, results));
+    start(listOf(Payment.Goal.PAY, urgency, true, receipts, results));
   }
 
-  /** The same for a batch that the log has just signed. */
-  public void payBatch(BatchFrame batch, Urgency urgency, BatchResults results) {
-    start(new BatchOrder(parts, runParts, urgency, batch, results));
+  /** The same for a frame of the log's. */
+  public void payBatch(BatchFrame batch, Urgency urgency, OrderResults results) {
+    start(
+        new Order(
+            parts,
+            urgency,
+            true,
+            batch.toPay(),
+            (order, position) -> Payment.read(order, position, batch),
+            results));
   }
 
   /** As {@link #pay}, giving all the results together and in order. */
@@ -57,7 +58,7 @@ public final class Payments {
 
   /** Spends each receipt without paying it, unless it is paid already. */
   public void cancel(List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results) {
-    start(new ListOrder(parts, Payment.Goal.CANCEL, urgency, false, receipts, results));
+    start(listOf(Payment.Goal.CANCEL, urgency, false, receipts, results));
   }
 
   public void cancel(List<Presented> receipts, Consumer<List<PaymentReply>> done) {
@@ -70,6 +71,42 @@ public final class Payments {
   /** Whether the gateway has no payment under way. */
   public boolean isIdle() {
     return paymentsUnderWay.size() == 0 && receiptCheckQueue.isIdle();
+  }
+
+  private Order listOf(
+      Payment.Goal goal,
+      Urgency urgency,
+      boolean forLog,
+      List<Presented> receipts,
+      ResultSink<PaymentReply> sink) {
+    var indexes = new BitSet();
+    indexes.set(0, receipts.size());
+    // Each text is let go once it is read, since a payment may wait long.
+    @Nullable Presented[] unread = receipts.toArray(Presented[]::new);
+    Order.Receipts texts =
+        (order, index) -> {
+          Presented presented = Objects.requireNonNull(unread[index]);
+          unread[index] = null;
+          return Payment.read(order, index, goal, presented);
+        };
+    boolean paces = forLog || Priority.of(urgency) == Priority.BULK;
+    var results =
+        new OrderResults() {
+          private int untaken = unread.length;
+
+          @Override
+          public void put(int index, PaymentReply reply) {
+            sink.put(index, reply);
+          }
+
+          @Override
+          public void taken(int index) {
+            if (--untaken == 0 && paces) {
+              sink.taken();
+            }
+          }
+        };
+    return new Order(parts, urgency, forLog, indexes, texts, results);
   }
 
   private void start(Order order) {

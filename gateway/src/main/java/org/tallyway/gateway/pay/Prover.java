@@ -103,11 +103,11 @@ final class Prover {
       Payment payment = wanted.payment();
       payment.sealedIn = sealed.window();
       WindowProof.Placed placed = proof.at(Windows.indexOf(payment.slot.slot())).orElseThrow();
-      if (!placed.leaf().equals(payment.part.leafBytes())) {
+      if (!placed.leaf().equals(payment.part().leafBytes())) {
         singles = singles.isEmpty() ? proof.split(sealed.window().used()) : singles;
         payment.contradiction =
             new Evidence.ReceiptContradictsSeal(
-                payment.part, Optional.of(singles.get(proof.leaves().indexOf(placed))));
+                payment.part(), Optional.of(singles.get(proof.leaves().indexOf(placed))));
       }
     }
   }

@@ -1,11 +1,13 @@
 package org.tallyway.gateway.pay;
 
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.ledgerapi.Rival;
 import org.tallyway.runtime.Loop;
 import org.tallyway.spend.OpenClaim;
 
@@ -36,13 +38,16 @@ final class RivalWaits {
   }
 
   private final Loop loop;
-  private final Consumer<Payment> presentAgain;
+  private final RivalWatch watch;
+  private final BiConsumer<Payment, Rival> afterWaiting;
   private final Conclusion conclusion;
   private int awaitingRivals;
 
-  RivalWaits(Loop loop, Consumer<Payment> presentAgain, Conclusion conclusion) {
+  RivalWaits(
+      Loop loop, RivalWatch watch, BiConsumer<Payment, Rival> afterWaiting, Conclusion conclusion) {
     this.loop = loop;
-    this.presentAgain = presentAgain;
+    this.watch = watch;
+    this.afterWaiting = afterWaiting;
     this.conclusion = conclusion;
   }
 
@@ -50,12 +55,19 @@ final class RivalWaits {
    * Waits without asking the bank if the rival is slow and its gateway alive, and says if it does.
    */
   boolean beforeAsking(Payment payment, OpenClaim rival, BankDesk bank) {
+    if (payment.forLog
+        && rival.attention() == OpenClaim.Attention.ATTENDED
+        && payment.waited.compareTo(Bank.PATIENCE) < 0) {
+      // The log presents whole frames again, and nearly all of their rivals end by themselves.
+      watch.add(payment, Rival.ATTENDED, news -> afterWaiting.accept(payment, news));
+      return true;
+    }
     boolean waits =
         payment.waits >= BRIEF_WAITS
             && !forResending(payment, rival, bank).isUnattended()
             && mayWait(payment, bank);
     if (waits) {
-      awaitRival(payment);
+      awaitRival(payment, rival, bank);
     }
     return waits;
   }
@@ -69,7 +81,7 @@ final class RivalWaits {
         && (bank.canFence() ? seemsJustLost(rival) : isAwaitedPayout(payment, bank))) {
       awaitBank(payment, rival, bank);
     } else {
-      awaitRival(payment);
+      awaitRival(payment, rival, bank);
     }
     return true;
   }
@@ -124,7 +136,15 @@ final class RivalWaits {
         : rival;
   }
 
-  private void awaitRival(Payment payment) {
+  private void awaitRival(Payment payment, OpenClaim rival, BankDesk bank) {
+    Rival seen = Rival.of(rival);
+    if (seen != Rival.OTHER
+        && answersSoon(payment, bank)
+        && (payment.forLog || payment.waits >= BRIEF_WAITS)) {
+      payment.waits++;
+      watch.add(payment, seen, news -> afterWaiting.accept(payment, news));
+      return;
+    }
     int steps = Math.min(++payment.waits, LONGEST_RIVAL_PAUSES);
     int forCrowd = Math.min(++awaitingRivals / RIVALS_ASKED_IN_PAUSE, CROWDED_RIVAL_PAUSES);
     Duration pause = RIVAL_PAUSE.multipliedBy(Math.max(steps, forCrowd));
@@ -133,7 +153,7 @@ final class RivalWaits {
         pause,
         () -> {
           awaitingRivals--;
-          presentAgain.accept(payment);
+          afterWaiting.accept(payment, Rival.OTHER);
         });
   }
 

@@ -81,11 +81,7 @@ public final class Settler {
   }
 
   public void soon(Settlement settlement) {
-    soon(ledger.shardOf(settlement.slot()), settlement);
-  }
-
-  void soon(int shard, Settlement settlement) {
-    linger(shard, settlement, groundsOf(settlement), ofGranted);
+    linger(ledger.shardOf(settlement.slot()), settlement, groundsOf(settlement), ofGranted);
   }
 
   /** As {@link #now}, but it may wait for company. */

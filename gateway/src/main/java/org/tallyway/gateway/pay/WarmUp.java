@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerWire;
@@ -48,8 +50,8 @@ public final class WarmUp {
     return Arrays.stream(BATCH_SIZES).mapToObj(this::madeUpFrame).toList();
   }
 
-  /** Stands in for {@link BatchOrder} and its {@link PlainRun}. */
-  public void pay(BatchFrame batch, BatchResults results) {
+  /** Stands in for an {@link Order} and its {@link ClaimRun}. */
+  public void pay(BatchFrame batch, OrderResults results) {
     Halt.check(
         batch.header().isSignedBy(operator.publicKey(), genesis), "a sound signature was refused");
     List<Presentation> claims = new ArrayList<>();
@@ -66,7 +68,8 @@ public final class WarmUp {
             new Bundle(
                 claims, PackedReceipts.pack(batch, batch.toPay()), Optional.of(Priority.INSTANT))));
     batch.toPay().stream().forEach(results::taken);
-    batch.toPay().stream().forEach(results::executed);
+    var executed = new PaymentReply(new PaymentResult.Executed(""));
+    batch.toPay().stream().forEach(position -> results.put(position, executed));
   }
 
   private byte[] madeUpFrame(int size) {

@@ -2,6 +2,8 @@ package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,6 +108,9 @@ final class PaymentSide {
   /** What the watch's checks found in the ledger and not in the seal. */
   final List<PublicPart> contradicted = new ArrayList<>();
 
+  /** How many calls have presented receipts to the ledger. */
+  int claimCalls;
+
   private final Books books = new Books(new MemoryAppendFile(), new MemoryKeyValue(), outside);
   private final List<List<String>> replicaNames = new ArrayList<>();
   private final Map<Integer, Gateway> gateways = new HashMap<>();
@@ -178,7 +183,9 @@ final class PaymentSide {
             stage,
             List.of(new VouchFeed.Source(stage.watch.publicKey(), stage)));
     var ledger =
-        new LedgerClient(network.attach("gateway-" + number, Role.GATEWAY), loop, replicaNames);
+        counting(
+            new LedgerClient(
+                network.attach("gateway-" + number, Role.GATEWAY), loop, replicaNames));
     var gateway =
         Gateway.of(
             new World(
@@ -195,6 +202,17 @@ final class PaymentSide {
             new OwnSends("gateway-" + number, machine));
     loop.execute(() -> gateway.sweepDoubts(1));
     gateways.put(number, gateway);
+  }
+
+  private LedgerApi counting(LedgerApi ledger) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          claimCalls += method.getName().equals("present") ? 1 : 0;
+          return method.invoke(ledger, arguments);
+        };
+    return (LedgerApi)
+        Proxy.newProxyInstance(
+            LedgerApi.class.getClassLoader(), new Class<?>[] {LedgerApi.class}, handler);
   }
 
   Gateway gateway(int number) {

@@ -10,14 +10,13 @@ import java.util.function.IntPredicate;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.Gateway;
-import org.tallyway.gateway.pay.BatchResults;
-import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.gateway.pay.OrderResults;
 import org.tallyway.protocol.merkle.MemoryTree;
 import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.Receipt;
 
 /** A signed batch on its way through a gateway, as the log would send it. */
-final class SentBatch implements BatchResults {
+final class SentBatch implements OrderResults {
   final Map<Integer, String> results = new TreeMap<>();
   boolean taken;
   boolean crowded;
@@ -64,11 +63,6 @@ final class SentBatch implements BatchResults {
   }
 
   @Override
-  public void executed(int position) {
-    assertThat(results.put(position, "executed")).isNull();
-  }
-
-  @Override
   public void put(int position, PaymentReply reply) {
     assertThat(results.put(position, PaymentSide.describe(reply.result()))).isNull();
   }
@@ -77,9 +71,6 @@ final class SentBatch implements BatchResults {
   public void taken(int position) {
     taken = ++takenSoFar == payments;
   }
-
-  @Override
-  public void concerns(ServedBank bank) {}
 
   @Override
   public void crowded() {

@@ -297,6 +297,42 @@ class WholeBatchesTest {
     assertThat(side.line("bank-1").enquiries).isZero();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aBatchThatIsPresentedAgainWhileAtItsBankMakesOneClaimAndNoEnquiry(Priority priority) {
+    side.line("bank-1").transferDelay = Duration.ofSeconds(3);
+    List<Receipt> batch = side.issue(100, "bank-1");
+    var first = new SentBatch(side, 0, batch, _ -> true, priority);
+    side.runFor(Duration.ofMillis(500));
+    int claims = side.claimCalls;
+
+    var again = new SentBatch(side, 1, batch, _ -> true, priority);
+    side.runFor(Duration.ofMillis(100));
+    assertThat(again.taken).isTrue();
+
+    assertThat(again.await()).containsOnly("already_spent");
+    assertThat(first.await()).containsOnly("executed");
+    assertThat(side.claimCalls - claims).isEqualTo(1);
+    assertThat(side.line("bank-1").enquiries).isZero();
+  }
+
+  @Test
+  void aBatchThatWaitsForItsRivalTakesOverOnceThatFreezes() {
+    side.line("bank-1").transferDelay = Duration.ofSeconds(2);
+    List<Receipt> batch = side.issue(10, "bank-1");
+    var _ = new SentBatch(side, 0, batch);
+    side.runFor(Duration.ofMillis(500));
+    var again = new SentBatch(side, 1, batch);
+    side.runFor(Duration.ofMillis(500));
+
+    side.loopOf(0).pause();
+    side.line("bank-1").transferDelay = Duration.ofMillis(10);
+    side.runFor(Duration.ofMillis(1500));
+
+    assertThat(again.results).hasSize(10);
+    assertThat(side.executed()).hasSize(10);
+  }
+
   @Test
   void aParkedSlotOfABatchIsNotPaidNorIsABatchThatLayUnread() {
     List<Receipt> batch = batchOf(side, "bank-0", "bank-0");

@@ -53,8 +53,12 @@ Now an unsent part waits, if it would fit once all rivals that are `at_bank` wer
 | Option | Why not |
 | --- | --- |
 | Wait a minute for the other | A gateway can be down for longer. |
-| Wait for a rival in doubt too | A rollback casts doubt on rivals that were waiting for this one, so each could wait for the other. Such a rival still counts as having left. |
 | Wait until the rival is back or settled | Chosen. If the rival has left, the cancellation comes only with its bank's report, and the age limit may hand the payout to a person first. |
+
+**A rival in doubt still counted as having left.** The fear was that a rollback casts doubt on rivals that were waiting for this one, so that each would wait for the other. That was a wrong guess.
+A part in doubt counts before every unsent one, and is kept waiting only by earlier parts that are out of reach, so the first of them always gets a verdict. Meanwhile a sound release was cancelled for a doubt that proved unsent and was then cancelled too.
+Now a part waits for a rival in doubt as for one at its bank, and so does a part that is in doubt itself. A doubt that lasts goes to a person, and the age limit lists the one that waits for it.
+A rival whose receipt an engine holds is not waited for, since the engine may present it again. `TurnsTest.aReleaseIsNotCancelledForARivalInDoubt` has both endings.
 
 **An acceptance from before the upgrade has no fact,** so its replacement stayed in its file. The ledger could announce those once, but 0.4.0 also left releases in files after an undo. So the log marks every follower that is at a bank for one review (`FollowersAtBanks`).
 The book records that, since doing it at each change of leader would queue an urgent review behind all of them.

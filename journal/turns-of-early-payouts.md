@@ -33,4 +33,15 @@ Nothing for a plain payout. Each judgement of followers asks one more question o
 At first a payout got no turn if the lane did not answer within the door's patience, or if an older release had logged it. On real processes, a claw-back that waited through the upgrade was cancelled for one that came after it.
 Each leader now goes once through its unsent followers that are over 10 s old, and does for them what sending them again would do (`LateTurns`). Doing it where they are judged before a trip would miss those that await an approval, which wait longest.
 
-A rival that comes in the seconds before that still gets ahead, and such payouts in different lanes have no order among themselves. Only acknowledging no follower while a lane is slow or silent would end that, and a slow lane would then stop whole lists. No sum is ever exceeded either way.
+A rival that came in the seconds before that still got ahead of a payout that had been acknowledged.
+
+| Option | Verdict |
+| --- | --- |
+| Log no follower while a lane is slow or silent | Rejected unbuilt. One slow lane would turn away every follower, and a repeat of a paid one too. |
+| Send the loser to a person | Rejected unbuilt. The rival has the money by then, so the person could only cancel. |
+| **Log it, and answer `unknown` until it has its part or a turn** | Chosen. The order is promised from the acknowledgement, and the engine already sends an `unknown` again. If it does not, the payout still goes on by itself. |
+
+The first try of this left every follower unacknowledged while the ledger was down, or while a bank kept its source's outcome unknown, which can last days. The test for it showed a second way to lose a turn: the door's look-up waited 3 s for the ledger, and the door only 1 s for the look-up.
+But a reservation needs amounts, and no outcome. So the door's look-up now gives the ledger 0.5 s, and a payout reserves beside an unknown outcome. One that still has no place gets a second try of 4 s once it is logged, so a list with followers can take 5 s while a lane is silent.
+
+A payout that 0.4.0 logged was promised no turn, and gets its place at its leader's first round. No sum is ever exceeded either way. `TurnsTest.aReleaseIsAcknowledged…` has the two cases.

@@ -55,7 +55,7 @@ class TurnsTest {
     assertThat(log.pay("second", Kind.HOLD, 100, "wage")).isEqualTo("over_ref");
   }
 
-  /** It then has no turn, like one that release 0.4.0 logged. */
+  /** It is logged, and then has no turn, like one that release 0.4.0 logged. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aClawBackGetsItsTurnOnceTheLaneOfItsPaymentAnswers(boolean inBatch) {
@@ -64,7 +64,7 @@ class TurnsTest {
     log.rig.network.setReachable(
         (from, to) -> !isAcrossLanes(from, to) && !isAcrossLanes(to, from));
     Decision first = decision(idInLane(1, 0), Kind.CLAWBACK, 100, wage);
-    assertThat(notLogged(inBatch ? BATCH : Origin.OPERATOR, List.of(first))).isEmpty();
+    assertThat(notLogged(inBatch ? BATCH : Origin.OPERATOR, List.of(first))).containsExactly(first);
     log.rig.run(30);
     log.rig.network.setReachable((_, _) -> true);
     log.rig.run(30);
@@ -72,6 +72,45 @@ class TurnsTest {
     log.pay(wage, Kind.PAY, 100, null);
 
     assertThat(log.pay("second", Kind.CLAWBACK, 100, wage)).isEqualTo("over_ref");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReleaseIsAcknowledgedOnlyOnceNoLaterOneCanTakeItsPart(boolean holdIsLogged) {
+    log.withUsualAgeLimit();
+    Decision hold = decision(idInLane(0, 1), Kind.HOLD, 100, null);
+    Decision first = decision(idInLane(1, 0), Kind.RELEASE, 100, hold.id());
+    log.turnedAway.add(hold.id());
+    if (holdIsLogged) {
+      log.pay(hold);
+    }
+    log.rig.network.setReachable(
+        (from, to) -> !isAcrossLanes(from, to) && !isAcrossLanes(to, from));
+    List<Decision> toSendAgain = notLogged(BATCH, List.of(first));
+    log.rig.network.setReachable((_, _) -> true);
+    log.rig.run(1);
+    if (!toSendAgain.isEmpty()) {
+      assertThat(notLogged(BATCH, toSendAgain)).isEmpty();
+    }
+    log.pay(hold);
+
+    assertThat(log.pay("second", Kind.RELEASE, 100, hold.id())).isEqualTo("over_ref");
+  }
+
+  /** A bank can keep an outcome unknown for days. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReleaseIsAcknowledgedAndKeepsItsPartThoughItsHoldsOutcomeIsUnknown(boolean ledgerDown) {
+    log.withUsualAgeLimit();
+    log.pay("hold", Kind.HOLD, 100, null);
+    log.rig.gateway.ledgerDown = ledgerDown;
+    log.rig.gateway.reports.put(log.keyOf("hold"), PaymentReport.UNKNOWN);
+    assertThat(notLogged(BATCH, List.of(decision("first", Kind.RELEASE, 100, "hold")))).isEmpty();
+    log.rig.gateway.ledgerDown = false;
+    log.rig.gateway.reports.remove(log.keyOf("hold"));
+    log.rig.run(2);
+
+    assertThat(log.pay("second", Kind.RELEASE, 100, "hold")).isEqualTo("over_ref");
   }
 
   @Test
@@ -248,6 +287,39 @@ class TurnsTest {
     log.rig.run(2 * FollowersInFilesTest.UNTIL_IT_GOES_ON);
 
     assertThat(List.of("earlier", "third")).map(log::outcome).containsExactly(own, third);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "30, 30, later, earlier, NOT_SENT, paid, cancelled",
+    "30, 30, later, earlier, PAID, cancelled, paid",
+    "40, 10, earlier, later, NOT_SENT, cancelled, paid"
+  })
+  void aReleaseIsNotCancelledForARivalInDoubt(
+      long earlier,
+      long later,
+      String doubtful,
+      String unsent,
+      PaymentOutcome provesToBe,
+      String ofEarlier,
+      String ofLater) {
+    sendTwoReleasesInPlaceOfOne(earlier, later);
+    log.turnedAway.add(doubtful);
+    log.rig.gateway.takesNoCancellations = true;
+    log.rig.gateway.reports.put(log.keyOf(doubtful), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    log.rig.gateway.inUnfetchedFile.add(log.keyOf(unsent));
+    log.undo("first");
+    log.rig.run(FollowersInFilesTest.UNTIL_IT_GOES_ON);
+
+    log.rig.gateway.takesNoCancellations = false;
+    if (provesToBe == PaymentOutcome.PAID) {
+      log.rig.gateway.recordExecution(log.keyOf(doubtful));
+    } else {
+      log.rig.gateway.reports.remove(log.keyOf(doubtful));
+    }
+    log.rig.run(2 * FollowersInFilesTest.UNTIL_IT_GOES_ON);
+
+    assertThat(List.of("earlier", "later")).map(log::outcome).containsExactly(ofEarlier, ofLater);
   }
 
   /** Both read as at the bank. */

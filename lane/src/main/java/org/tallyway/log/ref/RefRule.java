@@ -185,10 +185,7 @@ public final class RefRule {
       case AT_BANK, IN_DOUBT ->
           new RefVerdict.Wait(
               "The decision that ref names has no outcome from its bank yet.", Cause.UNDER_WAY);
-      case UNKNOWN ->
-          new RefVerdict.Wait(
-              "No gateway could say what became of the decision that ref names. See `tallyway status`.",
-              Cause.UNHEARD);
+      case UNKNOWN -> RefVerdict.Wait.OUTCOME_UNHEARD;
     };
   }
 

@@ -14,6 +14,12 @@ public sealed interface RefVerdict {
         new Wait(
             "The log cannot judge it, since an entry that bears on it is lost. Send it as a payout, which a person can then resume.",
             Cause.LOST);
+
+    /** A bank can keep this so for days. The amounts are known, so a part can be reserved. */
+    public static final RefVerdict OUTCOME_UNHEARD =
+        new Wait(
+            "No gateway could say what became of the decision that ref names. See `tallyway status`.",
+            Cause.UNHEARD);
   }
 
   /** Why a decision waits for the one that it names. */
@@ -43,6 +49,13 @@ public sealed interface RefVerdict {
   default boolean isUndecided() {
     return this instanceof Wait wait
         && (wait.cause() == Cause.UNHEARD || wait.cause() == Cause.CONTESTED);
+  }
+
+  /** Whether a silence may have left a payout with neither its part nor a turn. */
+  default boolean mayLackItsPlace() {
+    return this instanceof Wait wait
+        && wait.cause() == Cause.UNHEARD
+        && !equals(Wait.OUTCOME_UNHEARD);
   }
 
   /**

@@ -13,15 +13,16 @@ import java.util.stream.Stream;
  * return. Money that has left counts first, and then each part in the order of its reservation.
  *
  * @param atBanks the parts that are out of reach for now, but may yet be taken back from a file
+ * @param inDoubt those that are out of reach for now, but may prove never to have been sent
  */
-public record Standings(long limit, List<Part> parts, Set<String> atBanks) {
+public record Standings(long limit, List<Part> parts, Set<String> atBanks, Set<String> inDoubt) {
   public static final RefVerdict RIVAL_AT_BANK =
       new RefVerdict.Wait(
-          "Whether it fits depends on another payout that names the same decision, and is at its bank.",
+          "Whether it fits depends on another payout that names the same decision, and is at its bank or in doubt.",
           RefVerdict.Cause.UNDER_WAY);
 
   public Standings(long limit, List<Part> parts) {
-    this(limit, parts, Set.of());
+    this(limit, parts, Set.of(), Set.of());
   }
 
   /** How far a part has got, in the order in which they count. */
@@ -37,8 +38,9 @@ public record Standings(long limit, List<Part> parts, Set<String> atBanks) {
 
   /**
    * A part that fits only without an earlier one that does not waits until that has ended.
-   * Otherwise both could go, should a third be cancelled meanwhile. An unsent part that would fit
-   * if the banks gave its rivals back waits too, since a cancellation is for ever.
+   * Otherwise both could go, should a third be cancelled meanwhile. One that is or may be unsent
+   * waits too if it would fit once its rivals were, since a cancellation is for ever. A part in
+   * doubt counts before every unsent one, so no two wait for each other.
    *
    * @param contested the verdict for one that waits so, or has yet to get its place
    */
@@ -46,15 +48,20 @@ public record Standings(long limit, List<Part> parts, Set<String> atBanks) {
     RefVerdict now = judgeAsThingsStand(want, contested);
     boolean mayYetFit =
         now instanceof RefVerdict.Never
-            && !atBanks.isEmpty()
-            && parts.stream().anyMatch(part -> part.id().equals(want.id()) && isUnsent(part))
+            && anyMayComeBack()
+            && (inDoubt.contains(want.id())
+                || parts.stream().anyMatch(part -> part.id().equals(want.id()) && isUnsent(part)))
             && !(ifAllCameBack().judgeAsThingsStand(want, contested) instanceof RefVerdict.Never);
     return mayYetFit ? RIVAL_AT_BANK : now;
   }
 
   /** Whether a part waits for a rival's bank. Those behind it then wait as long. */
   public boolean anyWaitsForABank() {
-    return !atBanks.isEmpty() && verdictsOnUnsent().containsValue(RIVAL_AT_BANK);
+    return anyMayComeBack() && verdictsOnUnsent().containsValue(RIVAL_AT_BANK);
+  }
+
+  private boolean anyMayComeBack() {
+    return !atBanks.isEmpty() || !inDoubt.isEmpty();
   }
 
   private Map<String, RefVerdict> verdictsOnUnsent() {
@@ -78,7 +85,7 @@ public record Standings(long limit, List<Part> parts, Set<String> atBanks) {
         parts.stream()
             .map(
                 part ->
-                    atBanks.contains(part.id())
+                    atBanks.contains(part.id()) || inDoubt.contains(part.id())
                         ? new Part(part.id(), part.minor(), Progress.UNSENT, part.doubt())
                         : part)
             .toList());

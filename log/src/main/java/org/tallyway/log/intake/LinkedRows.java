@@ -23,6 +23,9 @@ final class LinkedRows {
           "A decision of this list that it depends on may not be logged. Send both again.",
           RefVerdict.Cause.UNHEARD);
 
+  private static final String NO_PLACE_YET =
+      "It is logged, but may not have its place among those that name the same decision. Send it again.";
+
   private static final String AGAIN = Codes.of(DecisionResult.Delay.AWAITING_REF);
 
   private final List<Decision> rows;
@@ -64,8 +67,18 @@ final class LinkedRows {
     }
   }
 
-  List<DecisionResult> answers() {
-    return answers;
+  /**
+   * A row that is logged, and may have neither its part nor a turn, is not acknowledged: a payout
+   * that came after that could get ahead of it.
+   */
+  List<DecisionResult> answers(Set<String> unplaced) {
+    return places()
+        .mapToObj(
+            place ->
+                isLogged(place) && unplaced.contains(rows.get(place).id())
+                    ? new DecisionResult.Unknown(rows.get(place).id(), AGAIN, NO_PLACE_YET)
+                    : answers.get(place))
+        .toList();
   }
 
   /**

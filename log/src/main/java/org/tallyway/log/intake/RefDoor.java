@@ -155,17 +155,22 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
           Optional<RefVerdict> unlogged =
               Optional.<RefVerdict>of(LinkedRows.NOT_ALL_LOGGED).filter(_ -> rows.anyLeftOpen());
           if (awaited.isEmpty()) {
-            done.accept(rows.answers(), unlogged);
+            done.accept(rows.answers(Set.of()), unlogged);
           } else {
             refs.reserveLogged(awaited, PATIENCE.plus(PATIENCE_FOR_RESERVING))
-                .thenApply(all -> all.each().stream().filter(RefVerdict::isUndecided).findFirst())
                 .thenAcceptAsync(
-                    open -> done.accept(rows.answers(), open.or(() -> unlogged)), front);
+                    all -> {
+                      Optional<RefVerdict> open =
+                          all.each().stream().filter(RefVerdict::isUndecided).findFirst();
+                      done.accept(
+                          rows.answers(all.lackingPlaces(awaited)), open.or(() -> unlogged));
+                    },
+                    front);
           }
         });
   }
 
-  /** {@code withTurns} is told each id that {@link RefLookUp.Verdicts#bearsOnTurns}. */
+  /** {@code withTurns} is told each id that must reserve, or get a turn, once it is logged. */
   private void judge(
       List<Decision> decisions,
       Origin origin,
@@ -215,6 +220,7 @@ record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Dec
                   .filter(verdicts::bearsOnTurns)
                   .map(Decision::id)
                   .forEach(withTurns);
+              verdicts.lackingPlaces(followers).forEach(withTurns);
               return firstReceipts
                   .withheld(repeats(followers, verdicts))
                   .thenApply(withheld -> plans(decisions, verdicts, withheld));

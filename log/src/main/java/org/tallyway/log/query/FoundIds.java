@@ -72,15 +72,23 @@ public record FoundIds(Map<String, Payout> payouts, Set<String> barred, Set<Stri
   /** Looks ids up until {@code wanted} names no more, since each may lead to another. */
   public CompletableFuture<FoundIds> andAll(
       IdSearch search, Function<FoundIds, Stream<String>> wanted) {
-    return andAll(search, wanted, new HashSet<>());
+    return andAll(search::inAnyForm, wanted, new HashSet<>());
+  }
+
+  /** The same, with outcomes that are unknown if the ledger is slow. */
+  public CompletableFuture<FoundIds> andAllBriefly(
+      IdSearch search, Function<FoundIds, Stream<String>> wanted) {
+    return andAll(search::briefly, wanted, new HashSet<>());
   }
 
   private CompletableFuture<FoundIds> andAll(
-      IdSearch search, Function<FoundIds, Stream<String>> wanted, Set<String> asked) {
+      Function<List<String>, CompletableFuture<FoundIds>> search,
+      Function<FoundIds, Stream<String>> wanted,
+      Set<String> asked) {
     List<String> next = wanted.apply(this).filter(this::lacks).filter(asked::add).toList();
     return next.isEmpty()
         ? CompletableFuture.completedFuture(this)
-        : search.inAnyForm(next).thenCompose(more -> and(more).andAll(search, wanted, asked));
+        : search.apply(next).thenCompose(more -> and(more).andAll(search, wanted, asked));
   }
 
   public FoundIds and(FoundIds more) {

@@ -36,6 +36,11 @@ public record IdSearch(Questions questions, WorkingLanes working) {
     return inAnyForm(LaneAnswers.FIND, ids);
   }
 
+  /** The same, with outcomes that are unknown if the ledger is slow. */
+  public CompletableFuture<FoundIds> briefly(List<String> ids) {
+    return inAnyForm(LaneAnswers.FIND_BRIEFLY, ids);
+  }
+
   public CompletableFuture<FoundIds> inAnyForm(RpcMethod method, List<String> ids) {
     return ask(method, ids).thenCompose(found -> askOfRest(found, ids, method, IdForms::others));
   }

@@ -72,6 +72,9 @@ public final class LaneAnswers {
   /** For a caller that would rather hear "unknown" than wait long for the ledger. */
   public static final RpcMethod FIND_SOON = RpcMethod.of("log.payouts.findSoon", Role.LOG);
 
+  /** As {@link #FIND}, for a caller that needs the amounts more than the outcomes. */
+  static final RpcMethod FIND_BRIEFLY = RpcMethod.of("log.payouts.findBriefly", Role.LOG);
+
   /** As {@link #FIND}, with the particulars, which no payment should wait for. */
   static final RpcMethod LOOK_UP = RpcMethod.of("log.payouts.lookUp", Role.LOG);
 
@@ -141,6 +144,7 @@ public final class LaneAnswers {
     leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, FIND)));
     leaders.serve(FIND_REPEATS, BoundedReads.ofList(loop, ids -> find(ids, FIND_REPEATS)));
     leaders.serve(FIND_SOON, BoundedReads.ofList(loop, ids -> find(ids, FIND_SOON)));
+    leaders.serve(FIND_BRIEFLY, BoundedReads.ofList(loop, ids -> find(ids, FIND_BRIEFLY)));
     leaders.serve(LOOK_UP, BoundedReads.ofList(loop, ids -> find(ids, LOOK_UP)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
     leaders.serve(LIST, new BoundedReads(loop, _ -> IN_PAGE, this::list));
@@ -494,7 +498,9 @@ public final class LaneAnswers {
             world.loop(),
             slots,
             known,
-            method.equals(FIND_SOON) ? BRIEF_PATIENCE : Gateways.QUERY_PATIENCE,
+            method.equals(FIND_SOON) || method.equals(FIND_BRIEFLY)
+                ? BRIEF_PATIENCE
+                : Gateways.QUERY_PATIENCE,
             outcomes ->
                 done.accept(
                     IntStream.range(0, stored.size())
@@ -509,11 +515,15 @@ public final class LaneAnswers {
         : inBook;
   }
 
+  private static boolean isForTheLogItself(RpcMethod method) {
+    return method.equals(FIND) || method.equals(FIND_BRIEFLY);
+  }
+
   private Payout payout(Stored stored, PaymentReport heard, RpcMethod method) {
     Optional<Tracked> tracked = stored.tracked();
     // A rollback's doubt does not move one that nobody can have presented.
     PaymentReport report =
-        heard.outcome() == PaymentOutcome.IN_DOUBT && !method.equals(FIND)
+        heard.outcome() == PaymentOutcome.IN_DOUBT && !isForTheLogItself(method)
             ? tracked.filter(Tracked::isUncleared).map(Tracked::report).orElse(heard)
             : heard;
     PaymentOutcome outcome = report.outcome();
@@ -539,7 +549,7 @@ public final class LaneAnswers {
         reference(stored.slot()),
         tracked.filter(Tracked::withheld).isPresent()
                 && !outcome.hasReachedBank()
-                && !method.equals(FIND)
+                && !isForTheLogItself(method)
             ? Receipt.withoutPrivatePart(stored.receipt())
             : stored.receipt(),
         outcome,

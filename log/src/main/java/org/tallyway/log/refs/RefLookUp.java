@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Payout;
@@ -36,6 +38,7 @@ import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.spend.OutcomeRule;
@@ -68,6 +71,21 @@ public record RefLookUp(
     public boolean bearsOnTurns(Decision payout) {
       return awaited.contains(payout.id())
           || found.filter(ids -> !RefTurns.absentAbove(payout, ids).isEmpty()).isPresent();
+    }
+
+    /** The ids of those that a later payout could still get ahead of. */
+    public Set<String> lackingPlaces(List<Decision> payouts) {
+      Map<String, Payout> logged = found.orElse(FoundIds.NONE).payouts();
+      return IntStream.range(0, payouts.size())
+          .filter(i -> each.get(i).mayLackItsPlace() && payouts.get(i).ref() != null)
+          .mapToObj(i -> payouts.get(i).id())
+          .filter(id -> !logged.containsKey(id) || !hasGoneOut(logged.get(id)))
+          .collect(Collectors.toSet());
+    }
+
+    private static boolean hasGoneOut(Payout payout) {
+      return payout.outcome() != PaymentOutcome.NOT_SENT
+          && payout.outcome() != PaymentOutcome.UNKNOWN;
     }
 
     boolean anyUnderWay() {
@@ -110,7 +128,8 @@ public record RefLookUp(
       List<Decision> followers, Purpose purpose, Duration toLook, Duration toReserve) {
     List<String> own = followers.stream().map(Decision::id).toList();
     boolean payouts = purpose == Purpose.PAYOUT;
-    return within(toLook, followers, payouts ? look(followers, own) : lookAfterNews(followers, own))
+    return within(
+            toLook, followers, payouts ? lookToReserve(followers) : lookAfterNews(followers, own))
         .thenCompose(
             alone -> within(toReserve, followers, reserveInTurn(followers, alone, payouts)));
   }
@@ -120,14 +139,14 @@ public record RefLookUp(
     return within(
         patience,
         payouts,
-        look(payouts, payouts.stream().map(Decision::id).toList())
+        lookToReserve(payouts)
             .thenCompose(alone -> reserveInTurn(payouts, alone, true))
             .thenCompose(verdicts -> keepTurns(payouts, verdicts))
             .copy());
   }
 
   private CompletableFuture<Verdicts> reserveWaiting(List<Decision> payouts) {
-    return look(payouts, payouts.stream().map(Decision::id).toList())
+    return lookToReserve(payouts)
         .thenCompose(alone -> reserve(payouts, alone, new Terms(true, false)))
         .thenCompose(verdicts -> keepTurns(payouts, verdicts));
   }
@@ -215,7 +234,9 @@ public record RefLookUp(
               || verdict.equals(RefVerdict.Wait.BESIDE_LOSS)
               || (terms.evenIfWaiting()
                   && verdict instanceof RefVerdict.Wait
-                  && !verdict.isUndecided());
+                  && (!verdict.isUndecided()
+                      || (verdict.equals(RefVerdict.Wait.OUTCOME_UNHEARD)
+                          && followers.get(i).details().replaces() == null)));
       if (wanted && named != null && named.hasWholeReceipt() && !found.isVain(followers.get(i))) {
         Decision follower = followers.get(i);
         long taken = chain.takenBy(follower, link, named.decision().orElseThrow());
@@ -264,6 +285,15 @@ public record RefLookUp(
         .andAll(
             questions.search(), found -> Stream.concat(needed(followers, found), beside.stream()))
         .handle((found, _) -> verdicts(followers, Optional.ofNullable(found)));
+  }
+
+  /** It finds their own ids too. A silent ledger must not keep a payout from its place. */
+  private CompletableFuture<Verdicts> lookToReserve(List<Decision> payouts) {
+    return FoundIds.NONE
+        .andAllBriefly(
+            questions.search(),
+            found -> Stream.concat(needed(payouts, found), payouts.stream().map(Decision::id)))
+        .handle((found, _) -> verdicts(payouts, Optional.ofNullable(found)));
   }
 
   private static Stream<String> needed(List<Decision> followers, FoundIds found) {

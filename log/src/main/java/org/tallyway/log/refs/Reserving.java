@@ -492,7 +492,7 @@ public final class Reserving {
       return RefRule.overRef(0, true);
     }
     if (!want.isHold()) {
-      var standings = new Standings(source.limit, parts, atBanks(source, logged));
+      Standings standings = standings(source, parts, logged);
       return rivalsHaveLeft
           ? standings.judgeLast(want, CONTESTED)
           : standings.judge(want, CONTESTED);
@@ -505,14 +505,28 @@ public final class Reserving {
         : holds.judge(wanted, CONTESTED);
   }
 
-  /** The rivals that {@link FollowerRecall} can ask back, and that no bank has settled. */
-  private static Set<String> atBanks(Source source, Map<String, Payout> logged) {
-    return source.rivals().stream()
-        .flatMap(rival -> Stream.ofNullable(logged.get(rival.id())))
-        .filter(rival -> rival.asked() && rival.outcome() == PaymentOutcome.AT_BANK)
-        .filter(rival -> rival.decision().filter(its -> its.kind().paysWorker()).isPresent())
-        .map(Payout::id)
-        .collect(Collectors.toSet());
+  private static Standings standings(
+      Source source, List<Standings.Part> parts, Map<String, Payout> logged) {
+    Set<String> atBanks = new HashSet<>();
+    Set<String> inDoubt = new HashSet<>();
+    for (ReservedPart part : source.rivals()) {
+      Payout rival = logged.get(part.id());
+      if (rival == null || !rival.asked()) {
+        // An engine that has the receipt can present it again, whatever becomes of this attempt.
+        continue;
+      }
+      if (rival.outcome() == PaymentOutcome.IN_DOUBT) {
+        inDoubt.add(rival.id());
+      } else if (rival.outcome() == PaymentOutcome.AT_BANK && canBeAskedBack(rival)) {
+        atBanks.add(rival.id());
+      }
+    }
+    return new Standings(source.limit, parts, atBanks, inDoubt);
+  }
+
+  /** By {@link FollowerRecall}. */
+  private static boolean canBeAskedBack(Payout payout) {
+    return payout.decision().filter(its -> its.kind().paysWorker()).isPresent();
   }
 
   /** A payment's holds share it among themselves, as its claw-backs do. */
@@ -610,7 +624,7 @@ public final class Reserving {
     if (ReservedPart.sum(source.rivals()) > source.limit && isContested(source)) {
       List<Standings.Part> parts =
           source.rivals().stream().map(each -> standing(source, each, logged)).toList();
-      var standings = new Standings(source.limit, parts, atBanks(source, logged));
+      Standings standings = standings(source, parts, logged);
       ids.addAll(standings.misfits());
       source.waitsForABank = standings.anyWaitsForABank();
     }

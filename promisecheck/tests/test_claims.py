@@ -34,6 +34,18 @@ class ClaimsTest(unittest.TestCase):
             self.assertEqual(1, violations(EXECUTED, claim))
         self.assertEqual(1, violations(REJECTED, 0))
 
+    def test_a_cancelled_doubt_that_is_left_to_a_person_must_stay_claimed(self) -> None:
+        left, doubt = replace(STORY, left_cancelled=True), claim_code(0, "in_doubt")
+        self.assertEqual(0, violations(left, doubt))
+        for claim in (0, claim_code(0, "executed"), claim_code(1, "in_doubt")):
+            self.assertEqual(1, violations(left, claim))
+
+    def test_no_other_payment_may_end_in_doubt(self) -> None:
+        doubt = claim_code(0, "in_doubt")
+        self.assertEqual(1, violations(STORY, doubt))
+        for ended in (replace(STORY, never_at=2), EXECUTED, REJECTED):
+            self.assertEqual(1, violations(replace(ended, left_cancelled=True), doubt))
+
     def test_a_payment_that_no_bank_made_is_caught(self) -> None:
         self.assertEqual(1, violations(STORY, claim_code(0, "executed")))
         findings = Findings()

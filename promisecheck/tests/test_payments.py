@@ -41,6 +41,21 @@ def broken_with_keys(requests: list[tuple[Json, float]], listed_at: float) -> se
     return set(findings.violations)
 
 
+def after_cancelling(
+    answers: list[Json], left: bool = False, paid: bool = False
+) -> tuple[Story, set[Promise]]:
+    """A payment in doubt at a bank with keys, which is `left` on the list for a person."""
+    story = Story(1.0, transfer_digest(TRANSFER), "b", True, closed=False, lane=0, slot=7)
+    findings = Findings()
+    payments = Payments(GENESIS, Timeline(1, []), {"a": story}, ["b"], BankClock([]), findings)
+    payments.on_spend(Exchange("pay", "gateway", 1.0, 2.0), {"id": "a"}, DOUBT)
+    for answer in answers:
+        payments.on_spend(Exchange("cancel", "log", 3.0, ANSWERED_AT), {"id": "a"}, answer)
+    story.left_cancelled = left
+    payments.finish([TRANSFER | {"number": 0}] * paid)
+    return story, set(findings.violations)
+
+
 class PaymentsTest(unittest.TestCase):
     def test_honest_stories_pass(self) -> None:
         self.assertEqual(set(), broken([RETRY, EXECUTED, SPENT], [TRANSFER]))
@@ -78,3 +93,15 @@ class PaymentsTest(unittest.TestCase):
 
     def test_a_payment_that_never_ends_is_caught(self) -> None:
         self.assertEqual({Promise.PROGRESS}, broken([DOUBT], []))
+
+    def test_only_a_cancellation_that_is_answered_in_doubt_has_met_one(self) -> None:
+        timed_out = {"status": "unknown"}
+        for answers in ([], [timed_out], [RETRY], [UNSPENDABLE]):
+            self.assertFalse(after_cancelling(answers)[0].cancel_met_doubt, answers)
+        for answers in ([DOUBT], [timed_out, DOUBT], [DOUBT, timed_out]):
+            self.assertTrue(after_cancelling(answers)[0].cancel_met_doubt, answers)
+
+    def test_a_cancelled_doubt_need_not_end_only_if_it_is_listed_and_unpaid(self) -> None:
+        self.assertEqual(set(), after_cancelling([DOUBT], left=True)[1])
+        self.assertEqual({Promise.PROGRESS}, after_cancelling([DOUBT])[1])
+        self.assertEqual({Promise.PROGRESS}, after_cancelling([DOUBT], left=True, paid=True)[1])

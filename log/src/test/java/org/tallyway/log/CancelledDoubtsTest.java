@@ -123,6 +123,32 @@ class CancelledDoubtsTest {
     assertThat(answer.exceptionNow()).hasMessageContaining("may be cancelled");
   }
 
+  /** At a bank with keys only a resend ends a doubt, so waiting for its end is in vain. */
+  @Test
+  void aLastingDoubtIsAnsweredAndParkedLongBeforeACallerGivesUp() {
+    long slot = fallIntoDoubtAtABankWithKeys();
+
+    for (int repeats = 0; repeats < 3; repeats++) {
+      var answer = engine.lookUps().cancel(engine.node().loop, List.of(wage.id()));
+      rig.run(3);
+
+      assertThat(answer).isCompleted();
+      assertThat(answer.join()).singleElement().isInstanceOf(PaymentResult.InDoubt.class);
+      assertThat(rig.gateway.parked).contains(slot);
+    }
+  }
+
+  @Test
+  void aDoubtThatEndsInAMomentIsAnsweredAsCancelled() {
+    long slot = fallIntoDoubtAtABankWithKeys();
+    var answer = engine.lookUps().cancel(engine.node().loop, List.of(wage.id()));
+    rig.clock.runFor(Duration.ofMillis(500));
+    rig.gateway.cancellationsEndNoDoubt = false;
+    rig.gateway.reports.remove(slot);
+
+    assertThat(rig.clock.await(answer)).singleElement().isInstanceOf(PaymentResult.Cancelled.class);
+  }
+
   @Test
   void aDecisionThatIsBeingCancelledGetsNoFirstTryAsAPayout() {
     rig.gateway.takesNoCancellations = true;
@@ -213,6 +239,13 @@ class CancelledDoubtsTest {
 
   private long fallIntoDoubt() {
     return goOut(PaymentOutcome.IN_DOUBT);
+  }
+
+  private long fallIntoDoubtAtABankWithKeys() {
+    long slot = fallIntoDoubt();
+    rig.gateway.takesNoCancellations = false;
+    rig.gateway.cancellationsEndNoDoubt = true;
+    return slot;
   }
 
   private long goOut(PaymentOutcome outcome) {

@@ -74,6 +74,10 @@ final class StandInGateway {
   boolean takesNoPayments;
   boolean takesNoParking;
   boolean takesNoCancellations;
+
+  /** As at a bank with keys, whose "not found" ends no doubt. */
+  boolean cancellationsEndNoDoubt;
+
   boolean refusesTheToken;
 
   /** How many slots each frame asked to have paid. */
@@ -252,6 +256,8 @@ final class StandInGateway {
     long slot = key(part.lane(), part.slot());
     if (paidSlots.contains(slot)) {
       return new PaymentReply(new PaymentResult.AlreadySpent("r"));
+    } else if (cancellationsEndNoDoubt) {
+      return new PaymentReply(new PaymentResult.InDoubt("r"));
     }
     reports.put(slot, PaymentReport.of(PaymentOutcome.CANCELLED));
     return new PaymentReply(new PaymentResult.Cancelled("r"));

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.gateway.PaymentResult;
@@ -21,9 +22,12 @@ public final class CancelRequest implements Progress<PaymentResult> {
   /** So few leave in one request, so a refusal of the first attempt shows that nothing was done. */
   public static final int MAX_RECEIPTS = 2000;
 
+  /** At a bank with keys a cancelled doubt may never end, and the leader goes on cancelling it. */
+  private static final Duration PATIENCE_FOR_DOUBT = Duration.ofSeconds(2);
+
   /** How long a cancellation is pursued. */
   public enum Effort {
-    /** It waits for a doubt to end. */
+    /** It waits a moment for a doubt to end. */
     INSISTING(Duration.ofSeconds(10)),
     /** A gateway's "in doubt" is the end. */
     ONCE(Duration.ofSeconds(10)),
@@ -40,7 +44,7 @@ public final class CancelRequest implements Progress<PaymentResult> {
   private final CompletableFuture<List<Outcome<PaymentResult>>> all = new CompletableFuture<>();
   private final List<Outcome<PaymentResult>> outcomes;
   private final BitSet ended = new BitSet();
-  private final boolean insists;
+  private final BooleanSupplier insists;
   private boolean sentAgain;
 
   /**
@@ -51,9 +55,11 @@ public final class CancelRequest implements Progress<PaymentResult> {
   public static CompletableFuture<List<Outcome<PaymentResult>>> send(
       Gateways gateways, Loop loop, List<String> receipts, Effort effort) {
     List<CompletableFuture<List<Outcome<PaymentResult>>>> requests = new ArrayList<>();
+    long until = loop.nanoTime() + PATIENCE_FOR_DOUBT.toNanos();
+    BooleanSupplier insists = () -> effort == Effort.INSISTING && loop.nanoTime() - until < 0;
     for (int from = 0; from < receipts.size(); from += MAX_RECEIPTS) {
       List<String> part = receipts.subList(from, Math.min(receipts.size(), from + MAX_RECEIPTS));
-      var request = new CancelRequest(part.size(), effort == Effort.INSISTING);
+      var request = new CancelRequest(part.size(), insists);
       gateways.from(loop).cancelForLog(part, effort.patience, request);
       requests.add(request.all);
     }
@@ -61,7 +67,7 @@ public final class CancelRequest implements Progress<PaymentResult> {
         .thenApply(_ -> requests.stream().flatMap(each -> each.join().stream()).toList());
   }
 
-  private CancelRequest(int receipts, boolean insists) {
+  private CancelRequest(int receipts, BooleanSupplier insists) {
     this.insists = insists;
     outcomes = new ArrayList<>(Collections.nCopies(receipts, new Outcome.Unknown<>("no answer")));
   }
@@ -74,7 +80,7 @@ public final class CancelRequest implements Progress<PaymentResult> {
 
   @Override
   public boolean keepsTrying(int index, String reason) {
-    return insists || !reason.equals(PaymentOutcome.IN_DOUBT.code());
+    return insists.getAsBoolean() || !reason.equals(PaymentOutcome.IN_DOUBT.code());
   }
 
   @Override

@@ -91,12 +91,20 @@ With the power cuts restored, seed 53 failed, alone among the first 400. The wat
 | Have the giving up outlast the restart | Built first. `StarvedWatchTest` failed: entries that came back a minute after a restart had been passed already. |
 | Wait for the entries anew, and take the ordinals back if the same slots are still lost | Chosen. |
 
-`LostEntryTest.aWatchThatCrashesAfterEachLateAnswerGetsPastTheLoss` fails without it. After each restart the watch still waits two deadlines or for a person, and reads every window since the loss again, so it must live that long.
+`LostEntryTest.aWatchThatCrashesAfterEachLateAnswerGetsPastTheLoss` fails without it.
+
+After each restart the watch still waited two deadlines or for a person, so one that never lived that long never got past the loss. Two more things had to outlast a restart.
+
+- **The time waited.** The waits at one saved point are added up in a note, and once earlier runs have waited four deadlines, the watch gives up at once. With two in place of four, a single long run would have taken the wait from the next, which is the option that failed above.
+- **The demand.** Each step's demand named the newest seal, so a restart made it another one. A watch that lived under a deadline never saw a late answer. A step now keeps its window, and so its id.
+
+`LostEntryTest.aWatchThatNeverRunsForTwoDeadlinesGetsPastTheLoss` has lives of 30 s and 15 s, at a deadline of 20 s. A run must still be long enough to read the windows since the loss.
 
 ### A count below a served leaf went unproven
 
 Seeds 923 and 1071 failed, with or without the changes above. A leaf had taken a withheld ordinal again, and a later bond counted below that leaf.
-Such a leaf raises no count in the mirror, so it is in no chain, and the search for a witness missed it. The search now also looks among the account's first 4,096 misnumbered leaves. `CheatingTest` runs both seeds.
+Such a leaf raises no count in the mirror, so it is in no chain, and the search for a witness missed it. The search now also looks among the account's misnumbered leaves. `CheatingTest` runs both seeds.
+At first it read only 4,096 of them, and looked only 4,096 ordinals down the chain, so as not to hold the loop. Both were the decoys' cheat with a larger number. It now reads a little in each task, and all in the end.
 
 ### A lowered count cannot be closed
 
@@ -105,8 +113,35 @@ The board and the watch hold the same in both. A conviction would take an honest
 
 The check had let such a bond off for everything but flaws between served leaves. It now also demands the bond if any later window departs from the seal before it. No seed failed by that.
 
+## Any number of paid gaps
+
+A bond's first window can restate every entry of a paid stretch. Each cost one search of about ten demands in turn, and only while the seal could be named. So a log that answered late had about five conceded, and none had more than 256.
+The rest stayed excluded while the bond stood, and one count that nobody had paid for could hide among them. A forward audit already began in that case, but it takes the restated counts on trust.
+
+The watch now compares the delivered counts with its own, and has every gap at once. A page's path shows which other pages differ, so it fetches only those.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| When does a gap explain a root? | Once it proves paid for | The demands can outlast the mirror's past counts, and the gaps screen a count that is too low meanwhile. |
+| | At once, while its windows stay excluded | Chosen. The search is left with only what the gaps do not explain. |
+| Which demand? | One that names the seal | One at a time, and only for 48 deadlines |
+| | The plain one, 256 at a time | Chosen. The page proves the count, so a later entry or a lower count is evidence by itself. |
+| Where are the raised counts? | The forward audit's tree, which was the plan | It would read every entry twice for the life of the bond, and each verdict would wait for it. |
+| | A proof for each gap in each window, as before | It holds the loop for as long as the operator likes. |
+| | The same, remembering each subtree by the mirror's hash | Chosen. The work can stop after 256 proofs and go on later, and an unchanged subtree costs nothing. |
+| Where is it noted that a gap is unpaid? | In the findings | They go back after a crash, and the notes do not. An unpaid gap would then pass for conceded. |
+| | With the gap | Chosen. |
+
+Two holes showed while this was designed.
+
+- **An account complains of a window only once.** An operator could serve a bond's first window late, draw the plain complaint, and so never deliver that window's counts. A complaint of such a window now asks for them.
+- **A conceded ordinal could be given to a new entry.** The mirror never counted it, so the leaf and the root both looked right. Such a leaf is now a suspect.
+
+A gap now holds for all of its bond's windows, and not from the one where it was found. If an earlier window has the lower count, that convicts.
+
+`DirectedCheatsTest` plays these under the board's real rules, with 300 gaps and every answer at the last moment. It also has the free miss on the standing bond, which only a script on real processes had.
+
 ## What remains
 
-- A bond's first window can restate many entries of a paid stretch, and each costs the mirror one search. A forward audit therefore begins as soon as a bond's first root has been wrong for a deadline. It starts from the restated counts, so they screen nothing later, and it convicts any that is below an account's highest entry, if the mirror holds that.
-- **Too many paid gaps are not conceded, so windows can stay excluded while their bond stands.** The limit is 256. By reading, it is about five if every answer comes at the last moment, since the first seal then leaves reach. An unpaid count that is too high can hide among them.
-  The watch refuses to vouch, so it says nothing false, and the operator's own holds wait. A design exists, and is not built: take all the differences from the delivered counts at once, demand each, and keep the conceded counts in a second tree. `FindingsTest.anyNumberOfPaidGapsIsConceded` marks it.
+- A watch that was down or starved for over 24 deadlines gets the counts of a later seal. It demands every gap that is still there, but windows from before may stay excluded.
+- Beyond about 130,000 buckets with gaps, the subtrees are not all remembered, and each window costs a proof for each. The vouching then falls behind, which delays only the operator's own holds. This was not measured.

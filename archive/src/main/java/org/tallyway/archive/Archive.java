@@ -504,17 +504,13 @@ public final class Archive implements AutoCloseable {
   }
 
   /**
-   * The first few sealed slots that may hold a leaf of this tag with an ordinal out of turn. After
-   * a crash, some may hold another.
+   * The first slot of a range that may hold a leaf of this tag with an ordinal out of turn. After a
+   * crash, it may hold another.
    */
-  public List<Long> misnumberedSlots(Hash tag, int most) {
+  public Optional<Long> misnumberedSlot(Hash tag, long fromSlot, long endSlot) {
     var slots = new ArrayList<Long>();
-    misnumbered.visit(
-        tag,
-        0,
-        Windows.firstSlot(sealedWindows()),
-        item -> slots.add(item.slot()) && slots.size() < most);
-    return slots;
+    misnumbered.visit(tag, fromSlot, endSlot, item -> !slots.add(item.slot()));
+    return slots.stream().findFirst();
   }
 
   /** See {@link CutChains#entry}. */

@@ -1,6 +1,8 @@
 package org.tallyway.archive;
 
+import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.ObjLongConsumer;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
@@ -25,6 +27,24 @@ public final class Notes {
 
   public Optional<byte[]> get(long number) {
     return Optional.ofNullable(index.get(key(number)));
+  }
+
+  /** Shows the notes from one number up to another, with their numbers. Neither is negative. */
+  public void scan(long from, long to, ObjLongConsumer<byte[]> visitor) {
+    index.scan(
+        key(from),
+        key(to),
+        (key, note) -> {
+          visitor.accept(note, ByteBuffer.wrap(key).getLong(1));
+          return true;
+        });
+  }
+
+  /** Deletes those same notes. */
+  public void delete(long from, long to) {
+    if (from < to) {
+      index.write(new Batch().deleteRange(key(from), key(to)));
+    }
   }
 
   private static byte[] key(long number) {

@@ -27,7 +27,7 @@ public final class Journal {
   private long debts;
   private long digest;
 
-  Journal(SimulatedClock clock, Consumer<String> trace) {
+  public Journal(SimulatedClock clock, Consumer<String> trace) {
     this.clock = clock;
     this.trace = trace;
   }

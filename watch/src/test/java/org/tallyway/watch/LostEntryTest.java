@@ -253,6 +253,28 @@ class LostEntryTest {
     assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
   }
 
+  /** Nobody clears it. A deadline is 20 s, so the shorter life sees no late answer come. */
+  @ParameterizedTest
+  @CsvSource({"30, false", "15, true"})
+  void aWatchThatNeverRunsForTwoDeadlinesGetsPastTheLoss(int lifeSeconds, boolean answersLate) {
+    Rig rig = rig(1);
+    rig.decide(50);
+    rig.lose(rig.log.decide(QUIET));
+    rig.runHonestly(30);
+    rig.board.postBond();
+    rig.log.spareMs = answersLate ? 1_000 : Long.MAX_VALUE;
+
+    for (int life = 0; life < 50 && rig.report().auditedWindows() <= 3; life++) {
+      rig.crashWatch();
+      for (int second = 0; second < lifeSeconds; second += 3) {
+        rig.runHonestly(1);
+        rig.run(2);
+      }
+    }
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+  }
+
   private static void answerOnce(Rig rig) {
     rig.log.answering = true;
     rig.log.answerDemands();

@@ -52,6 +52,9 @@ final class Books implements ArchiveApi {
   /** The withheld slots whose leaves it gives. */
   final NavigableSet<Long> shown = new TreeSet<>();
 
+  /** The slots that it serves to no watch, and gives only on the board. */
+  final NavigableSet<Long> slow = new TreeSet<>();
+
   private final Chain chain;
   private final NavigableMap<Long, RawEntry> entries = new TreeMap<>();
   private final Map<Hash, List<Leaf>> byTag = new TreeMap<>();
@@ -155,7 +158,7 @@ final class Books implements ArchiveApi {
     long end = Optional.ofNullable(withheld.ceiling(slot)).orElse(Long.MAX_VALUE);
     int count = (int) Math.min(Math.min(limit, window.used() - first), end - slot);
     return completedFuture(
-        count == 0
+        count == 0 || slow.contains(slot)
             ? Optional.empty()
             : Optional.of(
                 new EntryPage(

@@ -30,14 +30,14 @@ import org.tallyway.testkit.SimulatedClock;
  * real watch audits it, under the board's real rules.
  */
 public final class CheatRun {
-  private static final Timing TIMING = new Timing(10_000, 5_000, 20_000, 20, 100_000_000);
+  static final Timing TIMING = new Timing(10_000, 5_000, 20_000, 20, 100_000_000);
   private static final int WINDOW_SECONDS = 4;
 
   /** Longer than a watch rests between two searches. */
   private static final long QUIET_MS = 35_000;
 
   /** After this a wrong root can no longer be named. */
-  private static final long PATIENCE_MS = TIMING.searchMs() + 2 * TIMING.demandMs();
+  static final long PATIENCE_MS = TIMING.searchMs() + 2 * TIMING.demandMs();
 
   /** How the operator works under one bond. */
   private enum Conduct {

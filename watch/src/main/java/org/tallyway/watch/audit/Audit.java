@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +19,8 @@ import org.tallyway.archive.window.SealedWindow;
 import org.tallyway.client.demand.Overdue;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.complaint.ReachReport;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Vouch;
@@ -42,27 +43,27 @@ final class Audit {
   /** Windows that are closed and not yet compared. Each holds its counts in memory. */
   private static final int MAX_SEALING = 2;
 
-  /** How long lost entries are waited for while a new bond's windows go unaudited. */
-  private static final int DEADLINES_TO_RESTORE = 2;
-
   private final AuditWorld world;
   private final Steps steps;
   private final Archive archive;
   private final Consumer<LaneReport> publish;
   private final Loss loss;
+  private final LossWait wait;
   private final Runnable reopen;
   private final Findings findings;
   private final Download download;
+  private final Concessions concessions;
   private final MirrorCounts counts;
   private final SuspectCases cases;
   private final CountProbe probe;
+  private final RestatedCounts restated;
+  private final GapCases gapCases;
   private final Counter mirrored;
 
   /** Those of the open window's pages, which are needed if it turns out to lack an entry. */
   private final List<WindowProof> proofs = new ArrayList<>();
 
   private Optional<Signed<Vouch>> vouch = Optional.empty();
-  private OptionalLong stuckSinceNanos = OptionalLong.empty();
   private long durableWindows;
 
   private int saving;
@@ -93,6 +94,7 @@ final class Audit {
     archive.keepCountsFor(world.genesis().timing(), world.reach()::firstKept);
     findings = Findings.read(archive.marker());
     loss.recall(archive);
+    wait = new LossWait(archive.notes(), world.genesis().timing());
     download =
         world.download(
             loss.slots,
@@ -102,9 +104,13 @@ final class Audit {
                 archive::record,
                 archive::expect,
                 this::pumpSoon));
-    counts = new MirrorCounts(archive, findings, this::saveSearch, anotherSearches);
+    concessions = new Concessions(world.prosecutor(), steps, archive, findings);
+    counts = new MirrorCounts(archive, findings, concessions, this::saveSearch, anotherSearches);
     cases = new SuspectCases(world.prosecutor(), steps, archive, counts, findings);
     probe = new CountProbe(world, steps, counts, loss);
+    restated =
+        new RestatedCounts(world, steps, archive, findings, concessions, probe::dropExplained);
+    gapCases = new GapCases(world.prosecutor(), steps, counts, concessions, this::advance);
     mirrored =
         world
             .metrics()
@@ -143,8 +149,9 @@ final class Audit {
     archive.indexMisnumbered(excluded());
     long newest = findings.checkedWindows() - 1;
     if (newest >= 0) {
-      countsDiffer = !counts.areSealed(newest);
+      countsDiffer = !concessions.areNeedless(newest);
       probe.resume(excluded(), newest);
+      concessions.review(newest, probe::dropExplained);
     }
     compareUpTo(archive.sealedWindows() - 1);
   }
@@ -154,8 +161,11 @@ final class Audit {
         .flatMapToLong(span -> LongStream.rangeClosed(span.first(), span.last()));
   }
 
-  void reachChanged() {
+  void reachChanged(ReachReport reach, Status status) {
     probe.searchIfWrong();
+    if (!loss.isUnderWay()) {
+      restated.review(reach, status);
+    }
   }
 
   /**
@@ -167,15 +177,18 @@ final class Audit {
     return held >= reachable
             && reachable > 0
             && countsDiffer
-            && (held == reachable ? !counts.agree(reachable - 1) : inheritsWrongRoot(reachable))
+            && (held == reachable ? isInDoubt(reachable - 1) : inheritsWrongRoot(reachable))
         ? reachable - 1
         : held;
   }
 
   /** A bond's first seal may restate any number of counts that an earlier bond has paid for. */
   private boolean inheritsWrongRoot(long window) {
-    return !counts.agree(window)
-        && (!counts.followsItsOwnBond(window) || !counts.agree(window - 1));
+    return isInDoubt(window) && (!counts.followsItsOwnBond(window) || isInDoubt(window - 1));
+  }
+
+  private boolean isInDoubt(long window) {
+    return !counts.agree(window) || findings.awaitsGaps(window);
   }
 
   /** How many windows are rebuilt, compared and durable. */
@@ -199,7 +212,7 @@ final class Audit {
   }
 
   private void giveUpEntries() {
-    stuckSinceNanos = OptionalLong.empty();
+    wait.end();
     if (download.isStuck()) {
       download.giveUp();
       probe.gaveUpEntries();
@@ -209,12 +222,11 @@ final class Audit {
   /** A window costs no second bond, so it must not keep the next bond's windows from the audit. */
   private void passPaidWindows(WindowRecord newest) {
     if (!download.isStuck() || world.prosecutor().isGone(newest.reserved().bond())) {
-      stuckSinceNanos = OptionalLong.empty();
-    } else if (stuckSinceNanos.isEmpty()) {
-      stuckSinceNanos = OptionalLong.of(world.loop().nanoTime());
-    } else if (world.loop().nanoTime() - stuckSinceNanos.getAsLong()
-        > Duration.ofMillis(DEADLINES_TO_RESTORE * world.genesis().timing().demandMs()).toNanos()) {
+      wait.end();
+    } else if (wait.isOver(durableWindows, world.loop().nanoTime())) {
       giveUpEntries();
+    } else {
+      steps.after(archive.syncNotes(), _ -> {});
     }
   }
 
@@ -235,6 +247,10 @@ final class Audit {
   private void advance() {
     pumpSoon();
     cases.open();
+    if (findings.checkedWindows() > 0) {
+      gapCases.open(findings.checkedWindows() - 1);
+      concessions.settle();
+    }
     if (loss.note(archive)) {
       steps.after(archive.syncNotes(), _ -> {});
     }
@@ -263,11 +279,16 @@ final class Audit {
       findings.lacksEntries(archive.openWindow());
       archive.lackEntries();
     }
+    ClaimedGaps gaps = concessions.gapsOf(archive.openWindow());
     for (RawEntry entry : chunk.entries()) {
-      if (whole && Leaf.wellFormed(entry.leaf(), slot).isEmpty()) {
+      Optional<Leaf> leaf = Leaf.wellFormed(entry.leaf(), slot);
+      if (whole && leaf.isEmpty()) {
         findings.suspect(Suspect.malformed(slot), archive.notes());
       } else if (entry.body().isEmpty()) {
         findings.lacksBody(archive.openWindow());
+      }
+      if (whole && !gaps.isEmpty() && leaf.filter(gaps::hold).isPresent()) {
+        findings.suspect(new Suspect(Suspect.Flaw.REUSED_OLD_ORDINAL, slot, 0), archive.notes());
       }
       slot++;
     }
@@ -283,12 +304,7 @@ final class Audit {
       proofs.clear();
       loss.countIn(archive);
       // Seals finish in order, but their futures' callbacks need not reach the loop in order.
-      steps.after(
-          archive.closeWindow(),
-          seal -> {
-            compareUpTo(seal.window());
-            advance();
-          });
+      steps.after(archive.closeWindow(), seal -> compareAndAdvance(seal.window()));
       saveIfIdle();
     }
     pumpSoon();
@@ -311,8 +327,17 @@ final class Audit {
     }
   }
 
+  private void compareAndAdvance(long window) {
+    compareUpTo(window);
+    advance();
+  }
+
   private void compareUpTo(long window) {
     while (findings.checkedWindows() <= window && !goingBack) {
+      if (!concessions.prepare(findings.checkedWindows())) {
+        steps.soon(() -> compareAndAdvance(window));
+        return;
+      }
       compare(findings.checkedWindows());
     }
   }
@@ -326,8 +351,11 @@ final class Audit {
           "The mirrored leaves do not give the root they were proven under.");
     }
     boolean countsAgree = counts.agree(window);
-    findings.checked(countsAgree);
-    countsDiffer = !counts.areSealed(window);
+    countsDiffer = !concessions.areNeedless(window);
+    findings.checked(!countsDiffer);
+    if (countsDiffer && countsAgree) {
+      concessions.acquit(window);
+    }
     if (loss.isLearningAt(window)) {
       probe.checked(window, countsAgree);
       if (countsAgree && !loss.slots.anyAfter(window)) {

@@ -107,15 +107,26 @@ public final class LaneWatch {
   public void reachChanged(ReachReport reach, Status status) {
     Runnable review =
         () -> {
-          running.audit().reachChanged();
+          running.audit().reachChanged(reach, status);
           long mirrored = running.audit().heldUpAt(reach.firstComplainable());
           starvation.review(reach, status, mirrored);
           // An account complains of a window once, so the complaint for the counts must be first.
           if (!starvation.awaitsCounts(reach, mirrored)) {
-            complainant.review(firstLackedFrom(reach.firstComplainable()), reach, status);
+            Optional<WindowRecord> lacked = firstLackedFrom(reach.firstComplainable());
+            complainant.review(
+                lacked, lacked.filter(this::mayRestateCounts).isPresent(), reach, status);
           }
         };
     world.loop().execute(() -> running.steps().run(review));
+  }
+
+  /** Whether it is the first window of a bond that follows another. */
+  private boolean mayRestateCounts(WindowRecord seal) {
+    return seal.window() > 0
+        && read(archive -> archive.record(seal.window() - 1))
+            .flatMap(before -> before)
+            .filter(before -> before.reserved().bond() < seal.reserved().bond())
+            .isPresent();
   }
 
   /** The first sealed window from this one on at which the mirror or the forward audit waits. */

@@ -15,10 +15,10 @@ import org.tallyway.watch.mirror.LostSlots;
  */
 final class Loss {
   /** Where one tag's run of lost ordinals begins. */
-  private record Gap(Hash tag, long after) {}
+  private record Start(Hash tag, long after) {}
 
   final LostSlots slots = new LostSlots();
-  private final Map<Gap, Long> lastOrdinals = new LinkedHashMap<>();
+  private final Map<Start, Long> lastOrdinals = new LinkedHashMap<>();
   private long ordinals;
   private int learntSlots;
   private long learntAtWindow;
@@ -52,10 +52,7 @@ final class Loss {
     new LossNote(
             slots.runs(),
             lastOrdinals.entrySet().stream()
-                .map(
-                    each ->
-                        new LossNote.Ordinals(
-                            each.getKey().tag(), each.getKey().after(), each.getValue()))
+                .map(each -> new Gap(each.getKey().tag(), each.getKey().after(), each.getValue()))
                 .toList(),
             search)
         .writeTo(archive.notes());
@@ -90,7 +87,7 @@ final class Loss {
    * more lost ordinals than lost slots.
    */
   boolean explains(long window, Hash tag, long after, long last) {
-    var gap = new Gap(tag, after);
+    var gap = new Start(tag, after);
     long more = Math.max(0, last - lastOrdinals.getOrDefault(gap, after));
     if (last <= after || !isLearningAt(window) || more > unexplained()) {
       return false;
@@ -114,7 +111,7 @@ final class Loss {
   private void relearn(LossNote note, long window) {
     recalled = Optional.empty();
     if (note.slots().stream().allMatch(slots::holds)) {
-      for (LossNote.Ordinals each : note.ordinals()) {
+      for (Gap each : note.ordinals()) {
         var _ = explains(window, each.tag(), each.after(), each.last());
       }
     }

@@ -12,17 +12,18 @@ import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.WindowRecord;
 
 /**
- * The counts of a mirror, with the {@link Concession}s that a window needs.
+ * The counts of a mirror, with the claimed gaps that a window needs.
  *
  * @param save makes the findings durable
  * @param anotherSearches whether the lane's forward audit is searching a seal
  */
 record MirrorCounts(
-    Archive archive, Findings findings, Runnable save, BooleanSupplier anotherSearches)
+    Archive archive,
+    Findings findings,
+    Concessions concessions,
+    Runnable save,
+    BooleanSupplier anotherSearches)
     implements OwnCounts {
-  /** How far below an account's count its highest entry is looked for. */
-  private static final int MAX_LOST_IN_A_ROW = 4096;
-
   @Override
   public int lane() {
     return archive.lane();
@@ -36,7 +37,9 @@ record MirrorCounts(
   @Override
   public Optional<CountProof> proof(Hash tag, long window) {
     Optional<CountProof> own = archive.countProof(tag, window);
-    return areSealed(window) ? own : own.map(raised(window)::prove);
+    return concessions.areNeedless(window)
+        ? own
+        : own.flatMap(its -> concessions.raise(its, window));
   }
 
   @Override
@@ -49,36 +52,21 @@ record MirrorCounts(
     return true;
   }
 
+  /** The findings have the verdict, unless the window is new or has failed for another reason. */
   @Override
   public boolean agree(long window) {
-    return areSealed(window) || raised(window).root().equals(record(window).countsRoot());
-  }
-
-  /** Whether they agree with no concession. */
-  boolean areSealed(long window) {
-    return archive.sealed(window).countsRoot().equals(record(window).countsRoot());
-  }
-
-  private RaisedCounts raised(long window) {
-    var raised = new RaisedCounts(archive.sealed(window).countsRoot());
-    for (Concession each : findings.concessions()) {
-      if (each.fromWindow() <= window && each.bond() == bondOf(window)) {
-        archive.countProof(each.tag(), window).ifPresent(own -> raised.raise(own, each.count()));
-      }
+    if (concessions.areNeedless(window)) {
+      return true;
     }
-    return raised;
+    boolean hasPassed = window < findings.checkedWindows() && !findings.hasFailedForGood(window);
+    return !findings.hasWrongRoot(window) && (hasPassed || concessions.explain(window));
   }
 
   @Override
-  public boolean concede(Witness.SealedCount count) {
-    CountProof theirs = count.proof();
-    return findings.concede(
-        new Concession(theirs.tag(), theirs.count(), bondOf(count.window()), count.window()));
-  }
-
-  @Override
-  public void acquit(long window) {
-    findings.acquit(window);
+  public boolean concede(Gap gap, long window, Runnable then) {
+    concessions.gapsOf(window).concede(gap);
+    concessions.review(window, then);
+    return true;
   }
 
   @Override
@@ -93,23 +81,24 @@ record MirrorCounts(
   @Override
   public Optional<? extends Witness> witness(Hash tag, long count, long floor) {
     return LongStream.iterate(count, ordinal -> ordinal > floor, ordinal -> ordinal - 1)
-        .limit(MAX_LOST_IN_A_ROW)
         .mapToObj(ordinal -> Witnesses.entry(archive, tag, ordinal))
         .flatMap(Optional::stream)
-        .findFirst()
-        .or(() -> reuseAbove(tag, floor));
+        .findFirst();
   }
 
-  /** A leaf that took a lost ordinal again is in no chain, and may be the only one that is held. */
-  private Optional<Witness.SealedLeaf> reuseAbove(Hash tag, long floor) {
-    return archive.misnumberedSlots(tag, MAX_LOST_IN_A_ROW).stream()
-        .flatMap(slot -> Witnesses.leaf(archive, slot).stream())
-        .filter(
-            held ->
-                Leaf.wellFormed(held.leafBytes(), held.slot())
-                    .filter(leaf -> leaf.tag().equals(tag) && leaf.ordinal() > floor)
-                    .isPresent())
-        .findFirst();
+  @Override
+  public boolean lacksEntries() {
+    return findings.lacksAny();
+  }
+
+  @Override
+  public Optional<Long> misnumberedSlot(Hash tag, long fromSlot, long endSlot) {
+    return archive.misnumberedSlot(tag, fromSlot, endSlot);
+  }
+
+  @Override
+  public Optional<Witness.SealedLeaf> misnumberedLeaf(long slot) {
+    return Witnesses.leaf(archive, slot);
   }
 
   @Override

@@ -30,13 +30,28 @@ interface OwnCounts {
   /** Whether the audit's own root for a checked window is the sealed one. */
   boolean agree(long window);
 
-  /** From this window on, takes a count that is too high for right. Says whether it can. */
-  default boolean concede(Witness.SealedCount count) {
+  /**
+   * Takes a gap under a window's seal for paid, and judges its bond's wrong roots again. Says
+   * whether it can, and only then runs {@code then}.
+   */
+  default boolean concede(Gap gap, long window, Runnable then) {
     return false;
   }
 
-  /** Takes back the verdict on a window whose root agrees after a concession. */
-  default void acquit(long window) {}
+  /** Whether its counts may take in entries that it does not hold. */
+  default boolean lacksEntries() {
+    return false;
+  }
+
+  /** The first slot of a range that may hold a leaf of this tag which raised no count. */
+  default Optional<Long> misnumberedSlot(Hash tag, long fromSlot, long endSlot) {
+    return Optional.empty();
+  }
+
+  /** The leaf in such a slot. It may throw {@code NotFetched}. */
+  default Optional<Witness.SealedLeaf> misnumberedLeaf(long slot) {
+    return Optional.empty();
+  }
 
   /** The window that the audit is reading. */
   long openWindow();

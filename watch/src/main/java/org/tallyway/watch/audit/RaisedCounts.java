@@ -1,10 +1,12 @@
 package org.tallyway.watch.audit;
 
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
@@ -13,62 +15,100 @@ import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 
-/** The counts under one root with a few of them raised, worked out from those few's proofs. */
+/**
+ * The mirror's counts with one bond's gaps counted in, worked out from a proof of each bucket that
+ * has a gap. It remembers what each of the mirror's subtrees came to. So a window costs proofs only
+ * where it changed something, and work that was broken off is not done again.
+ */
 final class RaisedCounts {
-  private record Node(int level, int index) {}
+  /** About 25 MB. */
+  private static final int MAX_REMEMBERED = 1 << 17;
 
-  private final Map<Integer, Bytes> changedBuckets = new HashMap<>();
-  private final Map<Node, Hash> changedNodes = new HashMap<>();
-  private Hash root;
+  private record Subtree(int level, int index, Hash own) {}
 
-  RaisedCounts(Hash root) {
-    this.root = root;
+  private final ClaimedGaps gaps;
+  private final SequencedMap<Subtree, Hash> remembered = new LinkedHashMap<>(16, 0.75f, true);
+  private long version;
+
+  RaisedCounts(ClaimedGaps gaps) {
+    this.gaps = gaps;
   }
 
-  Hash root() {
-    return root;
+  ClaimedGaps gaps() {
+    return gaps;
   }
 
-  /** Raises a tag's count to at least this. The proof is under the first root. */
-  void raise(CountProof original, long count) {
-    CountProof now = prove(original);
-    if (now.count() >= count) {
-      return;
+  /** Empty if {@code proofs}, which gives those under {@code ownRoot}, has refused one. */
+  Optional<Hash> root(Hash ownRoot, Function<Hash, Optional<CountProof>> proofs) {
+    return raise(new Subtree(CountsTree.DEPTH, 0, ownRoot), proofs);
+  }
+
+  /** Turns a proof under the mirror's root into one under {@link #root}. */
+  Optional<CountProof> prove(CountProof own, Function<Hash, Optional<CountProof>> proofs) {
+    return path(own, CountsTree.DEPTH, proofs)
+        .map(path -> new CountProof(own.tag(), rows(own), path));
+  }
+
+  private Optional<Hash> raise(Subtree subtree, Function<Hash, Optional<CountProof>> proofs) {
+    int bucket = gaps.nextClaimed(subtree.index() << subtree.level());
+    if (bucket >> subtree.level() != subtree.index()) {
+      return Optional.of(subtree.own());
     }
-    int bucket = CountsTree.bucketOf(now.tag());
-    Bytes rows = withCount(now.rows(), now.tag(), count);
-    changedBuckets.put(bucket, rows);
-    root = CountsTree.bucketHash(rows.array(), 0, rows.length());
-    for (int level = 0; level < CountsTree.DEPTH; level++) {
-      int index = bucket >> level;
-      changedNodes.put(new Node(level, index), root);
-      Hash beside = now.path().get(level);
-      root = index % 2 == 0 ? Merkle.node(root, beside) : Merkle.node(beside, root);
+    if (version != gaps.version()) {
+      version = gaps.version();
+      remembered.clear();
     }
+    Hash known = remembered.get(subtree);
+    if (known != null) {
+      return Optional.of(known);
+    }
+    Optional<Hash> raised =
+        proofs
+            .apply(new Hash((long) bucket << (Long.SIZE - CountsTree.DEPTH), 0, 0, 0))
+            .flatMap(own -> path(own, subtree.level(), proofs).map(path -> above(own, path)));
+    raised.ifPresent(hash -> remembered.put(subtree, hash));
+    if (remembered.size() > MAX_REMEMBERED) {
+      remembered.pollFirstEntry();
+    }
+    return raised;
   }
 
-  /** Turns a proof under the first root into one under {@link #root}. */
-  CountProof prove(CountProof original) {
-    int bucket = CountsTree.bucketOf(original.tag());
-    List<Hash> path =
-        IntStream.range(0, CountsTree.DEPTH)
-            .mapToObj(
-                level ->
-                    changedNodes.getOrDefault(
-                        new Node(level, (bucket >> level) ^ 1), original.path().get(level)))
-            .toList();
-    return new CountProof(
-        original.tag(), changedBuckets.getOrDefault(bucket, original.rows()), path);
+  /** The highest comes first, so that work which is taken up again skips most at the least cost. */
+  private Optional<List<Hash>> path(
+      CountProof own, int levels, Function<Hash, Optional<CountProof>> proofs) {
+    int bucket = CountsTree.bucketOf(own.tag());
+    var path = new ArrayList<Hash>();
+    for (int level = levels - 1; level >= 0; level--) {
+      Optional<Hash> beside =
+          raise(new Subtree(level, (bucket >> level) ^ 1, own.path().get(level)), proofs);
+      if (beside.isEmpty()) {
+        return Optional.empty();
+      }
+      path.addFirst(beside.get());
+    }
+    return Optional.of(path);
   }
 
-  private static Bytes withCount(Bytes rows, Hash tag, long count) {
+  private Hash above(CountProof own, List<Hash> path) {
+    Bytes rows = rows(own);
+    int leaves = 1 << path.size();
+    return Merkle.rootFromPath(
+        CountsTree.bucketHash(rows.array(), 0, rows.length()),
+        CountsTree.bucketOf(own.tag()) % leaves,
+        leaves,
+        path);
+  }
+
+  private Bytes rows(CountProof own) {
     var counts = new TreeMap<Hash, Long>();
-    for (var in = new Decoder(rows.array()); in.remaining() > 0; ) {
+    for (var in = new Decoder(own.rows().array()); in.remaining() > 0; ) {
       counts.put(Hash.decode(in), in.i64());
     }
-    counts.put(tag, count);
+    for (Gap gap : gaps.in(CountsTree.bucketOf(own.tag())).gaps()) {
+      counts.merge(gap.tag(), gap.last(), Math::max);
+    }
     var out = new Encoder();
-    counts.forEach((each, its) -> out.put(each).i64(its));
+    counts.forEach((tag, count) -> out.put(tag).i64(count));
     return Bytes.wrap(out.toArray());
   }
 }

@@ -6,7 +6,6 @@ import java.util.Optional;
 import org.tallyway.archive.counts.BareCounts;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.complaint.Complaint;
-import org.tallyway.protocol.complaint.Complaints;
 import org.tallyway.protocol.complaint.ReachReport;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Decoder;
@@ -101,11 +100,7 @@ final class Starvation {
     if (!reach.pledged() || !world.prosecutor().canDemand() || !starves(mirrored, reach)) {
       return;
     }
-    Optional<Complaint> own =
-        reach.live().stream()
-            .map(Complaints.Filed::complaint)
-            .filter(its -> its.withCounts() && world.prosecutor().isOwn(its))
-            .findFirst();
+    Optional<Complaint> own = world.prosecutor().ownComplaintForCounts(reach);
     if (own.isPresent()) {
       own.filter(its -> !starves(its.to(), reach) && !world.prosecutor().isGone(its.bond()))
           .flatMap(its -> lane.archive().record(its.from()))
@@ -114,7 +109,7 @@ final class Starvation {
       lane.archive()
           .record(reach.firstComplainable())
           .filter(first -> Math.max(first.sealedAtMs(), startedAtMs) < dueMs)
-          .ifPresent(world.prosecutor()::complainWithCounts);
+          .ifPresent(first -> world.prosecutor().complain(first, true));
     }
   }
 

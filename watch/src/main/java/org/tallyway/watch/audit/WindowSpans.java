@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.tallyway.protocol.window.Vouch;
 
 /** A set of windows, in no more spans than a vouch has room for. */
@@ -13,6 +14,22 @@ final class WindowSpans {
   /** In order, with none touching the next. */
   List<Vouch.Span> list() {
     return List.copyOf(spans);
+  }
+
+  boolean contains(long window) {
+    return next(window).equals(Optional.of(window));
+  }
+
+  /** The first from this window on. */
+  Optional<Long> next(long window) {
+    return spans.stream()
+        .filter(span -> span.last() >= window)
+        .findFirst()
+        .map(span -> Math.max(span.first(), window));
+  }
+
+  void clear() {
+    spans.clear();
   }
 
   void add(long window) {

@@ -20,13 +20,17 @@ public final class Complainant {
     this.timing = timing;
   }
 
-  /** {@code lacked} is the first window that an audit waits for, and that can be complained of. */
-  public void review(Optional<WindowRecord> lacked, ReachReport reach, Status status) {
+  /**
+   * @param lacked the first window that an audit waits for, and that can be complained of
+   * @param withCounts whether its counts may be needed too, since it can be complained of only once
+   */
+  public void review(
+      Optional<WindowRecord> lacked, boolean withCounts, ReachReport reach, Status status) {
     boolean isBehind =
         lacked.filter(its -> status.timeMs() - its.sealedAtMs() > timing.demandMs()).isPresent();
     // A watch that has just started gets a moment to catch up.
     if (isBehind && wasBehind && reach.pledged() && prosecutor.canDemand()) {
-      prosecutor.complain(lacked.orElseThrow());
+      prosecutor.complain(lacked.orElseThrow(), withCounts);
     }
     wasBehind = isBehind;
   }

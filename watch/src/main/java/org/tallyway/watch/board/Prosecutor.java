@@ -22,6 +22,8 @@ import org.tallyway.client.demand.BoardSubmitter;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.complaint.Complaint;
 import org.tallyway.protocol.complaint.ComplaintItem;
+import org.tallyway.protocol.complaint.Complaints;
+import org.tallyway.protocol.complaint.ReachReport;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
@@ -196,21 +198,21 @@ public final class Prosecutor {
     return demands.settle(() -> Filing.ofReceipt(receipt), this::note);
   }
 
-  /** Tries once to complain of the windows from this one on. Call it only if {@link #canDemand}. */
-  void complain(WindowRecord lacked) {
-    lodge(lacked, false);
+  /** The account's live complaint that asks for counts. It can have only one. */
+  public Optional<Complaint> ownComplaintForCounts(ReachReport reach) {
+    return reach.live().stream()
+        .map(Complaints.Filed::complaint)
+        .filter(Complaint::withCounts)
+        .filter(its -> account.filter(own -> own.name().equals(its.account())).isPresent())
+        .findFirst();
   }
 
-  /** The same, for the counts under the first of them too. */
-  public void complainWithCounts(WindowRecord lacked) {
-    lodge(lacked, true);
-  }
-
-  public boolean isOwn(Complaint complaint) {
-    return account.filter(own -> own.name().equals(complaint.account())).isPresent();
-  }
-
-  private void lodge(WindowRecord lacked, boolean withCounts) {
+  /**
+   * Tries once to complain of the windows from this one on. Call it only if {@link #canDemand}.
+   *
+   * @param withCounts whether to ask for the counts under the first of them too
+   */
+  public void complain(WindowRecord lacked, boolean withCounts) {
     BoardAccount own = account.orElseThrow();
     var lack =
         new ComplaintItem.Lack(

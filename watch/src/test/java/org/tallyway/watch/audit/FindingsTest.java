@@ -1,7 +1,6 @@
 package org.tallyway.watch.audit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -39,7 +38,7 @@ class FindingsTest {
         findings.searchFrom(search);
         Findings stored = Findings.read(findings.toBytes());
         assertEquals(search, stored.search());
-        assertEquals(findings.concessions(), stored.concessions());
+        assertEquals(findings.firstAwaitingGaps(), stored.firstAwaitingGaps());
         assertEquals(findings.lacksAny(), stored.lacksAny());
         findings = stored;
       }
@@ -84,22 +83,6 @@ class FindingsTest {
     assertEquals(List.of(new Vouch.Span(1, 1000)), findings.excludedUpTo(1000));
   }
 
-  /**
-   * Expected to fail: each concession costs a proof in every window, so a watch makes 256 for a
-   * bond. Beyond them it refuses to vouch, though the bond may stand.
-   */
-  @Test
-  void anyNumberOfPaidGapsIsConceded() {
-    var findings = new Findings();
-    var random = new Random(1);
-
-    boolean all =
-        LongStream.range(0, 1000)
-            .allMatch(_ -> findings.concede(new Concession(Hash.random(random), 1, 2, 0)));
-
-    assertThrows(AssertionError.class, () -> assertTrue(all));
-  }
-
   @Test
   void theFindingsOfEarlierReleasesOpen() {
     var span = new Vouch.Span(2, 3);
@@ -127,9 +110,11 @@ class FindingsTest {
       findings.lacksEntries(window);
     }
     if (isWrong && random.nextBoolean()) {
-      assertTrue(findings.concede(new Concession(Hash.random(random), 9, window / 20, window)));
       findings.acquit(window);
-      isWrong = false;
+      isWrong = random.nextBoolean();
+      if (isWrong) {
+        findings.awaitGaps(window);
+      }
     }
     if (skips && random.nextBoolean()) {
       findings.excuse(skipIn(window));

@@ -1,0 +1,269 @@
+package org.tallyway.simulator.cheats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.board.Cast;
+import org.tallyway.board.block.WriteKind;
+import org.tallyway.board.lead.Chain;
+import org.tallyway.board.serve.LoneBoard;
+import org.tallyway.client.board.WindowItem;
+import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.evidence.Offence;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.simulator.Journal;
+import org.tallyway.testkit.SimulatedClock;
+
+/** Cheats that the mixes of a {@link CheatRun} are too small to reach, under the real rules. */
+class DirectedCheatsTest {
+  /** More than one task of the watch's loop counts in, and than it demands at once. */
+  private static final int PAID_GAPS = 300;
+
+  private final SimulatedClock clock = new SimulatedClock();
+  private final Chain chain = new Chain(1, CheatRun.TIMING).upgrade();
+  private final LoneBoard board = new LoneBoard(chain, clock.newLoop());
+  private final Books books = new Books(chain);
+  private final Defence defence = new Defence(chain, board, books, new Journal(clock, _ -> {}));
+  private final Auditor auditor = new Auditor(clock, chain.cast, board, books, 1);
+  private final Hash own = newAccount();
+  private final Hash victim = newAccount();
+  private boolean cutsPower;
+  private int seconds;
+
+  DirectedCheatsTest() {
+    seal(() -> Stream.of(own, victim).forEach(this::decide));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anyNumberOfPaidGapsIsConcededThoughEveryAnswerIsLate(boolean withPowerCuts) {
+    payForGaps();
+    long first = books.openWindow();
+    cutsPower = withPowerCuts;
+
+    workUntil(() -> vouchesFrom(first));
+
+    assertThat(chain.status().bond()).isPositive();
+    assertThat(vouchesFrom(first)).isTrue();
+    assertThat(convictions().filter(its -> its.forfeited() == 0))
+        .hasSizeGreaterThanOrEqualTo(PAID_GAPS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneUnpaidGapAmongThemCostsTheBondAndIsNeverVouchedFor(boolean firstWindowComesLate) {
+    payForGaps();
+    long first = books.openWindow();
+    books.falseCounts.put(new Hash(-1, 0, 0, 0), 1L);
+    if (firstWindowComesLate) {
+      sealLate();
+    }
+
+    workUntil(() -> covers(first));
+
+    assertLostTo(Offence.MISSED_DEMAND);
+    assertThat(covers(first)).isFalse();
+  }
+
+  @Test
+  void aFirstWindowThatIsComplainedOfIsConcededToo() {
+    payForGaps();
+    long first = books.openWindow();
+    sealLate();
+
+    workUntil(() -> vouchesFrom(first));
+
+    assertThat(chain.status().bond()).isPositive();
+    assertThat(vouchesFrom(first)).isTrue();
+  }
+
+  @Test
+  void aConcededOrdinalThatIsGivenToANewEntryCostsTheBond() {
+    Leaf paid = payForGaps().getFirst();
+    long first = books.openWindow();
+    workUntil(() -> vouchesFrom(first));
+    pass(30);
+
+    seal(() -> books.put(paid.tag(), paid.ordinal()));
+    workUntil(() -> false);
+
+    assertLostTo(Offence.ORDINAL_MISUSE);
+  }
+
+  /**
+   * The operator shows the leaf of an entry that the watch has demanded, so the miss is charged to
+   * the standing bond and forfeits nothing. It then leaves another account's entry out of a count.
+   */
+  @Test
+  void aFreeMissOnTheStandingBondEndsNoLaterSearch() {
+    withholdUncounted(List.of(own));
+    postBond();
+    defence.whenAsked = Defence.WhenAsked.SHOWS_THE_LEAF;
+    long bond = chain.status().bondNumber();
+    BooleanSupplier missedForFree =
+        () -> convictions().anyMatch(its -> its.charge().bond() == bond && its.forfeited() == 0);
+    workUntil(missedForFree);
+    assertThat(missedForFree.getAsBoolean()).isTrue();
+    seal(() -> decide(own));
+    long next = books.openWindow();
+    workUntil(() -> vouchesFrom(next) && chain.status().openDemands() == 0);
+    assertThat(chain.status().bond()).isPositive();
+    assertThat(vouchesFrom(next)).isTrue();
+
+    seal(() -> books.falseCounts.put(victim, decide(victim).ordinal() - 1));
+    workUntil(() -> false);
+
+    assertLostTo(Offence.COUNT_TOO_LOW);
+  }
+
+  @Test
+  void aServedLeafAboveACountIsFoundBehindAnyNumberOfOtherReuses() {
+    seal(() -> books.withhold(decide(own)));
+    workUntil(() -> false);
+    postBond();
+    long first = books.openWindow();
+    workUntil(() -> vouchesFrom(first));
+    seal(
+        () -> {
+          IntStream.range(0, 4100).forEach(_ -> books.put(own, 1));
+          books.put(own, 2);
+        });
+    workUntil(() -> false);
+    postBond();
+
+    books.falseCounts.put(own, 1L);
+    workUntil(() -> false);
+
+    assertLostTo(Offence.COUNT_TOO_LOW);
+  }
+
+  /** Has one bond pay for many accounts' entries, which the next then counts. */
+  private List<Leaf> payForGaps() {
+    List<Leaf> kept =
+        withholdUncounted(Stream.generate(this::newAccount).limit(PAID_GAPS).toList());
+    kept.forEach(leaf -> defence.show(leaf.slot()));
+    pass(5);
+    postBond();
+    defence.answersLate = true;
+    return kept;
+  }
+
+  /** Only the bond's last seal counts the entries, so the mirror passes them with no count. */
+  private List<Leaf> withholdUncounted(List<Hash> accounts) {
+    reserve();
+    List<Leaf> kept = accounts.stream().map(this::decide).toList();
+    kept.forEach(books::withhold);
+    kept.forEach(leaf -> books.falseCounts.put(leaf.tag(), leaf.ordinal() - 1));
+    close();
+    seal(books.falseCounts::clear);
+    passTheLoss();
+    return kept;
+  }
+
+  private void passTheLoss() {
+    for (int left = 600; left > 0 && auditedWindows() < books.openWindow(); left--) {
+      pass(1);
+    }
+    assertThat(chain.status().bond()).isZero();
+    assertThat(auditedWindows()).isEqualTo(books.openWindow());
+  }
+
+  /** Seals a window whose one entry is given only after the watch has complained. */
+  private void sealLate() {
+    seal(() -> books.slow.add(decide(victim).slot()));
+    pass(30);
+    books.slow.clear();
+  }
+
+  /** Seals windows while the bond stands, for longer than the first of them can be named. */
+  private void workUntil(BooleanSupplier done) {
+    long endMs = chain.status().timeMs() + CheatRun.PATIENCE_MS;
+    while (chain.status().bond() > 0 && chain.status().timeMs() < endMs && !done.getAsBoolean()) {
+      seal(() -> {});
+    }
+  }
+
+  private void seal(Runnable fill) {
+    reserve();
+    fill.run();
+    close();
+  }
+
+  private void reserve() {
+    board.offer(
+        WriteKind.WINDOWS, new WindowItem.Reserve(chain.cast.reservation(0, books.openWindow())));
+    pass(1);
+  }
+
+  private void close() {
+    var seal = Signed.sign(books.seal(), chain.cast.genesis, chain.cast.signing);
+    board.offer(WriteKind.WINDOWS, new WindowItem.Close(seal));
+    pass(3);
+  }
+
+  private void postBond() {
+    board.offer(
+        WriteKind.ORDERS,
+        chain.cast.order(chain.funds().orders(), new AccountOrder.PostBond(Cast.BOND)));
+    pass(2);
+    assertThat(chain.status().bond()).isPositive();
+  }
+
+  /** A person clears every stop. */
+  private void pass(int count) {
+    for (int i = 0; i < count; i++) {
+      clock.runFor(Duration.ofSeconds(1));
+      defence.act();
+      auditor.clear();
+      if (cutsPower && ++seconds % 33 == 0) {
+        auditor.cutPower();
+      }
+    }
+  }
+
+  private Hash newAccount() {
+    return Hash.random(chain.cast.random);
+  }
+
+  private Leaf decide(Hash tag) {
+    return books.put(tag, books.highest(tag) + 1);
+  }
+
+  private long auditedWindows() {
+    return auditor.vouch().map(vouch -> vouch.window() + 1).orElse(0L);
+  }
+
+  private boolean covers(long window) {
+    return auditor.vouch().filter(vouch -> vouch.covers(window)).isPresent();
+  }
+
+  private boolean vouchesFrom(long first) {
+    return first < books.openWindow()
+        && LongStream.range(first, books.openWindow()).allMatch(this::covers);
+  }
+
+  private Stream<Conviction> convictions() {
+    return LongStream.range(0, chain.status().convictions().size())
+        .mapToObj(chain.state().convictions()::get);
+  }
+
+  private void assertLostTo(Offence offence) {
+    assertThat(
+            convictions()
+                .filter(its -> its.charge().bond() == chain.status().bondNumber())
+                .filter(its -> its.forfeited() > 0)
+                .map(its -> its.evidence().offence()))
+        .containsExactly(offence);
+  }
+}

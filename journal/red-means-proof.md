@@ -19,7 +19,7 @@ Red needs proof of a wrong. What the page could not read, or could read in two w
 | --- | --- | --- |
 | Is this text a private part? | Look at its first letters. "Acme" begins as one does. | It is one only if it opens the leaf's commitment. Otherwise the public part is checked alone, and the details come from the statement. |
 | Is this reference whole? | Know more ways to write an amount. The list can never be complete. | That too, so that more lines match. But red no longer rests on it: a reference is red only if no listed slot, and no slot that may be newer, begins with its digits. |
-| Are two mentions two bookings? | Count lines. A booking wraps, and a PDF pastes as one line. | They are one if no digit stands between them, and they share a line or a SEPA label parts them. Any others are amber, since a return also repeats the reference. |
+| Are two mentions two bookings? | Count lines. A booking wraps, and a PDF pastes as one line. | They are one only if no digit stands between them, and each has its own SEPA label. Any others are amber, since a return also repeats the reference. Sharing a line was enough at first, but two bookings that are copied by columns share one too. |
 
 "May be newer" first used the board's top speed for the statement's age. On a young log a slot with one more digit is only seconds ahead at that speed, so the colour would have depended on the clock. After a fetch for this paste, the bound is the lane's reserved windows, since no receipt lies beyond them.
 

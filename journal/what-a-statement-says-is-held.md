@@ -30,12 +30,21 @@ The first objection is to one design, and not to all. Each entry has its own key
 It would show the new account to whoever holds the old passbook, unless the payment committed to its `ref` and amount apart from its account.
 
 The second objection stands: nothing proves that no such entry is missing, so the words need the bound under any design. But with an honest log the number would fall to zero, and today it stays at 60.00 for ever.
-A program that reads `still_held` or adds up `held`, and not the manual, gets too much. That is an open bug and no limit, so `ChangedOutcomesTest.aHoldThatIsPaidToAnotherAccountIsNoLongerHeld` is still expected to fail. The entry was not built, for the third reason.
 
-## Cost
+## The figure says what the words say
 
-The field `still_held` and the column `held` keep their names and values, so programs and older verifiers go on working. The manual defines both as sums over one account. A platform that needs the exact figure has it in its own records, which have both accounts.
+The words gave a bound, but the field `still_held` gave the same number flatly, and a program does not read the words. A `moved` entry would not have made that field true either: it would be wrong for every old hold, for the seconds until the entry is sealed, and whenever the operator left it out.
+Two logs, with and without the payment to another account, give the old account the same statement. So any exact figure but zero is a guess.
+
+| Option | Verdict |
+| --- | --- |
+| Define `still_held` as a bound in the manual | Done first. A definition fixes no wrong result. |
+| Rename it | A program that reads it would fail. |
+| Give `null`, which already meant "not known", and put the bound in a new field | Chosen: `held_at_most`, in version 5 of the saved statement. `Verdict` has both as well. |
+
+The cost is that a program gets `null` for every open hold until it reads the new field, and that a verifier of 0.4.0 asks for an upgrade. Files of version 4 verify as they are.
+The table's column `held` is unchanged. Each cell is what one decision of this account did to a hold, which is true, and the table has no total.
 
 ## Tests
 
-`WordsTest`, and `web/test/holds.test.ts`, which pays a hold to another account on a real cluster.
+`WordsTest`, `OneMomentTest`, and `web/test/holds.test.ts`, which pays a hold to another account on a real cluster.

@@ -65,8 +65,16 @@ test("neither says flatly that a hold is held once it is paid to another account
   const old = await cluster.link("HELD2");
   const words = "Still held: 9.00 EUR, less any of it that was paid to another account";
 
-  await shows(await open(old), "#totals .still-held", words);
+  const page = await open(old);
+  await shows(page, "#totals .still-held", words);
   assert.ok((await cluster.run("statement", "--passbook", old)).includes(words));
+  for (const text of [
+    await cluster.run("statement", "--passbook", old, "--json"),
+    await save(page, "Save"),
+  ]) {
+    const { still_held, held_at_most } = JSON.parse(text);
+    assert.deepEqual([still_held, held_at_most], [{ EUR: null }, { EUR: 900 }]);
+  }
 });
 
 test("a selection keeps what is still held", async () => {
@@ -77,16 +85,28 @@ test("a selection keeps what is still held", async () => {
   await shows(page, "#totals .still-held", `${STILL_HELD}, over all your decisions`);
 });
 
-test("a file with the sum of release 0.3.0 opens with today's, and one with any other does not", async () => {
+test("a file with the sum of release 0.3.0 or 0.4.0 opens with today's, and one with any other does not", async () => {
   const saved = JSON.parse(await cluster.run("statement", "--passbook", link, "--json"));
-  const withSum = (EUR: number): string =>
-    cluster.write(`held-${EUR}.json`, JSON.stringify({ ...saved, still_held: { EUR } }));
+  const withSum = (EUR: number, version = 4): string =>
+    cluster.write(
+      `held-${EUR}-${version}.json`,
+      JSON.stringify({
+        ...saved,
+        version,
+        still_held: { EUR },
+        held_at_most: version === 4 ? undefined : saved.held_at_most,
+      }),
+    );
   const trust = cluster.trustFile;
 
-  assert.ok((await cluster.run("verify", withSum(5200))).includes(STILL_HELD));
-  await shows(await openOffline(withSum(5200), trust), "#totals .still-held", STILL_HELD);
-  await assert.rejects(cluster.run("verify", withSum(3600)));
-  await shows(await openOffline(withSum(3600), trust), "body", "changed since it was saved");
+  for (const file of [withSum(5200), withSum(2500)]) {
+    assert.ok((await cluster.run("verify", file)).includes(STILL_HELD));
+    await shows(await openOffline(file, trust), "#totals .still-held", STILL_HELD);
+  }
+  for (const file of [withSum(3600), withSum(5200, 5), withSum(2500, 5)]) {
+    await assert.rejects(cluster.run("verify", file));
+    await shows(await openOffline(file, trust), "body", "changed since it was saved");
+  }
 });
 
 test("a recorded hold counts as held", async () => {

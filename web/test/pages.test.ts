@@ -806,8 +806,8 @@ test("a part that came back is on its row, and is not counted as paid", async ()
 
 test("a release draws its hold down, and a replacement is joined to its original", async () => {
   const { file } = mixes.cases.find(
-    (each: { verdict?: { complete: boolean }; file: { still_held?: { EUR?: number } } }) =>
-      each.verdict?.complete && each.file.still_held?.EUR === 5000,
+    (each: { verdict?: { complete: boolean }; file: { held_at_most?: { EUR?: number } } }) =>
+      each.verdict?.complete && each.file.held_at_most?.EUR === 5000,
   );
   const page = await openOffline(
     cluster.write("released.json", JSON.stringify(file)),

@@ -139,6 +139,21 @@ test("each reference is found, whatever stands between them", () => {
     assert.deepEqual(slotsIn(text), [5, 6], text);
 });
 
+test("two mentions are one booking only if they are in different labelled fields", () => {
+  const bookingsIn = (text: string): number =>
+    readBankLines(text, genesis, () => true).filter((line) => !line.continues).length;
+  for (const text of [`EREF+${A} SVWZ+${A} 66,00`, `EREF+${A}\nSVWZ+Wage ${A} 66,00`])
+    assert.equal(bookingsIn(text), 1, text);
+  for (const text of [
+    `${A} ${A} 66,00 66,00`,
+    `ACME ${A} ACME ${A}\n66,00\n66,00`,
+    `${A} SVWZ+${A} 66,00 66,00`,
+    `SVWZ+${A} ${A} 66,00 66,00`,
+    `EREF+${A} SVWZ+${A} EREF+${A} SVWZ+${A} 66,00 66,00`,
+  ])
+    assert.equal(bookingsIn(text), 2, text);
+});
+
 test("an entered amount is exact, and one that can be read in two ways is refused", () => {
   const agrees = (amount: string, amount_minor: number, currency: string) =>
     !differenceOf(readBooking(amount, currency, "in"), {

@@ -63,9 +63,9 @@ export function readBankLines(
 }
 
 /**
- * Two bookings have an amount between their references, on whichever side amounts stand. Where a
- * table was copied by columns, they still repeat a field.
+ * Only the labels of different fields show one booking, since a bank prints a reference in the same
+ * fields each time. Without them, a table that was copied by columns looks no different.
  */
 function staysInBooking(between: string, field: string | undefined, had: string[]): boolean {
-  return !/\d/.test(between) && (field ? !had.includes(field) : !between.includes("\n"));
+  return !/\d/.test(between) && !!field && had.length > 0 && !had.includes(field);
 }

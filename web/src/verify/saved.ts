@@ -24,13 +24,14 @@ import { olderLeftOfHolds } from "./older-holds.ts";
 import { checkReceipt } from "./receipt.ts";
 import {
   entriesOf,
+  heldAtMostIn,
   historyOf,
   lanesToCount,
   noteConvictions,
   offencesIn,
+  STATEMENT_VERSIONS,
   type Statement,
   standsForTheRest,
-  stillHeldIn,
   toldOf,
   totalsOf,
   type Verdict,
@@ -102,16 +103,20 @@ export function saveStatement(statement: Statement, verdict = verdictOn(statemen
     })),
     ...(statement.version > 1 && watchesFields(statement, verdict)),
     ...(statement.version > 2 ? claims(statement, verdict) : olderClaims(statement, verdict)),
-    ...(statement.version > 3 && heldFields(stillHeldIn(statement))),
+    ...(statement.version > 3 && heldFields(heldAtMostIn(statement), statement.version)),
   };
 }
 
-function heldFields(held: Held[]): Fields {
-  return {
-    still_held: Object.fromEntries(
-      held.map(([currency, minor]) => [currency, minor === null ? null : exactly(minor)]),
-    ),
-  };
+/** Only a bound of zero is exact. Version 4 gave every bound as what is still held. */
+function heldFields(atMost: Held[], version: number): Fields {
+  const fields = (sums: Held[]): Fields =>
+    Object.fromEntries(
+      sums.map(([currency, minor]) => [currency, minor === null ? null : exactly(minor)]),
+    );
+  const exact = atMost.map(([currency, minor]): Held => [currency, minor === 0n ? minor : null]);
+  return version === 4
+    ? { still_held: fields(atMost) }
+    : { still_held: fields(exact), held_at_most: fields(atMost) };
 }
 
 /** What a file of this statement may hold. */
@@ -122,8 +127,8 @@ function savedForms(statement: Statement): Fields[] {
   if (cited.length < verdict.offences.length)
     forms.push(saveStatement(statement, { ...verdict, offences: cited }));
   const older = olderLeftOfHolds(entriesOf(statement).flatMap((entry) => toldOf(entry) ?? []));
-  return statement.version > 3
-    ? forms.flatMap((form) => [form, { ...form, ...heldFields(older) }])
+  return statement.version === 4
+    ? forms.flatMap((form) => [form, { ...form, ...heldFields(older, 4) }])
     : forms;
 }
 
@@ -208,17 +213,15 @@ function watchesFields(statement: Statement, verdict: Verdict): Fields {
 export function openStatement(file: unknown, trust: Trust): Statement {
   const { genesis } = trust;
   const saved = fieldsOf(file);
+  const version = STATEMENT_VERSIONS.find((known) => known === saved.version);
   ensureReadable(saved.format === FORMAT, "this file is not a saved statement");
-  ensureReadable(
-    saved.version === 1 || saved.version === 2 || saved.version === 3 || saved.version === 4,
-    "this statement was saved by a newer version",
-  );
+  ensureReadable(version, "this statement was saved by a newer version");
   ensureReadable(
     saved.deployment === bytesToHex(genesis.fingerprint),
     "this statement belongs to another Tallyway",
   );
   const statement: Statement = {
-    version: saved.version,
+    version,
     genesis,
     tag: bytesOf(saved.tag),
     board: parseCertificate(bytesOf(saved.certificate), genesis),

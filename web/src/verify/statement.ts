@@ -10,9 +10,11 @@ import type { PublicReceipt, Receipt } from "./receipt.ts";
 import { type Bytes, same } from "./wire.ts";
 import { OUTCOMES, type Outcome, type RelevantConvictions } from "./word.ts";
 
+export const STATEMENT_VERSIONS = [1, 2, 3, 4, 5] as const;
+
 export interface Statement {
   /** A statement of version 1 has no census, outcome or offence. */
-  version: 1 | 2 | 3 | 4;
+  version: (typeof STATEMENT_VERSIONS)[number];
   genesis: Genesis;
   tag: Bytes;
   /** The moment that the statement speaks of. It is whole only if every count is as new as this. */
@@ -250,7 +252,7 @@ export function toldOf(entry: Entry): Told | undefined {
 }
 
 /** An entry that is not there may have ended any hold. */
-export function stillHeldIn(statement: Statement): Held[] {
+export function heldAtMostIn(statement: Statement): Held[] {
   const holds = new Holds();
   for (const told of entriesOf(statement).map(toldOf)) if (told) holds.add(told);
   const { missing, unfetched, staleLanes, unreadable } = verdictOn(statement);

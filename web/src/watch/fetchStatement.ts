@@ -72,7 +72,7 @@ export async function fetchStatement(
   report: (checked: number, counted: number) => void,
 ): Promise<Statement> {
   const statement: Statement = {
-    version: 4,
+    version: 5,
     genesis: watches.trust.genesis,
     tag: passbook.tag,
     board: record.certificate,

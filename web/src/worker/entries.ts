@@ -117,7 +117,7 @@ export class EntryList {
       );
     else fill(byId("selection"), entries.length > 0 ? `${all}, newest first` : this.whyEmpty());
     byId("hint").hidden = !terms || entries.length > 0;
-    fill(byId("totals"), ...totalsView(entries, this.catalogue.stillHeld, Boolean(terms)));
+    fill(byId("totals"), ...totalsView(entries, this.catalogue.heldAtMost, Boolean(terms)));
     fill(byId("csv"), terms ? "Save these as CSV" : "Save as CSV");
     byId("csv").hidden = entries.length === 0;
     fill(byId("entries"));

@@ -2,7 +2,7 @@
 import { referenceOf } from "../verify/board.ts";
 import type { Entry } from "../verify/history.ts";
 import type { Held } from "../verify/holds.ts";
-import { entriesOf, type Statement, stillHeldIn } from "../verify/statement.ts";
+import { entriesOf, heldAtMostIn, type Statement } from "../verify/statement.ts";
 import { entryWords, KINDS, localDate, money, when } from "../view/words.ts";
 import { folded, readSearch, type Searched } from "./search.ts";
 
@@ -16,7 +16,7 @@ export interface Filter {
 export class Catalogue {
   /** Newest first. */
   readonly entries: Entry[];
-  readonly stillHeld: Held[];
+  readonly heldAtMost: Held[];
   private readonly byId = new Map<string, Entry>();
   private readonly byRef = new Map<string, Entry[]>();
   private readonly byReplaced = new Map<string, Entry>();
@@ -24,7 +24,7 @@ export class Catalogue {
 
   constructor(readonly statement: Statement) {
     this.entries = entriesOf(statement).reverse();
-    this.stillHeld = stillHeldIn(statement);
+    this.heldAtMost = heldAtMostIn(statement);
     for (const entry of this.entries) {
       const decision = entry.opened?.decision;
       if (decision) this.byId.set(decision.id, entry);

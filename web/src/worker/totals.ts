@@ -14,7 +14,7 @@ const HEADINGS = {
 };
 
 /** What is still held is of the whole statement, also beside a `selection` of its entries. */
-export function totalsView(entries: Entry[], stillHeld: Held[], selection: boolean): Child[] {
+export function totalsView(entries: Entry[], heldAtMost: Held[], selection: boolean): Child[] {
   const totals = totalsOf(entries);
   const figures = KIND_CODES.flatMap((kind) => {
     const ofKind = totals.filter((total) => total.kind === kind);
@@ -27,7 +27,7 @@ export function totalsView(entries: Entry[], stillHeld: Held[], selection: boole
   const partsBack = totals.filter((total) => total.returnedMinor > 0);
   return [
     element("dl", "figures", ...figures),
-    ...stillHeld.map(([currency, minor]) =>
+    ...heldAtMost.map(([currency, minor]) =>
       element(
         "p",
         "still-held",

@@ -1,11 +1,9 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.log.RefRig.decision;
 import static org.tallyway.log.RefRig.successor;
 
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +17,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.payout.Payout;
-import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
@@ -31,7 +28,6 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
-import org.tallyway.protocol.statement.Holds;
 import org.tallyway.protocol.wire.Decoder;
 
 /** What may still be taken of a wage, and what a person is told, as money comes back. */
@@ -354,29 +350,6 @@ class ChangedOutcomesTest {
 
     assertThat(log.pay(BACK)).isEqualTo("paid");
     assertThat(log.outcome("large")).isEqualTo("cancelled");
-  }
-
-  /** Expected to fail: a statement adds up one account, and the release is in another. */
-  @Test
-  void aHoldThatIsPaidToAnotherAccountIsNoLongerHeld() {
-    Decision hold = decision("hold", Kind.HOLD, 60, null);
-    log.pay(hold);
-    assertThat(
-            log.pay(
-                new Decision("out", "w", Kind.PAY, 60, "EUR", Rig.BANK, "A2", null, null, "hold")))
-        .isEqualTo("paid");
-    log.rig.run(5);
-    var held = new Holds();
-    for (PayoutEvent event : log.engine().events()) {
-      Decision entry = event.particulars().decision().orElseThrow();
-      if (entry.account().equals(hold.account())) {
-        var _ = held.add(entry, event.outcome(), 0);
-      }
-    }
-
-    assertThatThrownBy(() -> assertThat(held.left().get("EUR")).contains(BigInteger.ZERO))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining("60");
   }
 
   @ParameterizedTest

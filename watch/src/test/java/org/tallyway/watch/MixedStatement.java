@@ -102,7 +102,8 @@ record MixedStatement(
             "other_convictions",
             "broken_receipts",
             "broken_receipt_count",
-            "still_held"));
+            "still_held",
+            "held_at_most"));
     file.withArray("stale_lanes")
         .removeIf(
             lane ->

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -195,6 +196,21 @@ class OneMomentTest {
     assertEquals(MixedStatement.RETURNED_MINOR, file.at("/totals/0/returned_minor").asLong());
     file.withObject("/entries/0").remove("returned_minor");
     assertThrows(InvalidException.class, () -> verify(file, FOUNDING));
+  }
+
+  /** The account's entries are the same whether or not another account was paid the hold's rest. */
+  @Test
+  void aHoldThatMayHaveBeenPaidToAnotherAccountIsNotSaidToBeHeld() throws IOException {
+    ObjectNode file = allFrom(WORLD.snapshots.getLast()).fetch();
+    Verdict verdict = verify(file, WORLD.charter);
+
+    assertEquals("{\"EUR\":null}", file.path("still_held").toString());
+    assertEquals("{\"EUR\":5000}", file.path("held_at_most").toString());
+    assertEquals(Map.of("EUR", Optional.empty()), verdict.stillHeld());
+    file.set("still_held", file.path("held_at_most"));
+    assertThrows(InvalidException.class, () -> verify(file, WORLD.charter));
+    file.put("version", 4).remove("held_at_most");
+    assertEquals(verdict, verify(file, WORLD.charter));
   }
 
   private void assertTrueOfItsTime(Verdict verdict, MixedStatement mix, String which) {

@@ -129,7 +129,7 @@ final class Words {
                 sum ->
                     "Total %s: %s."
                         .formatted(outcome(sum.getKey()), String.join(", ", sum.getValue())));
-    return Stream.concat(lines, stillHeld(verdict.stillHeld())).toList();
+    return Stream.concat(lines, stillHeld(verdict.heldAtMost())).toList();
   }
 
   /**

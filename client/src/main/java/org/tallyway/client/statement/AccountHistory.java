@@ -412,7 +412,7 @@ public final class AccountHistory {
         brokenReceipts.proven(this::wouldList),
         moment.signedByLeavers(),
         sums.rows(),
-        sums.stillHeld(
+        sums.heldAtMost(
             missing.isEmpty() && unfetched.isEmpty() && stale.isEmpty() && unreadable == 0));
   }
 

@@ -2,8 +2,11 @@ package org.tallyway.client.statement;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.saved.SavedJson;
 import org.tallyway.protocol.board.Status;
@@ -16,9 +19,12 @@ import org.tallyway.runtime.json.Json;
 /** The fields of a saved statement. Writing and checking both go through here. */
 final class StatementFields {
   static final String FORMAT = "tallyway-statement";
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
-  /** It lacks only {@code still_held}. */
+  /** It gives the most that is held as {@code still_held}. */
+  static final int FOURTH_VERSION = 4;
+
+  /** It says nothing of what is held. */
   static final int THIRD_VERSION = 3;
 
   /** It has no outcomes, and no word from a watch. */
@@ -102,12 +108,11 @@ final class StatementFields {
             verdict.convictions().latest());
     verdict(out, verdict, claim);
     findings(out, verdict);
-    if (version > THIRD_VERSION) {
-      out.writeObjectFieldStart("still_held");
-      for (var held : verdict.stillHeld().entrySet()) {
-        out.writeNumberField(held.getKey(), held.getValue().orElse(null));
-      }
-      out.writeEndObject();
+    if (version > FOURTH_VERSION) {
+      sums(out, "still_held", verdict.stillHeld());
+      sums(out, "held_at_most", verdict.heldAtMost());
+    } else if (version == FOURTH_VERSION) {
+      sums(out, "still_held", verdict.heldAtMost());
     }
     Json.writeList(
         out,
@@ -122,6 +127,16 @@ final class StatementFields {
     if (verdict.convictions().relevant().isPresent()) {
       SavedJson.encode(out, RELEVANT_CONVICTIONS, verdict.convictions().relevant().get());
     }
+  }
+
+  private static void sums(
+      JsonGenerator out, String name, Map<String, Optional<BigInteger>> byCurrency)
+      throws IOException {
+    out.writeObjectFieldStart(name);
+    for (var sum : byCurrency.entrySet()) {
+      out.writeNumberField(sum.getKey(), sum.getValue().orElse(null));
+    }
+    out.writeEndObject();
   }
 
   /**

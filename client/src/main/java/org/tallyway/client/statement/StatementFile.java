@@ -124,7 +124,7 @@ public final class StatementFile {
     Predicate<Map.Entry<String, Optional<BigInteger>>> isSaved =
         sum ->
             saved.path(sum.getKey()).toString().equals(String.valueOf(sum.getValue().orElse(null)));
-    return version > StatementFields.THIRD_VERSION
+    return version == StatementFields.FOURTH_VERSION
         && saved.isObject()
         && saved.size() == older.size()
         && older.entrySet().stream().allMatch(isSaved)

@@ -53,7 +53,7 @@ public final class Totals {
   }
 
   /** An entry that is not there may have ended any hold. */
-  SortedMap<String, Optional<BigInteger>> stillHeld(boolean hasEveryEntry) {
+  SortedMap<String, Optional<BigInteger>> heldAtMost(boolean hasEveryEntry) {
     SortedMap<String, Optional<BigInteger>> left = holds.left();
     left.replaceAll((_, minor) -> minor.filter(_ -> hasEveryEntry));
     return left;

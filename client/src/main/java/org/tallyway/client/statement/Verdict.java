@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.tallyway.protocol.amendment.Amendments;
 import org.tallyway.protocol.board.Status;
@@ -30,7 +31,7 @@ import org.tallyway.protocol.statement.WatchWord;
  * @param watched what the watches say of the list
  * @param brokenReceipts those that the holder saved with it, and that the sealed log contradicts
  * @param signedByLeavers whether a saved statement rests on keys that have left the board
- * @param stillHeld minor units by currency, before any {@code pay} to another account; empty where
+ * @param heldAtMost minor units by currency, before any {@code pay} to another account; empty where
  *     that rests on an unknown outcome
  */
 public record Verdict(
@@ -49,7 +50,17 @@ public record Verdict(
     List<Receipt> brokenReceipts,
     boolean signedByLeavers,
     List<Totals.Row> totals,
-    SortedMap<String, Optional<BigInteger>> stillHeld) {
+    SortedMap<String, Optional<BigInteger>> heldAtMost) {
+  /**
+   * What is held, where the statement proves it. That is only where nothing is, since a {@code pay}
+   * to another account may have taken any part of {@link #heldAtMost}.
+   */
+  public SortedMap<String, Optional<BigInteger>> stillHeld() {
+    SortedMap<String, Optional<BigInteger>> exact = new TreeMap<>(heldAtMost);
+    exact.replaceAll((_, minor) -> minor.filter(BigInteger.ZERO::equals));
+    return exact;
+  }
+
   /**
    * How the lanes' entries compare with the watches' own counts.
    *

@@ -147,28 +147,29 @@ public record Payout(
 
   /** As the answer to a request to pay it. */
   public PayoutResult asResult() {
-    Optional<PaymentResult.Refused> refusal =
-        switch (outcome) {
-          case REJECTED ->
-              Optional.of(
-                  new PaymentResult.Refused(
-                      PaymentResult.Refusal.BANK_REJECTED,
-                      "The ledger has it as rejected.",
-                      false));
-          case CANCELLED ->
-              Optional.of(
-                  new PaymentResult.Refused(
-                      PaymentResult.Refusal.CANCELLED, "The ledger has it as cancelled.", false));
-          default -> Optional.empty();
-        };
     return new PayoutResult.Logged(
         new DecisionResult.Issued(id, lane, slot, Windows.windowOf(slot), receipt),
         reference,
         outcome,
         remarks,
-        refusal,
+        refusalFor(outcome),
         particulars.outcomeAtMs(),
         false);
+  }
+
+  /** The refusal that a result has, if the ledger gives this outcome. */
+  public static Optional<PaymentResult.Refused> refusalFor(PaymentOutcome outcome) {
+    return switch (outcome) {
+      case REJECTED ->
+          Optional.of(
+              new PaymentResult.Refused(
+                  PaymentResult.Refusal.BANK_REJECTED, "The ledger has it as rejected.", false));
+      case CANCELLED ->
+          Optional.of(
+              new PaymentResult.Refused(
+                  PaymentResult.Refusal.CANCELLED, "The ledger has it as cancelled.", false));
+      default -> Optional.empty();
+    };
   }
 
   @Override

@@ -4,7 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.BatchCounts.Unsent;
 import org.tallyway.log.book.BatchStanding;
 import org.tallyway.log.book.StoredBook;
@@ -24,44 +26,41 @@ import org.tallyway.log.brakes.CurrentClearing;
 import org.tallyway.log.clearing.Amount;
 import org.tallyway.log.clearing.ClearingCommand.Release;
 import org.tallyway.log.control.BatchRounds;
+import org.tallyway.log.link.Delivered;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.KeyedBody;
-import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.protocol.receipt.BatchFrame;
 
 /**
- * Pays approved batches. It has the lane clear a few thousand payouts at a time, and sends those in
- * frames, as bulk work. What a frame leaves open joins its bank's backlog, and so does what this
- * node has cleared if it dies. Used on the world's loop.
+ * Pays approved batches. It has the lane clear a few thousand payouts at a time, and opens those as
+ * bulk work. What then stays unsent joins its bank's backlog, and so does what this node has
+ * cleared if it dies. Used on the world's loop.
  */
-public final class BatchSender {
+final class BatchSender {
   private static final int AT_ONCE = 4096;
 
   /** Stands for an amount that is lost. ISO 4217 has this code for no currency. */
   private static final Amount LOST = new Amount("XXX", 0);
 
-  /** A payout as the disk has it. One that goes in a frame has a body. */
-  private record Row(
-      LeafBatch signed, int position, Optional<KeyedBody> body, Release.Row release) {}
+  /** A payout as the disk has it. One that is left to the backlog has nothing to pay. */
+  private record Row(Optional<Payable> payable, Release.Row release) {}
 
   private record Read(List<Row> rows, OptionalLong next) {}
 
   /** What the lane's state was before a step read the book. */
   private record Before(long steps, long lastCancellation, long nanos) {}
 
-  private record Waiting(Courier.Frame frame, Before before) {}
+  private record Waiting(List<Payable> payouts, Before before) {}
 
   /** When a batch last had payouts released, and how old it was. */
   private record Move(long utcMs, long ageMs) {}
 
   private final PayoutWorld world;
   private final CurrentClearing clearing;
-  private final Courier courier;
+  private final OpenPayouts open;
   private final Notes notes;
   private final IntSupplier room;
   private final Queue<Waiting> queue = new ArrayDeque<>();
@@ -72,16 +71,20 @@ public final class BatchSender {
   private int unfinished;
 
   /** {@code room} is how many payouts may be between the log and their banks. */
-  public BatchSender(
-      PayoutWorld world, CurrentClearing clearing, Courier courier, Notes notes, IntSupplier room) {
+  BatchSender(
+      PayoutWorld world,
+      CurrentClearing clearing,
+      OpenPayouts open,
+      Notes notes,
+      IntSupplier room) {
     this.world = world;
     this.clearing = clearing;
-    this.courier = courier;
+    this.open = open;
     this.notes = notes;
     this.room = room;
   }
 
-  public void start() {
+  void start() {
     new BatchRounds(world, clearing, BatchStanding.Phase.APPROVED, Unsent.AWAITING, this::step)
         .start();
   }
@@ -116,45 +119,35 @@ public final class BatchSender {
 
   /** It leaves out those that this node cannot read. */
   private Read read(LaneStore store, StoredBook.Found found) {
-    var receipts = new StoredReceipts(store, world.operator());
-    List<Optional<Row>> rows =
-        NotFetched.each(
-            found.items(),
-            payout ->
-                receipts
-                    .unlessDamaged(() -> receipts.batchOf(payout.slot()))
-                    .flatMap(batch -> rowOf(payout, batch, receipts)));
+    var stored = new StoredReceipts(store, world.operator());
+    List<Optional<Row>> rows = NotFetched.each(found.items(), payout -> rowOf(payout, stored));
     return new Read(rows.stream().flatMap(Optional::stream).toList(), found.next());
   }
 
   /** One that was given up joins the backlog too, since it must age before a person is told. */
-  private Optional<Row> rowOf(Tracked payout, LeafBatch batch, StoredReceipts receipts) {
+  private Optional<Row> rowOf(Tracked payout, StoredReceipts stored) {
     long slot = payout.slot();
-    int position = (int) (slot - batch.leaf(0).slot());
-    if (!batch.has(position)) {
-      return Optional.of(
-          new Row(
-              batch,
-              position,
-              Optional.empty(),
-              new Release.Row(slot, payout.bank(), LOST, false)));
-    }
-    if (!batch.isBroken() && batch.signed(world.operator()).isEmpty()) {
-      return Optional.empty();
-    }
-    return receipts
-        .body(slot)
-        .map(
-            body -> {
-              Decision decision = body.decrypt();
-              // The backlog judges what follows another decision, and needs no frame.
-              boolean inHand = !decision.follows() && !batch.isBroken();
-              return new Row(
-                  batch,
-                  position,
-                  Optional.of(body),
-                  new Release.Row(slot, decision.bank(), Amount.of(decision), inHand));
-            });
+    return Payable.read(stored, world.operator(), slot)
+        .map(BatchSender::rowOf)
+        .or(
+            () ->
+                stored
+                    .unlessDamaged(() -> stored.batchOf(slot))
+                    .filter(batch -> !batch.has((int) (slot - batch.leaf(0).slot())))
+                    .map(
+                        _ ->
+                            new Row(
+                                Optional.empty(),
+                                new Release.Row(slot, payout.bank(), LOST, false))));
+  }
+
+  /** The backlog judges what follows another decision, and what lies beside a lost hash. */
+  private static Row rowOf(Payable payable) {
+    Decision decision = payable.decision();
+    boolean inHand = !decision.follows() && !payable.batch().isBroken();
+    return new Row(
+        Optional.of(payable).filter(_ -> inHand),
+        new Release.Row(payable.slot(), decision.bank(), Amount.of(decision), inHand));
   }
 
   /** Completes once there is room for the next step. */
@@ -177,13 +170,13 @@ public final class BatchSender {
                     .lane()
                     .readBook(
                         book -> book.get(slots),
-                        (_, after) -> frames(rows, after),
+                        (_, after) -> cleared(rows, after),
                         world.readers()))
         .thenComposeAsync(
-            frames -> {
-              for (Courier.Frame frame : frames.orElse(List.of())) {
-                queue.add(new Waiting(frame, before));
-                queued += frame.positions().cardinality();
+            cleared -> {
+              for (List<Payable> payouts : cleared.orElse(List.of())) {
+                queue.add(new Waiting(payouts, before));
+                queued += payouts.size();
               }
               queueShort = new CompletableFuture<>();
               sendSome();
@@ -205,34 +198,23 @@ public final class BatchSender {
     return now - ageMs;
   }
 
-  /** Only the book says which were cleared. */
-  private List<Courier.Frame> frames(List<Row> rows, List<Optional<Tracked>> after) {
-    Map<LeafBatch, Map<Integer, KeyedBody>> bodies = new LinkedHashMap<>();
+  /** Only the book says which were cleared. Those of each signed batch stay together. */
+  private Collection<List<Payable>> cleared(List<Row> rows, List<Optional<Tracked>> after) {
+    Map<LeafBatch, List<Payable>> byBatch = new LinkedHashMap<>();
     for (int i = 0; i < rows.size(); i++) {
-      Row row = rows.get(i);
       Tracked payout = after.get(i).orElseThrow();
-      if (row.release.inHand() && !payout.hasGoneOut() && !world.rules().barsRepeat(payout)) {
-        bodies
-            .computeIfAbsent(row.signed, _ -> new HashMap<>())
-            .put(row.position, row.body.orElseThrow());
-      }
+      rows.get(i)
+          .payable
+          .filter(_ -> !payout.hasGoneOut() && !world.rules().barsRepeat(payout))
+          .ifPresent(its -> byBatch.computeIfAbsent(its.batch(), _ -> new ArrayList<>()).add(its));
     }
-    return bodies.entrySet().stream().map(each -> frame(each.getKey(), each.getValue())).toList();
-  }
-
-  private Courier.Frame frame(LeafBatch signed, Map<Integer, KeyedBody> bodies) {
-    var positions = new BitSet();
-    bodies.keySet().forEach(positions::set);
-    return Courier.Frame.of(
-        signed.signed(world.operator()).orElseThrow(),
-        positions,
-        positions.stream().mapToObj(bodies::get).toList());
+    return byBatch.values();
   }
 
   private void sendSome() {
     while (!queue.isEmpty() && untaken < room.getAsInt() && unfinished < world.inHandLimit() / 2) {
       Waiting next = queue.remove();
-      int count = next.frame.positions().cardinality();
+      int count = next.payouts.size();
       queued -= count;
       untaken += count;
       unfinished += count;
@@ -244,58 +226,32 @@ public final class BatchSender {
               .isPresent();
       Duration timeLeft =
           world.rules().repeatsTime().minusNanos(world.loop().nanoTime() - next.before.nanos);
-      courier.carry(
-          world.loop(),
-          next.frame,
-          Courier.Urgency.BULK,
+      open.resend(
+          next.payouts,
+          Source.BATCH,
+          Priority.BULK,
           sure ? timeLeft : Duration.ZERO,
-          new Trip(next.frame));
+          new Relayed(world.loop(), new Counting()));
     }
     if (queued < AT_ONCE) {
       queueShort.complete(true);
     }
   }
 
-  private final class Trip implements Courier.FrameListener {
-    private final Courier.Frame frame;
-    private int held;
-
-    Trip(Courier.Frame frame) {
-      this.frame = frame;
-      held = frame.positions().cardinality();
+  private final class Counting implements Waiter {
+    @Override
+    public void taken(int index) {
+      untaken--;
     }
 
     @Override
-    public void executed(BitSet positions) {
-      ended(positions.cardinality());
+    public void ended(int index, Delivered delivered) {
+      unfinished--;
     }
 
     @Override
-    public Courier.Rest leftOver(BitSet positions) {
-      BatchFrame sent = BatchFrame.parse(frame.bytes().array());
-      return new Courier.Rest(
-          positions.stream()
-              .mapToObj(
-                  at ->
-                      new Courier.Load(
-                          new SlotId(frame.header().lane(), sent.leaf(at).slot()),
-                          sent.receipt(at).format()))
-              .toList(),
-          (_, _) -> ended(1));
-    }
-
-    @Override
-    public void taken() {
-      untaken -= held;
-      held = 0;
-      world.loop().execute(BatchSender.this::sendSome);
-    }
-
-    private void ended(int count) {
-      if (unfinished >= world.inHandLimit() / 2) {
-        world.loop().execute(BatchSender.this::sendSome);
-      }
-      unfinished -= count;
+    public void caughtUp() {
+      sendSome();
     }
   }
 }

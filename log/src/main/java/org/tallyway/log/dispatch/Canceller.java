@@ -28,12 +28,12 @@ import org.tallyway.protocol.receipt.PublicPart;
  * Spends the unsent receipts of cancelled batches and ids without paying them. The log sends none
  * of them anyway, but only the ledger's word lets a payout be issued anew.
  */
-public record Canceller(PayoutWorld world, Lane lane) {
+record Canceller(PayoutWorld world, Lane lane) {
   private static final int AT_ONCE = 2 * CancelRequest.MAX_RECEIPTS;
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(10);
 
   /** Those that may be on their way do not wait for the others. */
-  public void start(CurrentClearing clearing) {
+  void start(CurrentClearing clearing) {
     for (Unsent part : Unsent.values()) {
       new BatchRounds(world, clearing, BatchStanding.Phase.CANCELLED, part, this::cancelSome)
           .start();
@@ -42,7 +42,7 @@ public record Canceller(PayoutWorld world, Lane lane) {
   }
 
   /**
-   * {@link Checking} finishes a cancellation by id, but sees nothing that is uncleared or frozen.
+   * {@link BookReview} finishes a cancellation by id, but sees nothing that is uncleared or frozen.
    */
   private void sweep(long from) {
     CompletableFuture<OptionalLong> step =

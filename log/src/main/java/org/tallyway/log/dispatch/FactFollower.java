@@ -14,7 +14,7 @@ import org.tallyway.log.state.Lane;
  * Brings the ledger's facts into the book, with one command for all that a beat finds. Used on the
  * world's loop, while this node leads.
  */
-public final class FactFollower {
+final class FactFollower {
 
   /** A quiet lane asks this seldom, which still gives a return its event within 2 s. */
   private static final int QUIET_BEATS = 5;
@@ -36,7 +36,7 @@ public final class FactFollower {
    * @param wholeHistory says whether the lane is known to have every slot. One that was restored
    *     would pass over the facts of those that it has yet to get back.
    */
-  public FactFollower(
+  FactFollower(
       PayoutWorld world,
       Lane lane,
       Notes notes,

@@ -28,15 +28,15 @@ final class Forecast implements Errand {
   private final PayoutWorld world;
   private final Lane lane;
   private final Group group;
-  private final Sending sending;
+  private final BacklogReader reader;
   private final Deque<Count> counts = new ArrayDeque<>();
   private Optional<Reading> reading = Optional.empty();
 
-  Forecast(PayoutWorld world, Lane lane, Group group, Sending sending) {
+  Forecast(PayoutWorld world, Lane lane, Group group, BacklogReader reader) {
     this.world = world;
     this.lane = lane;
     this.group = group;
-    this.sending = sending;
+    this.reader = reader;
   }
 
   /** Empty unless the bank has lately taken some, and would take this one. */
@@ -48,12 +48,12 @@ final class Forecast implements Errand {
   }
 
   boolean isBankDown(long slot) {
-    return sending.isBankDown(slot);
+    return reader.isBankDown(slot);
   }
 
   @Override
   public CompletableFuture<Step> step() {
-    var now = new Count(world.rules().clock().millis(), sending.taken());
+    var now = new Count(world.rules().clock().millis(), reader.taken());
     counts.removeIf(old -> Math.abs(now.utcMs() - old.utcMs()) > PACE_OVER_MS);
     counts.add(now);
     long ms = now.utcMs() - counts.getFirst().utcMs();

@@ -7,33 +7,24 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.link.AwaitedFacts;
 import org.tallyway.log.link.AwaitedFacts.Awaited;
-import org.tallyway.log.link.Notes;
-import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.Rounds;
 import org.tallyway.log.link.StoredReceipts;
-import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.PaymentOutcome;
-import org.tallyway.protocol.decision.PaymentReport;
-import org.tallyway.protocol.payment.SlotId;
 
 /**
  * Follows up the executions whose facts do not come, as when a gateway has died between its answer
  * and its settlement. It runs on every node, since one that has lost the lead may still get
  * answers. Used on the world's loop.
  */
-record LateFacts(
-    PayoutWorld world,
-    Lane lane,
-    AwaitedFacts awaited,
-    Courier courier,
-    RefSifting sifting,
-    Notes notes) {
+record LateFacts(Leading leading, AwaitedFacts awaited) {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   /** A fact takes about half a second. */
@@ -49,10 +40,12 @@ record LateFacts(
   private static final int AT_ONCE = 2048;
 
   void start() {
-    world
+    leading
+        .world()
         .loop()
         .schedule(
-            PERIOD, () -> Rounds.orElse(false, review()).thenRunAsync(this::start, world.loop()));
+            PERIOD,
+            () -> Rounds.orElse(false, review()).thenRunAsync(this::start, leading.world().loop()));
   }
 
   private CompletableFuture<Boolean> review() {
@@ -60,11 +53,13 @@ record LateFacts(
     if (all.isEmpty()) {
       return CompletableFuture.completedFuture(false);
     }
-    return lane.consult(
+    return leading
+        .lane()
+        .consult(
             book -> all.stream().map(each -> lessFinished(book, each)).toList(),
             (_, left) -> left,
-            world.loop())
-        .thenComposeAsync(left -> followUp(left.orElse(List.of())), world.loop());
+            leading.world().loop())
+        .thenComposeAsync(left -> followUp(left.orElse(List.of())), leading.world().loop());
   }
 
   private Awaited lessFinished(Book book, Awaited run) {
@@ -76,13 +71,11 @@ record LateFacts(
   }
 
   private CompletableFuture<Boolean> followUp(List<Awaited> left) {
-    List<Long> overdue = lane.replica().leading() ? outlasting(OVERDUE_REVIEWS, left) : List.of();
+    List<Long> overdue =
+        leading.lane().replica().leading() ? outlasting(OVERDUE_REVIEWS, left) : List.of();
     Set<Long> givenUp = Set.copyOf(outlasting(LAST_REVIEW, left));
-    var heard = new CompletableFuture<List<PaymentReport>>();
-    world
-        .gateways()
-        .reports(world.loop(), overdue.stream().map(this::idOf).toList(), heard::complete);
-    return heard
+    return leading
+        .reports(overdue)
         .thenApply(
             reports -> {
               List<Note> paid = new ArrayList<>();
@@ -103,50 +96,47 @@ record LateFacts(
               return paid;
             })
         .thenCompose(
-            news -> news.isEmpty() ? CompletableFuture.completedFuture(false) : notes.enter(news));
+            news ->
+                news.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : leading.notes().enter(news));
   }
 
   /** Where a bank's look-ups lag, only the receipt lets a gateway learn what its key has paid. */
   private void presentAgain(List<Long> slots) {
     if (!slots.isEmpty()) {
-      lane.consult(book -> unbarred(book, slots), this::loads, world.readers())
-          .thenAcceptAsync(
-              found ->
-                  found
-                      .filter(loads -> !loads.isEmpty())
-                      .ifPresent(
-                          loads ->
-                              courier.carry(
-                                  world.loop(),
-                                  loads,
-                                  Courier.Urgency.REMINDER,
-                                  world.rules().firstTry(),
-                                  (_, _) -> {})),
-              world.loop());
+      Duration time = leading.world().rules().firstTry();
+      var _ =
+          leading
+              .lane()
+              .consult(book -> unbarred(book, slots), this::read, leading.world().readers())
+              .thenAccept(
+                  found ->
+                      leading
+                          .open()
+                          .resend(
+                              found.orElse(List.of()),
+                              Source.DOUBT,
+                              Priority.BULK,
+                              time,
+                              (_, _) -> {}));
     }
   }
 
-  /**
-   * One that takes money may not be presented unjudged, and goes in no frame, so its gateway has
-   * recorded it first.
-   */
-  private List<Courier.Load> loads(LaneStore store, List<Long> slots) {
-    var receipts = new StoredReceipts(store, world.operator());
+  /** One that names another may not be presented unjudged, so its gateway has recorded it first. */
+  private List<Payable> read(LaneStore store, List<Long> slots) {
+    Operator operator = leading.world().operator();
+    var stored = new StoredReceipts(store, operator);
     return slots.stream()
-        .filter(receipts::isPlain)
-        .flatMap(
-            slot ->
-                receipts
-                    .receipt(slot)
-                    .map(receipt -> new Courier.Load(idOf(slot), receipt.format()))
-                    .stream())
+        .filter(stored::isPlain)
+        .flatMap(slot -> Payable.read(stored, operator, slot).stream())
         .toList();
   }
 
   private List<Long> unbarred(Book book, List<Long> slots) {
     return book.written().get(slots).stream()
         .flatMap(Optional::stream)
-        .filter(payout -> !world.rules().isBarred(payout))
+        .filter(payout -> !leading.world().rules().isBarred(payout))
         .map(Tracked::slot)
         .toList();
   }
@@ -158,9 +148,5 @@ record LateFacts(
         .limit(AT_ONCE)
         .boxed()
         .toList();
-  }
-
-  private SlotId idOf(long slot) {
-    return new SlotId(lane.number(), slot);
   }
 }

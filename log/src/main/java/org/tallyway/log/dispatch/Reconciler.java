@@ -14,7 +14,6 @@ import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Group;
 import org.tallyway.log.book.Stage;
 import org.tallyway.log.book.Tracked;
-import org.tallyway.log.link.AwaitedFacts;
 import org.tallyway.log.link.Errand;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
@@ -22,7 +21,6 @@ import org.tallyway.log.link.Rounds;
 import org.tallyway.log.query.Queues;
 import org.tallyway.log.refs.LateTurns;
 import org.tallyway.log.refs.OverturnedOutcomes;
-import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 
@@ -48,12 +46,9 @@ public final class Reconciler implements Queues {
     Optional<Forecast> forecast = Optional.empty();
   }
 
+  private final Leading leading;
   private final PayoutWorld world;
   private final Lane lane;
-  private final Courier courier;
-  private final Notes notes;
-  private final RefSifting sifting;
-  private final AwaitedFacts awaited;
   private final FactFollower facts;
   private final PriorityQueue<Try> tries = new PriorityQueue<>(Comparator.comparingLong(Try::beat));
   private final Map<Group, Tour> tours = new HashMap<>();
@@ -65,27 +60,14 @@ public final class Reconciler implements Queues {
   private long entriesSeen = -1;
   private boolean surveying;
 
-  /** The last leader had most of these slots in hand, and may be dead. Negative while following. */
-  private long inheritedBelow = -1;
+  /** Empty while this node follows. */
+  private Optional<Takeover> takeover = Optional.empty();
 
-  private long inheritedUtcMs;
-
-  public Reconciler(
-      PayoutWorld world,
-      Lane lane,
-      Courier courier,
-      Notes notes,
-      RefLookUp refs,
-      AwaitedFacts awaited,
-      FactFollower facts) {
-    this.awaited = awaited;
+  Reconciler(Leading leading, FactFollower facts) {
+    this.leading = leading;
     this.facts = facts;
-    sifting = new RefSifting(world, lane, refs, notes);
-    this.world = world;
-    this.lane = lane;
-    this.courier = courier;
-    this.notes = notes;
-    new LateFacts(world, lane, awaited, courier, sifting, notes).start();
+    world = leading.world();
+    lane = leading.lane();
     world.loop().every(BEAT, this::beat);
   }
 
@@ -147,11 +129,11 @@ public final class Reconciler implements Queues {
   }
 
   private void standDown() {
-    if (inheritedBelow >= 0) {
+    if (takeover.isPresent()) {
       term.over = true;
       term = new Tour();
       follow(Map.of());
-      inheritedBelow = -1;
+      takeover = Optional.empty();
       entriesSeen = -1;
     }
   }
@@ -169,16 +151,19 @@ public final class Reconciler implements Queues {
               surveying = false;
               if (found.isPresent()) {
                 entriesSeen = entries;
-                if (inheritedBelow < 0) {
-                  inheritedBelow = found.get().getKey();
-                  inheritedUtcMs = world.rules().clock().millis();
+                if (takeover.isEmpty()) {
+                  takeover =
+                      Optional.of(
+                          new Takeover(
+                              leading, found.get().getKey(), world.rules().clock().millis()));
+                  Notes notes = leading.notes();
 
                   run(new Try(beat, new OldReturns(world, lane, notes), 0, term));
-                  run(new Try(beat, new LateTurns(world, lane, sifting.refs()), 0, term));
+                  run(new Try(beat, new LateTurns(world, lane, leading.refs()), 0, term));
                   run(
                       new Try(
                           beat,
-                          new OverturnedOutcomes(world, lane, notes, sifting.refs()),
+                          new OverturnedOutcomes(world, lane, notes, leading.refs()),
                           0,
                           term));
                 }
@@ -199,30 +184,17 @@ public final class Reconciler implements Queues {
           && group.stage() != Stage.UNCLEARED
           && tours.putIfAbsent(group, tour) == null) {
         List<Errand> errands = new ArrayList<>();
-        errands.add(
-            new Checking(
-                world,
-                lane,
-                notes,
-                sifting,
-                awaited,
-                group,
-                new Checking.Takeover(inheritedBelow, inheritedUtcMs)));
+        errands.add(new BookReview(leading, group, takeover.orElseThrow()));
         if (group.stage().isCarried()) {
-          var sending =
-              new Sending(
-                  world,
-                  lane,
-                  courier,
-                  notes,
-                  sifting,
-                  awaited,
+          var reader =
+              new BacklogReader(
+                  leading,
                   group,
                   banks.computeIfAbsent(group.bank(), _ -> new BankProgress(world.rules())),
                   round -> tries.add(new Try(beat + 1, round, 0, tour)));
-          errands.add(sending);
+          errands.add(reader);
           if (group.stage() == Stage.TO_CARRY || group.stage() == Stage.TO_HURRY) {
-            tour.forecast = Optional.of(new Forecast(world, lane, group, sending));
+            tour.forecast = Optional.of(new Forecast(world, lane, group, reader));
             errands.add(tour.forecast.get());
           }
         }

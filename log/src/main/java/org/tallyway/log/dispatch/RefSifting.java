@@ -36,8 +36,8 @@ import org.tallyway.protocol.payment.SlotId;
  */
 public record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Notes notes) {
   /** Those that may go now, in order. It moves, stops or cancels the others, and never fails. */
-  CompletableFuture<List<Sending.Due>> mayGo(Stage stage, List<Sending.Due> due) {
-    List<Sending.Due> followers = due.stream().filter(RefSifting::follows).toList();
+  CompletableFuture<List<BacklogReader.Due>> mayGo(Stage stage, List<BacklogReader.Due> due) {
+    List<BacklogReader.Due> followers = due.stream().filter(RefSifting::follows).toList();
     if (followers.isEmpty()) {
       return CompletableFuture.completedFuture(due);
     }
@@ -51,19 +51,19 @@ public record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Notes not
                   .toList())
           .thenApply(_ -> due.stream().filter(each -> !follows(each)).toList());
     }
-    List<Decision> decisions = followers.stream().map(Sending.Due::decision).toList();
+    List<Decision> decisions = followers.stream().map(BacklogReader.Due::decision).toList();
     List<Long> slots = followers.stream().map(each -> each.payout().slot()).toList();
     return refs.judge(decisions, List.of())
         .thenCompose(verdicts -> lost().withPersonsWords(slots, decisions, verdicts))
         .thenComposeAsync(verdicts -> actOn(due, verdicts.iterator()), world.loop());
   }
 
-  private CompletableFuture<List<Sending.Due>> actOn(
-      List<Sending.Due> due, Iterator<RefVerdict> ofFollowers) {
-    List<Sending.Due> ready = new ArrayList<>();
+  private CompletableFuture<List<BacklogReader.Due>> actOn(
+      List<BacklogReader.Due> due, Iterator<RefVerdict> ofFollowers) {
+    List<BacklogReader.Due> ready = new ArrayList<>();
     SequencedMap<SlotId, String> never = new LinkedHashMap<>();
     List<Note> stops = new ArrayList<>();
-    for (Sending.Due each : due) {
+    for (BacklogReader.Due each : due) {
       switch (follows(each) ? ofFollowers.next() : new RefVerdict.Go()) {
         case RefVerdict.Go _ -> ready.add(each);
         case RefVerdict.Wait wait -> {
@@ -73,7 +73,12 @@ public record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Notes not
         }
         case RefVerdict.Never why when RefRule.isTiedToRef(each.decision()) -> {
           if (!why.equals(RefRule.REPLACES_A_DOUBT)) {
-            never.put(new SlotId(lane.number(), each.payout().slot()), each.receipt().format());
+            each.payable()
+                .receipt(world.operator())
+                .ifPresent(
+                    receipt ->
+                        never.put(
+                            new SlotId(lane.number(), each.payout().slot()), receipt.format()));
           }
         }
         // A hold that never took effect may have left the money with the worker, or with the
@@ -165,7 +170,7 @@ public record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Notes not
             listing.slot(), listing.outcome(), listing.next(), Remarks.waiting(WaitReason.TOO_OLD));
   }
 
-  private static boolean follows(Sending.Due due) {
+  private static boolean follows(BacklogReader.Due due) {
     return due.decision().follows();
   }
 }

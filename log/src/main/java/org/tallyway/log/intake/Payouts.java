@@ -19,19 +19,16 @@ import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.log.book.Origin;
-import org.tallyway.log.brakes.CurrentClearing;
 import org.tallyway.log.control.BatchParking;
 import org.tallyway.log.control.Cancellations;
 import org.tallyway.log.control.ForgottenBatches;
 import org.tallyway.log.control.Resuming;
-import org.tallyway.log.dispatch.BatchSender;
-import org.tallyway.log.dispatch.Canceller;
 import org.tallyway.log.dispatch.Courier;
-import org.tallyway.log.dispatch.FactFollower;
+import org.tallyway.log.dispatch.Dispatch;
 import org.tallyway.log.dispatch.Frames;
+import org.tallyway.log.dispatch.OpenPayouts;
 import org.tallyway.log.dispatch.PayoutCall;
 import org.tallyway.log.dispatch.PayoutOrder;
-import org.tallyway.log.dispatch.Reconciler;
 import org.tallyway.log.dispatch.RepeatsInFlight;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.EarlierLanes;
@@ -92,6 +89,7 @@ public final class Payouts {
   private final Stage bulk;
 
   private final Courier courier;
+  private final OpenPayouts open;
   private final BiConsumer<PayoutCall, List<Decision>> firstWay;
   private final Questions questions;
   private final Followers.Helpers following;
@@ -150,25 +148,19 @@ public final class Payouts {
                 ::pay;
 
     following = new Followers.Helpers(world, refs, notes);
-    var facts =
-        new FactFollower(
+    var dispatch =
+        Dispatch.start(
             world,
-            lane,
+            barring,
             notes,
-            () -> CompletableFuture.supplyAsync(barring.keeper()::holdsWholeHistory, replicaLoop));
-    var reconciler = new Reconciler(world, lane, courier, notes, following.refs(), awaited, facts);
+            awaited,
+            refs,
+            () -> plain.map(path -> path.allowance().room()).orElse(Intake.PIECE),
+            metrics);
+    open = dispatch.open();
     forgotten = new ForgottenBatches(lane, world.loop());
-    var clearing = CurrentClearing.of(barring);
-    new BatchSender(
-            world,
-            clearing,
-            courier,
-            notes,
-            () -> plain.map(path -> path.allowance().room()).orElse(Intake.PIECE))
-        .start();
-    new Canceller(world, lane).start(clearing);
     new BatchParking(world, lane, notes).serveOn(leaders);
-    var answers = new LaneAnswers(world, lane, earlier, barring, awaited, reconciler);
+    var answers = new LaneAnswers(world, lane, earlier, barring, awaited, dispatch.queues());
     answers.serveOn(leaders);
     pages = new LanePages(world, lane, leaders, barring, notes);
     new ReservationDesk(world, barring, notes, answers, leaders.loop()).serveOn(leaders);
@@ -188,11 +180,11 @@ public final class Payouts {
     resuming = new Resuming(world, lane.number(), notes, questions);
     resuming.serveOn(leaders, answers);
     Cancellations.serveOn(leaders, notes, answers);
-    attention = new Attention(lane.number(), reconciler::sizes, metrics);
+    attention = new Attention(lane.number(), dispatch.queues()::sizes, metrics);
     metrics.gauge(
         "tallyway_log_payouts_in_hand",
         "Payouts on their way from this node to a bank.",
-        courier::inHand);
+        () -> courier.inHand() + open.size());
   }
 
   /** Call it on the loop, where each result is then given. */
@@ -493,7 +485,7 @@ public final class Payouts {
       return List.of(
           "The log has no gateway token, so it cannot pay payouts. Copy the payment side's keys/gateway.token to each log node.");
     }
-    return courier.isRefused()
+    return courier.isRefused() || open.isRefused()
         ? List.of(
             "The gateways refuse the log's token, so payouts wait. Copy their newest token to keys/gateway.token on each log node, and see that both run the same release.")
         : List.of();

@@ -5,6 +5,7 @@ import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
@@ -25,6 +26,7 @@ public record Delivered(
     Optional<PaymentResult.Refused> refusal,
     Optional<PaymentResult.Retry> retry) {
   public static final Delivered NOT_SENT = new Delivered(PaymentOutcome.NOT_SENT);
+  public static final Delivered UNKNOWN = new Delivered(PaymentOutcome.UNKNOWN);
   public static final Delivered PAID = new Delivered(PaymentOutcome.PAID);
 
   public Delivered(PaymentOutcome outcome) {
@@ -33,8 +35,21 @@ public record Delivered(
 
   public static Delivered of(Outcome<PaymentReply> ending) {
     if (!(ending instanceof Outcome.Answered<PaymentReply>(PaymentReply reply))) {
-      return ending instanceof Outcome.NotSent ? NOT_SENT : new Delivered(PaymentOutcome.UNKNOWN);
+      return ending instanceof Outcome.NotSent ? NOT_SENT : UNKNOWN;
     }
+    return of(reply);
+  }
+
+  /** From the ledger's word, as a look-up would put it. */
+  public static Delivered of(PaymentReport report) {
+    return new Delivered(
+        report.outcome(),
+        Remarks.of(report),
+        Payout.refusalFor(report.outcome()),
+        Optional.empty());
+  }
+
+  public static Delivered of(PaymentReply reply) {
     return switch (reply.result()) {
       case PaymentResult.Executed done when done.recorded() ->
           new Delivered(PaymentOutcome.RECORDED);
@@ -67,9 +82,8 @@ public record Delivered(
   /** Of a receipt that was paid earlier. The ledger may not have heard of that yet. */
   public static Delivered ofSpent(PaymentReport report) {
     return switch (report.outcome()) {
-      case PAID, RETURNED, RECORDED, UNKNOWN ->
-          new Delivered(report.outcome(), Remarks.of(report), Optional.empty(), Optional.empty());
-      default -> new Delivered(PaymentOutcome.PAID);
+      case PAID, RETURNED, RECORDED, UNKNOWN -> of(report);
+      default -> PAID;
     };
   }
 
@@ -84,6 +98,20 @@ public record Delivered(
   /** Whether it was put off for its own window's sake, and not its bank's. */
   public boolean awaitsAudit() {
     return delay().equals(Optional.of(PaymentResult.Delay.AWAITING_AUDIT));
+  }
+
+  public boolean foundNoRoom() {
+    return delay().equals(Optional.of(PaymentResult.Delay.OVERLOADED));
+  }
+
+  /** Whether what kept it would keep any payout, whatever its bank. */
+  public boolean awaitsPaymentSide() {
+    return delay()
+        .map(
+            why ->
+                why == PaymentResult.Delay.STALE_STATUS
+                    || why == PaymentResult.Delay.LEDGER_UNREACHABLE)
+        .orElse(!isTaken());
   }
 
   /** Whether a gateway has dealt with it, so that sending it again would add nothing. */

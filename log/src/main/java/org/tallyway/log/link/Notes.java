@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.tallyway.log.book.Calendar;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.lanes.Leaders;
@@ -43,6 +44,7 @@ public final class Notes {
   private final Calendar clock;
   private final AwaitedFacts awaited;
   private final Map<Integer, Tray> byLane = new ConcurrentHashMap<>();
+  private volatile Consumer<List<Long>> cancelling = _ -> {};
 
   public Notes(Lane lane, Loop replicaLoop, Leaders leaders, Calendar clock, AwaitedFacts awaited) {
     this.lane = lane;
@@ -55,6 +57,11 @@ public final class Notes {
         request ->
             hear(Decoder.parse(request.body(), in -> in.list(IN_COMMAND, Note::decode)))
                 .thenAccept(entered -> request.reply(entered ? TAKEN : new byte[0])));
+  }
+
+  /** Sets who hears of cancelled slots, on any thread, before their notes are replicated. */
+  public void beforeCancelling(Consumer<List<Long>> listener) {
+    cancelling = listener;
   }
 
   /** Of one batch. Call it before any caller is answered. Any thread. */
@@ -84,6 +91,11 @@ public final class Notes {
 
   /** Says whether this node, as the leader, has had them replicated. Any thread. */
   public CompletableFuture<Boolean> enter(List<Note> notes) {
+    List<Long> cancelled =
+        notes.stream().filter(note -> note.next() == Note.Next.CANCEL).map(Note::slot).toList();
+    if (!cancelled.isEmpty()) {
+      cancelling.accept(cancelled);
+    }
     return submit(new Command.TakeNotes(clock.millis(), notes));
   }
 

@@ -26,6 +26,15 @@ public record Parking(Gateways gateways, Loop loop, int lane) {
     return note.remarks().reason().filter(WaitReason::isResumable).isPresent();
   }
 
+  /** Sends the lane news of its payouts, and parks first what that lists. */
+  public void report(Notes notes, List<Note> news) {
+    if (news.stream().noneMatch(Parking::listsAsUnsent)) {
+      notes.send(lane, news);
+    } else {
+      var _ = parkFirst(news).thenAccept(sound -> notes.send(lane, sound));
+    }
+  }
+
   /** The same notes, less each listing whose slot is not known to be both parked and unclaimed. */
   public CompletableFuture<List<Note>> parkFirst(List<Note> notes) {
     return set(notes.stream().filter(Parking::listsAsUnsent).map(Note::slot).toList(), true)

@@ -115,6 +115,15 @@ public final class StoredReceipts {
     return span(slot).filter(span -> span.handling(slot).overLimit()).isPresent();
   }
 
+  /** Whether it got its slot as a payout that names no other, and was cleared from the start. */
+  public boolean wasPlainPayout(long slot) {
+    return span(slot)
+        .filter(span -> span.loggedAtMs() > 0)
+        .map(span -> span.handling(slot))
+        .filter(handling -> handling.plain() && handling.asked() && handling.isCleared())
+        .isPresent();
+  }
+
   public boolean isPlain(long slot) {
     return span(slot).filter(span -> span.handling(slot).plain()).isPresent();
   }

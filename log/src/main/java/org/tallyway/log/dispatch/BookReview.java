@@ -14,9 +14,7 @@ import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stage;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
-import org.tallyway.log.link.AwaitedFacts;
 import org.tallyway.log.link.Errand;
-import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.Parking;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Lane;
@@ -28,28 +26,14 @@ import org.tallyway.spend.PayerRule.Step;
 /**
  * Goes round one group, asks the ledger about each decision, and enters what the rules make of it.
  */
-final class Checking implements Errand {
+final class BookReview implements Errand {
   private static final int AT_ONCE = 2048;
   private static final Duration REMINDING = Duration.ofSeconds(5);
 
-  /** Where and when this leader began. */
-  record Takeover(long nextSlot, long utcMs) {
-    /** Two leaders' calendars may differ by this much. */
-    private static final long SLACK_MS = 5_000;
-
-    /** An old slot that was taken in hand later, as from a batch, is not the last leader's. */
-    boolean inherits(long slot, long sinceUtcMs) {
-      return slot < nextSlot && sinceUtcMs < utcMs + SLACK_MS;
-    }
-  }
-
+  private final Leading leading;
   private final PayoutWorld world;
   private final Lane lane;
-  private final Notes notes;
-  private final RefSifting sifting;
   private final Parking parking;
-  private final Canceller canceller;
-  private final AwaitedFacts awaited;
   private final Group group;
   private final Takeover takeover;
 
@@ -59,22 +43,12 @@ final class Checking implements Errand {
   private long remindedSince;
   private long nextSlot;
 
-  Checking(
-      PayoutWorld world,
-      Lane lane,
-      Notes notes,
-      RefSifting sifting,
-      AwaitedFacts awaited,
-      Group group,
-      Takeover takeover) {
-    this.awaited = awaited;
-    this.sifting = sifting;
-    this.world = world;
-    this.lane = lane;
-    this.notes = notes;
+  BookReview(Leading leading, Group group, Takeover takeover) {
+    this.leading = leading;
     this.group = group;
-    parking = new Parking(world.gateways(), world.loop(), lane.number());
-    canceller = new Canceller(world, lane);
+    world = leading.world();
+    lane = leading.lane();
+    parking = leading.parking();
     this.takeover = takeover;
     remindedSince = world.loop().nanoTime();
   }
@@ -88,6 +62,7 @@ final class Checking implements Errand {
     }
     long from = nextSlot;
     long readUtcMs = world.rules().clock().millis();
+    long readAt = world.loop().nanoTime();
     return lane.consult(
             book ->
                 book.in(
@@ -99,12 +74,20 @@ final class Checking implements Errand {
             (_, found) -> found,
             world.loop())
         .thenComposeAsync(
-            found -> found.map(some -> check(some, readUtcMs)).orElse(NOTHING), world.loop());
+            found -> found.map(some -> check(some, readUtcMs, readAt)).orElse(NOTHING),
+            world.loop());
   }
 
   private boolean isDue(Tracked decision) {
     return isDue(decision.slot(), decision.sinceUtcMs())
-        && (group.stage() == Stage.EXECUTED || !awaited.has(decision.slot()));
+        && (group.stage() == Stage.EXECUTED || !isInHand(decision));
+  }
+
+  /** Any other open payout may have to be stopped, listed or cancelled meanwhile. */
+  private boolean isInHand(Tracked payout) {
+    return group.stage() == Stage.IN_HAND && !world.rules().isBarred(payout)
+        ? leading.open().isInHand(payout.slot())
+        : leading.open().isExecuted(payout.slot());
   }
 
   private boolean isDue(long slot, long sinceUtcMs) {
@@ -112,32 +95,34 @@ final class Checking implements Errand {
         || !world.rules().isTooNew(group.stage(), sinceUtcMs);
   }
 
-  private CompletableFuture<Step> check(StoredBook.Found found, long readUtcMs) {
+  private CompletableFuture<Step> check(StoredBook.Found found, long readUtcMs, long readAt) {
     nextSlot = found.next().orElse(0);
     List<Tracked> had = found.items();
-    var heard = new CompletableFuture<List<PaymentReport>>();
-    world
-        .gateways()
-        .reports(
-            world.loop(),
-            had.stream().map(decision -> new SlotId(lane.number(), decision.slot())).toList(),
-            heard::complete);
-    return heard
-        .thenApply(
+    return leading
+        .reports(had.stream().map(Tracked::slot).toList())
+        .thenCompose(
             words -> {
               remind(had, words, readUtcMs);
-              List<Note> news = new ArrayList<>();
-
-              for (int i = 0; i < had.size(); i++) {
-
-                world.rules().review(had.get(i), readUtcMs, words.get(i)).ifPresent(news::add);
-              }
-              return news;
+              return takeover
+                  .open(group.stage() == Stage.IN_HAND ? had : List.of(), words, readAt)
+                  .thenComposeAsync(opened -> review(had, words, readUtcMs, opened), world.loop());
             })
-        .thenComposeAsync(parking::parkFirst, world.loop())
-        .thenCompose(news -> enter(had, news))
-        .thenApply(
-            entered -> new Step(entered, found.next().isPresent(), nextListing(had, readUtcMs)));
+        .thenApply(moved -> new Step(moved, found.next().isPresent(), nextListing(had, readUtcMs)));
+  }
+
+  /** Says whether it got anywhere. */
+  private CompletableFuture<Boolean> review(
+      List<Tracked> had, List<PaymentReport> words, long readUtcMs, Set<Long> opened) {
+    List<Note> news = new ArrayList<>();
+    for (int i = 0; i < had.size(); i++) {
+      if (!opened.contains(had.get(i).slot())) {
+        world.rules().review(had.get(i), readUtcMs, words.get(i)).ifPresent(news::add);
+      }
+    }
+    return parking
+        .parkFirst(news)
+        .thenCompose(sound -> enter(had, sound))
+        .thenApply(entered -> entered || (nextSlot > 0 && !opened.isEmpty()));
   }
 
   private Optional<Duration> nextListing(List<Tracked> had, long readUtcMs) {
@@ -174,7 +159,7 @@ final class Checking implements Errand {
         lasting.add(new SlotId(lane.number(), payout.slot()));
       }
     }
-    canceller.cancel(due);
+    new Canceller(world, lane).cancel(due);
     world.gateways().follow(world.loop(), lasting, _ -> {});
   }
 
@@ -182,15 +167,16 @@ final class Checking implements Errand {
     Set<Long> young =
         had.stream().filter(world.rules()::mayGoOn).map(Tracked::slot).collect(Collectors.toSet());
     CompletableFuture<Boolean> entering =
-        sifting
+        leading
+            .sifting()
             .withTrueReasons(news, young::contains)
-            .thenCompose(new Unsendable(world, lane, notes)::withReason)
+            .thenCompose(leading.unsendable()::withReason)
             .thenCompose(parking::unparkFirst)
             .thenCompose(
                 sound ->
                     sound.isEmpty()
                         ? CompletableFuture.completedFuture(false)
-                        : notes.enter(sound));
+                        : leading.notes().enter(sound));
     return entering.thenComposeAsync(
         entered -> parking.parkStopped(had, entered ? news : List.of()).thenApply(_ -> entered),
         world.loop());

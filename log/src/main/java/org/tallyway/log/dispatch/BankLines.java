@@ -1,0 +1,118 @@
+package org.tallyway.log.dispatch;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.tallyway.log.link.GatewayLink;
+
+/**
+ * The bulk payouts that are due, in a line for each bank. They leave oldest first, and only as far
+ * as the gateways have room, so nothing is sent merely to be refused. For the dispatcher's loop.
+ */
+final class BankLines {
+  /** A bank that has had no room to spare for this long is backed up, though it is never full. */
+  private static final long BACKED_UP_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final class Line {
+    final NavigableSet<OpenPayout> rows = new TreeSet<>(OpenPayout.OLDEST_FIRST);
+    OptionalLong fullSince = OptionalLong.empty();
+  }
+
+  private final Map<String, Line> lines = new LinkedHashMap<>();
+  private final Supplier<GatewayLink> link;
+  private final List<OpenPayout> arrived = new ArrayList<>();
+  private int waiting;
+
+  BankLines(Supplier<GatewayLink> link) {
+    this.link = link;
+  }
+
+  boolean isEmpty() {
+    return waiting == 0;
+  }
+
+  /** Says false if it belongs in the backlog instead. */
+  boolean add(OpenPayout row, long now) {
+    Line line = lineOf(row.bank);
+    if (link.get().room(row.bank) <= line.rows.size()
+        && NextStep.leavesFullBank(row.asCase())
+        && isBackedUp(row.bank, now)) {
+      return false;
+    }
+    line.rows.add(row);
+    arrived.add(row);
+    waiting++;
+    return true;
+  }
+
+  /** Says whether it was waiting. */
+  boolean remove(OpenPayout row) {
+    boolean had = has(row);
+    if (had) {
+      lineOf(row.bank).rows.remove(row);
+      waiting--;
+    }
+    return had;
+  }
+
+  /** Takes out those that there is room for, and tells the others' waiters once that they wait. */
+  List<OpenPayout> takeDue(long now) {
+    List<OpenPayout> due = new ArrayList<>();
+    lines.forEach(
+        (bank, line) -> {
+          if (!line.rows.isEmpty()) {
+            int free = link.get().room(bank);
+            for (; free > 0 && !line.rows.isEmpty(); free--) {
+              due.add(line.rows.removeFirst());
+            }
+            line.fullSince =
+                free > 0 ? OptionalLong.empty() : OptionalLong.of(line.fullSince.orElse(now));
+          }
+        });
+    waiting -= due.size();
+    for (int i = 0; i < arrived.size() && waiting > 0; i++) {
+      OpenPayout row = arrived.get(i);
+      if (has(row)) {
+        row.sayDelayed();
+        row.sayTried(true);
+      }
+    }
+    arrived.clear();
+    return due;
+  }
+
+  /** Takes out those that wait no longer. */
+  List<OpenPayout> takeOverdue(long now) {
+    List<OpenPayout> overdue = new ArrayList<>();
+    lines.forEach(
+        (bank, line) -> {
+          boolean backedUp = !line.rows.isEmpty() && isBackedUp(bank, now);
+          line.rows.stream()
+              .filter(
+                  row ->
+                      now - row.deadline >= 0
+                          || (backedUp && NextStep.leavesFullBank(row.asCase())))
+              .forEach(overdue::add);
+        });
+    overdue.forEach(this::remove);
+    return overdue;
+  }
+
+  private boolean isBackedUp(String bank, long now) {
+    return now - lineOf(bank).fullSince.orElse(now) >= BACKED_UP_NANOS || link.get().isFull(bank);
+  }
+
+  private boolean has(OpenPayout row) {
+    return lineOf(row.bank).rows.contains(row);
+  }
+
+  private Line lineOf(String bank) {
+    return lines.computeIfAbsent(bank, _ -> new Line());
+  }
+}

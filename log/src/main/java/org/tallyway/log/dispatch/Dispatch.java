@@ -1,0 +1,49 @@
+package org.tallyway.log.dispatch;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import org.tallyway.log.brakes.CurrentClearing;
+import org.tallyway.log.lanes.Barring;
+import org.tallyway.log.link.AwaitedFacts;
+import org.tallyway.log.link.Notes;
+import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.refs.RefLookUp;
+import org.tallyway.log.state.Lane;
+import org.tallyway.runtime.metrics.Metrics;
+
+/**
+ * All that takes a lane's payouts from their slots to their outcomes.
+ *
+ * @param queues also gives the size of each group in the book
+ */
+public record Dispatch(OpenPayouts open, Reconciler queues) {
+  /**
+   * @param bulkRoom how many of an approved batch's payouts may be between the log and their banks
+   */
+  public static Dispatch start(
+      PayoutWorld world,
+      Barring barring,
+      Notes notes,
+      AwaitedFacts awaited,
+      RefLookUp refs,
+      IntSupplier bulkRoom,
+      Metrics metrics) {
+    Lane lane = barring.lane();
+    var open = new OpenPayouts(world, lane.number(), notes, awaited, refs, metrics.slowSteps());
+    var leading = new Leading(world, lane, notes, refs, open);
+    var facts =
+        new FactFollower(
+            world,
+            lane,
+            notes,
+            () ->
+                CompletableFuture.supplyAsync(
+                    barring.keeper()::holdsWholeHistory, barring.replicaLoop()));
+    new LateFacts(leading, awaited).start();
+    var reconciler = new Reconciler(leading, facts);
+    var clearing = CurrentClearing.of(barring);
+    new BatchSender(world, clearing, open, notes, bulkRoom).start();
+    new Canceller(world, lane).start(clearing);
+    return new Dispatch(open, reconciler);
+  }
+}

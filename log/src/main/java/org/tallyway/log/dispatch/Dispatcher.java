@@ -1,0 +1,473 @@
+package org.tallyway.log.dispatch;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Note;
+import org.tallyway.log.link.Delivered;
+import org.tallyway.log.link.Frame;
+import org.tallyway.log.link.FrameListener;
+import org.tallyway.log.link.GatewayLink;
+import org.tallyway.log.link.Notes;
+import org.tallyway.log.link.Parking;
+import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.ref.RefVerdict;
+import org.tallyway.log.refs.RefLookUp;
+import org.tallyway.log.state.LeafBatch;
+import org.tallyway.log.state.SignedBatch;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.metrics.SlowSteps;
+
+/**
+ * Takes each open payout's {@link NextStep}, and is the log's only sender of payouts. It works in
+ * turns on one loop: all that has come since the last turn shares frames, questions and notes.
+ */
+final class Dispatcher {
+  /**
+   * A payment side that has taken nothing for this long is down. That must not stop the logging, so
+   * no payout then counts as untaken.
+   */
+  private static final long DOWN_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Pauses end on a common beat, so that those who paused apart go on together. */
+  private static final long BEAT_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** Questions and holds cost little each, and much for each request. */
+  private static final long SLOW_BEAT_NANOS = 4 * BEAT_NANOS;
+
+  private static final Duration REVIEW = Duration.ofMillis(50);
+  private static final int SLOTS_IN_QUESTION = 2048;
+
+  private record Pause(long until, NextStep.Action then) {}
+
+  private final PayoutWorld world;
+  private final Loop loop;
+  private final int lane;
+  private final Notes notes;
+  private final RefLookUp refs;
+  private final SlowSteps slow;
+  private final Map<Long, OpenPayout> table;
+
+  private final List<OpenPayout> cashOuts = new ArrayList<>();
+  private final BankLines bulk = new BankLines(this::link);
+  private final List<OpenPayout> toJudge = new ArrayList<>();
+  private final List<OpenPayout> toAsk = new ArrayList<>();
+
+  /** Those that were paid before they were sent, and whose money may have come back. */
+  private final List<OpenPayout> spent = new ArrayList<>();
+
+  private final Map<Pause, List<OpenPayout>> paused = new HashMap<>();
+  private final List<Note> news = new ArrayList<>();
+  private final Queue<OpenPayout.Call> told = new ArrayDeque<>();
+
+  private @Nullable GatewayLink link;
+  private boolean turnComes;
+  private boolean reviewComes;
+  private int untaken;
+  private long progressAt;
+  private boolean paymentSideDown;
+  private volatile boolean refused;
+
+  /** It removes each row from the table as that ends. */
+  Dispatcher(
+      PayoutWorld world,
+      int lane,
+      Notes notes,
+      RefLookUp refs,
+      SlowSteps slow,
+      Map<Long, OpenPayout> table) {
+    this.world = world;
+    this.lane = lane;
+    this.notes = notes;
+    this.refs = refs;
+    this.slow = slow;
+    this.table = table;
+    loop = world.dispatchLoop();
+  }
+
+  /** Any thread. */
+  boolean isRefused() {
+    return refused;
+  }
+
+  OpenPayout.Call callOf(Waiter waiter) {
+    wantTurn();
+    return new OpenPayout.Call(waiter, told);
+  }
+
+  void begin(OpenPayout row, NextStep first) {
+    if (untaken++ == 0) {
+      progressAt = row.openedAt;
+    }
+    if (paymentSideDown || !row.source.isNew() || first.pauseMillis() > 0) {
+      release(row);
+    }
+    take(row, first);
+  }
+
+  /** For a row that someone else now wants too. */
+  void promote(OpenPayout row, Source source, Priority priority) {
+    row.source = source.compareTo(row.source) > 0 ? source : row.source;
+    if (priority == Priority.INSTANT && row.priority != priority) {
+      row.priority = priority;
+      if (bulk.remove(row)) {
+        cashOuts.add(row);
+      }
+    }
+  }
+
+  private void take(OpenPayout row, NextStep step) {
+    if (step.pauseMillis() == 0) {
+      act(row, step.action());
+      return;
+    }
+    row.sayDelayed();
+    long now = loop.nanoTime();
+    long until = now + Math.clamp(row.deadline - now, 0, step.pauseMillis() * 1_000_000);
+    until += Math.floorMod(-until, row.tries == 0 ? SLOW_BEAT_NANOS : BEAT_NANOS);
+    paused.computeIfAbsent(new Pause(until, step.action()), this::begin).add(row);
+  }
+
+  private List<OpenPayout> begin(Pause pause) {
+    loop.schedule(
+        Duration.ofNanos(pause.until - loop.nanoTime()),
+        () -> {
+          Objects.requireNonNull(paused.remove(pause)).forEach(row -> act(row, pause.then));
+          wantTurn();
+        });
+    return new ArrayList<>();
+  }
+
+  private void act(OpenPayout row, NextStep.Action action) {
+    long now = loop.nanoTime();
+    switch (now - row.deadline < 0 ? action : NextStep.Action.END) {
+      case SEND -> {
+        if (row.priority == Priority.INSTANT) {
+          cashOuts.add(row);
+        } else if (!bulk.add(row, now)) {
+          end(row);
+        }
+      }
+      case JUDGE -> toJudge.add(row);
+      case ASK -> toAsk.add(row);
+      case END -> end(row);
+    }
+  }
+
+  /** Tells the book how it stands, and closes it. */
+  private void end(OpenPayout row) {
+    if (row.follower.isPresent() && row.known().isParked()) {
+      // It may have been taken back from a file, and then goes on once its ref allows that.
+      news.add(new Note(row.slot, Note.Next.AWAIT_REF));
+    }
+    news.add(row.known().note(row.slot, row.priority == Priority.INSTANT));
+    close(row);
+  }
+
+  /** For one whose ending reaches the book as the ledger's fact, and so in order. */
+  private void closeAs(Delivered ending, OpenPayout row) {
+    row.reported(ending);
+    close(row);
+  }
+
+  private void close(OpenPayout row) {
+    table.remove(row.slot);
+    release(row);
+    row.sayEnded();
+  }
+
+  private void release(OpenPayout row) {
+    untaken -= row.sayTaken() ? 1 : 0;
+  }
+
+  private void wantTurn() {
+    if (!turnComes) {
+      turnComes = true;
+      loop.execute(this::turn);
+    }
+  }
+
+  private void turn() {
+    turnComes = false;
+    send(drain(cashOuts), Priority.INSTANT);
+    send(bulk.takeDue(loop.nanoTime()), Priority.BULK);
+    judge(drain(toJudge));
+    ask(drain(toAsk), world.gateways()::follow, this::followed);
+    ask(
+        drain(spent),
+        world.gateways()::reports,
+        (row, report) -> closeAs(Delivered.ofSpent(report), row));
+    new Parking(world.gateways(), loop, lane).report(notes, drain(news));
+    while (!told.isEmpty()) {
+      told.remove().catchUp();
+    }
+    if (!reviewComes && (untaken > 0 || !bulk.isEmpty())) {
+      reviewComes = true;
+      loop.schedule(REVIEW, this::review);
+    }
+  }
+
+  private void review() {
+    reviewComes = false;
+    long now = loop.nanoTime();
+    bulk.takeOverdue(now).forEach(this::end);
+    if (untaken > 0 && now - progressAt >= DOWN_NANOS) {
+      paymentSideDown = true;
+      table.values().stream().sorted(OpenPayout.OLDEST_FIRST).forEach(this::release);
+    }
+    wantTurn();
+  }
+
+  private static <T> List<T> drain(List<T> list) {
+    if (list.isEmpty()) {
+      return List.of();
+    }
+    List<T> all = new ArrayList<>(list);
+    list.clear();
+    return all;
+  }
+
+  private GatewayLink link() {
+    if (link == null) {
+      link = world.gateways().link(loop);
+      link.whenRoomGrows(
+          () -> {
+            if (!bulk.isEmpty()) {
+              wantTurn();
+            }
+          });
+    }
+    return link;
+  }
+
+  private void send(List<OpenPayout> rows, Priority priority) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    rows.sort(OpenPayout.OLDEST_FIRST);
+    for (int from = 0, end = 1; from < rows.size(); from = end++) {
+      OpenPayout first = rows.get(from);
+      // The leaves of a broken batch are each signed alone.
+      int shift = first.batch.isBroken() ? first.position : 0;
+      LeafBatch batch =
+          first.batch.isBroken()
+              ? new LeafBatch(first.batch.window(), List.of(first.batch.leaf(shift)))
+              : first.batch;
+      long firstSlot = batch.leaf(0).slot();
+      while (end < rows.size() && rows.get(end).slot < firstSlot + batch.size()) {
+        end++;
+      }
+      send(batch, rows.subList(from, end), priority);
+    }
+  }
+
+  private void send(LeafBatch batch, List<OpenPayout> rows, Priority priority) {
+    Optional<SignedBatch> signed = batch.signed(world.operator());
+    var sent = new Sent(batch, loop.nanoTime());
+    var positions = new BitSet();
+    long leftNanos = Long.MAX_VALUE;
+    for (OpenPayout row : rows) {
+      // This process may have stood still since the row fell due.
+      if (signed.isEmpty() || sent.at - row.deadline >= 0) {
+        end(row);
+      } else {
+        int position = (int) (row.slot - sent.firstSlot);
+        positions.set(position);
+        sent.rows[position] = row;
+        leftNanos = Math.min(leftNanos, row.deadline - sent.at);
+        if (row.tries++ == 0) {
+          row.sayOnItsWay();
+        }
+      }
+    }
+    if (!positions.isEmpty()) {
+      var frame =
+          new Frame(
+              signed.orElseThrow(), positions, at -> sent.row(at).body, at -> sent.row(at).bank);
+      link().send(frame, priority, Duration.ofNanos(leftNanos), sent);
+    }
+  }
+
+  /** The rows of one frame, by position, until each has its answer. */
+  private final class Sent implements FrameListener {
+    private final @Nullable OpenPayout[] rows;
+    private final long firstSlot;
+    private final long at;
+    private boolean timed;
+
+    Sent(LeafBatch batch, long at) {
+      rows = new OpenPayout[batch.size()];
+      firstSlot = batch.leaf(0).slot();
+      this.at = at;
+    }
+
+    @Override
+    public void taken(BitSet positions) {
+      progressed(positions);
+      for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
+        row(at).sayOnItsWay();
+        release(row(at));
+      }
+    }
+
+    @Override
+    public void executed(BitSet positions) {
+      paid(positions, row -> closeAs(Delivered.PAID, row));
+    }
+
+    @Override
+    public void spent(BitSet positions) {
+      paid(
+          positions,
+          row -> {
+            if (row.source == Source.REQUEST) {
+              release(row);
+              spent.add(row);
+            } else {
+              closeAs(Delivered.PAID, row);
+            }
+          });
+    }
+
+    @Override
+    public void replied(BitSet positions, PaymentReply reply) {
+      refused = false;
+      Delivered heard = Delivered.of(reply);
+      if (heard.isTaken()) {
+        progressed(positions);
+      }
+      long pauseMillis = heard.retry().map(PaymentResult.Retry::afterMillis).orElse(0L);
+      answer(positions, row -> tried(row, heard, pauseMillis));
+    }
+
+    @Override
+    public void unanswered(BitSet positions, Silence why, long pauseMillis) {
+      refused |= why == Silence.REFUSED;
+      answer(
+          positions,
+          row -> {
+            switch (why) {
+              case NOT_SENT -> tried(row, Delivered.NOT_SENT, pauseMillis);
+              case UNKNOWN -> tried(row, Delivered.UNKNOWN, pauseMillis);
+              case REFUSED -> end(row);
+            }
+          });
+    }
+
+    private void paid(BitSet positions, Consumer<OpenPayout> each) {
+      progressed(positions);
+      notes.executed(lane, firstSlot, positions);
+      answer(positions, each);
+    }
+
+    private void answer(BitSet positions, Consumer<OpenPayout> each) {
+      for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
+        OpenPayout row = row(at);
+        rows[at] = null;
+        each.accept(row);
+      }
+      wantTurn();
+    }
+
+    private void progressed(BitSet positions) {
+      refused = false;
+      paymentSideDown = false;
+      progressAt = loop.nanoTime();
+      if (!timed) {
+        timed = true;
+        slow.ended(SlowSteps.Stage.REACHING_GATEWAY, positions.cardinality(), loop, at);
+      }
+      wantTurn();
+    }
+
+    private OpenPayout row(int position) {
+      return Objects.requireNonNull(rows[position]);
+    }
+  }
+
+  private void tried(OpenPayout row, Delivered heard, long pauseMillis) {
+    row.tried(heard);
+    NextStep step = NextStep.afterTry(row.asCase(), heard, pauseMillis);
+    if (step.action() != NextStep.Action.END) {
+      // A wait of its own or its bank's must not keep other banks' payouts from being logged.
+      if (!heard.awaitsPaymentSide() || loop.nanoTime() - row.openedAt >= DOWN_NANOS) {
+        release(row);
+      }
+      row.sayDelayed();
+      row.sayTried(heard.foundNoRoom());
+    }
+    take(row, step);
+  }
+
+  private interface Question {
+    void ask(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done);
+  }
+
+  private void ask(
+      List<OpenPayout> rows, Question question, BiConsumer<OpenPayout, PaymentReport> heard) {
+    for (int from = 0; from < rows.size(); from += SLOTS_IN_QUESTION) {
+      List<OpenPayout> some = rows.subList(from, Math.min(rows.size(), from + SLOTS_IN_QUESTION));
+      question.ask(
+          loop,
+          some.stream().map(row -> new SlotId(lane, row.slot)).toList(),
+          reports -> {
+            for (int i = 0; i < some.size(); i++) {
+              heard.accept(some.get(i), reports.get(i));
+            }
+            wantTurn();
+          });
+    }
+  }
+
+  private void followed(OpenPayout row, PaymentReport report) {
+    NextStep step = NextStep.afterQuestion(row.asCase(), report.outcome());
+    if (step.action() == NextStep.Action.END) {
+      closeAs(Delivered.of(report), row);
+      return;
+    } else if (report.outcome() != PaymentOutcome.UNKNOWN) {
+      row.reported(Delivered.of(report));
+      row.sayDelayed();
+    }
+    take(row, step);
+  }
+
+  private void judge(List<OpenPayout> rows) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    List<Decision> followers = rows.stream().map(row -> row.follower.orElseThrow()).toList();
+    long now = loop.nanoTime();
+    long leftNanos = rows.stream().mapToLong(row -> row.deadline - now).max().orElseThrow();
+    var _ =
+        refs.within(
+                Duration.ofNanos(Math.max(0, leftNanos)),
+                followers,
+                refs.judge(followers, List.of()))
+            .thenAcceptAsync(
+                verdicts -> {
+                  for (int i = 0; i < rows.size(); i++) {
+                    boolean goes = verdicts.each().get(i) instanceof RefVerdict.Go;
+                    take(rows.get(i), goes ? NextStep.SEND : NextStep.END);
+                  }
+                  wantTurn();
+                },
+                loop);
+  }
+}

@@ -289,9 +289,14 @@ final class FrameRequest implements FrameAnswer.Listener {
       case BANK_DOWN -> {
         if (OwnWait.in(retry).isEmpty()) {
           positions.stream().forEach(at -> part.bankAt(at).calledDown(gateways.nanoTime()));
+        } else {
+          noteWorking(part, positions);
         }
       }
-      case AWAITING_AUDIT, SUSPENDED -> {}
+      // Or a crowd that waits for reasons of its own would use up every probe of a bank that is
+      // back.
+      case AWAITING_AUDIT -> noteWorking(part, positions);
+      case SUSPENDED -> {}
     }
   }
 

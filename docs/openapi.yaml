@@ -235,13 +235,15 @@ paths:
       operationId: getEvents
       tags: [engine, log]
       summary: Each change to how a decision stands, at least once
-      description: An unknown parameter, or a cursor beyond the feed's end, is a 400.
+      description: An unknown parameter or lane, or a cursor beyond the feed's end, is a 400.
       security: [log: []]
       parameters:
-        - $ref: "#/components/parameters/Cursor"
+        - {name: after, in: query, description: "The `next` of an earlier answer. `now` gives no events, and the cursor of the feed's present end.", schema: {type: string}}
+        - {name: lane, in: query, description: Read only this lane. The cursor keeps its places in the others., schema: {type: integer, minimum: 0, maximum: 31}, example: 0}
+        - {name: limit, in: query, description: "The most events in the page. The lanes share it, but each may give one.", schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
         - $ref: "#/components/parameters/EventWait"
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [events, next], properties: {events: {type: array, items: {$ref: "#/components/schemas/PayoutEvent"}}, next: {type: string}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [events, next, lanes], properties: {events: {type: array, items: {$ref: "#/components/schemas/PayoutEvent"}}, next: {type: string}, lanes: {type: integer, description: How many lanes the log has now.}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/totals:
     get:

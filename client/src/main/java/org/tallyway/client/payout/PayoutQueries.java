@@ -99,6 +99,20 @@ public final class PayoutQueries {
         get("/v1/events" + after.map(cursor -> "?after=" + escaped(cursor)).orElse("")));
   }
 
+  /** The same for one lane's events. The cursor keeps its places in the others. */
+  public EventPage events(int lane, Optional<String> after) {
+    return EventPage.read(
+        get(
+            "/v1/events?lane="
+                + lane
+                + after.map(cursor -> "&after=" + escaped(cursor)).orElse("")));
+  }
+
+  /** The cursor after every event that the feed has now. */
+  public String endOfEvents() {
+    return events(Optional.of(EventPage.NOW)).next();
+  }
+
   /** Spends the receipts of these ids without paying them. Gives a result for each, in order. */
   public List<PaymentResult> cancel(List<String> ids) {
     return cancel(ids, false);

@@ -181,9 +181,14 @@ public final class StoredBook {
     return numbers(Keys.PAGE, Page.numberOf(slot), PAGES_IN_SEARCH + 1);
   }
 
+  /** How many the feed has. */
+  public long events() {
+    return position().events();
+  }
+
   /** Up to {@code limit} events, after the first {@code seen}. Empty if there are not so many. */
   public Optional<List<DatedChange>> changes(long seen, int limit) {
-    if (seen > position().events()) {
+    if (seen > events()) {
       return Optional.empty();
     }
     List<DatedChange> found = new ArrayList<>();

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -30,6 +31,7 @@ import org.tallyway.log.dispatch.PayoutCall;
 import org.tallyway.log.dispatch.PayoutOrder;
 import org.tallyway.log.link.Delivered;
 import org.tallyway.log.query.ClawBackResults;
+import org.tallyway.log.query.Feed;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
@@ -128,7 +130,9 @@ public final class PayoutRoutes {
     routes.post(PATH + "/logged", Routes.Access.CALLER, this::logged);
     routes.post(PATH + "/spellings", Routes.Access.PAY, this::spellings);
     routes.taking(Act.REASON).post("/v1/cancellations", Routes.Access.CANCEL, this::cancel);
-    routes.taking("after", "wait_ms").get("/v1/events", Routes.Access.READ, this::events);
+    routes
+        .taking("after", "lane", "limit", "wait_ms")
+        .get("/v1/events", Routes.Access.READ, this::events);
   }
 
   private void pay(Exchange call) {
@@ -293,11 +297,21 @@ public final class PayoutRoutes {
   }
 
   private void events(Exchange call) {
-
-    Duration wait = waitOf(call.number("wait_ms", USUAL_EVENT_WAIT_MS));
+    long limit = call.number("limit", Feed.MOST_EVENTS);
+    if (limit < 1 || limit > Feed.MOST_EVENTS) {
+      throw Problem.badRequest("'limit' must be from 1 to " + Feed.MOST_EVENTS + ".");
+    }
+    var wish =
+        new Feed.Wish(
+            cursor(call),
+            call.parameter("lane") == null
+                ? OptionalInt.empty()
+                : OptionalInt.of((int) Math.min(call.number("lane", 0), Genesis.MAX_LANES)),
+            (int) limit,
+            waitOf(call.number("wait_ms", USUAL_EVENT_WAIT_MS)));
     call.after(
-        payouts.questions().events(cursor(call), wait, call::isAbandoned),
-        page -> call.respond(Response.json(page::writeFields)));
+        payouts.questions().feed().page(wish, call::isAbandoned),
+        page -> call.respond(Response.json(200, page)));
   }
 
   private static Optional<String> cursor(Exchange call) {

@@ -1,5 +1,6 @@
 package org.tallyway.log.link;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.tallyway.archive.pack.NotFetched;
@@ -10,12 +11,15 @@ import org.tallyway.log.ids.Placement;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.store.DamagedException;
 
 /**
  * Makes decisions and their receipts again from one replica's disk. One serves one reading, inside
@@ -26,6 +30,8 @@ public final class StoredReceipts {
   private final Operator operator;
   private final StoredBatches batches = new StoredBatches();
   private Optional<StoredHandlings.Span> lastSpan = Optional.empty();
+  private List<RawEntry> ahead = List.of();
+  private long aheadFrom;
 
   public StoredReceipts(LaneStore store, Operator operator) {
     this.store = store;
@@ -137,11 +143,31 @@ public final class StoredReceipts {
                     .bankKey(handling.bank())
                     .flatMap(
                         bank ->
-                            NotFetched.unlessGivenUp(() -> store.body(slot))
+                            published(slot)
                                 .map(
                                     body ->
                                         body.with(
                                             bank.lock(handling.lockedKey(), body.commitment())))));
+  }
+
+  /** Reads the entries from one slot through another of its window at once, for {@link #body}. */
+  public void readAhead(long firstSlot, long lastSlot) {
+    aheadFrom = firstSlot;
+    ahead = List.of();
+    try {
+      ahead =
+          NotFetched.unlessGivenUp(
+                  () -> store.archive().entries(firstSlot, (int) (lastSlot - firstSlot + 1)))
+              .orElse(List.of());
+    } catch (DamagedException maybeOfAnother) {
+      // Each is then read singly, which reports the damage only if it is in the way.
+    }
+  }
+
+  private Optional<Body> published(long slot) {
+    long at = slot - aheadFrom;
+    return (at >= 0 && at < ahead.size() ? ahead.get((int) at).body() : Optional.<Body>empty())
+        .or(() -> NotFetched.unlessGivenUp(() -> store.body(slot)));
   }
 
   private Optional<StoredHandlings.Span> span(long slot) {

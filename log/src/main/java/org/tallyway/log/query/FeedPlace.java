@@ -50,6 +50,11 @@ record FeedPlace(long seen, long lastAtMs) implements Wire {
     return page.isEmpty() ? this : new FeedPlace(seen + page.size(), page.getLast().utcMs());
   }
 
+  static FeedPlace endOf(StoredBook book) {
+    long events = book.events();
+    return new FeedPlace(events, dateOf(book, events).orElseThrow());
+  }
+
   /** This place, if that book has it. */
   Optional<FeedPlace> in(StoredBook book) {
     return dateOf(book, seen).filter(ms -> lastAtMs == 0 || ms == lastAtMs).map(_ -> this);

@@ -15,15 +15,14 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.payout.Particulars;
 import org.tallyway.client.payout.Payout;
-import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.Remarks;
-import org.tallyway.log.book.Change;
 import org.tallyway.log.book.DatedChange;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.book.StoredBook;
@@ -80,7 +79,6 @@ public final class LaneAnswers {
 
   static final RpcMethod BAR = RpcMethod.of("log.payouts.bar", Role.LOG);
   static final RpcMethod LIST = RpcMethod.of("log.payouts.list", Role.LOG);
-  static final RpcMethod EVENTS = RpcMethod.of("log.payouts.events", Role.LOG);
 
   private static final int IN_PAGE = 1000;
   private static final Duration BRIEF_PATIENCE = Duration.ofMillis(500);
@@ -148,7 +146,7 @@ public final class LaneAnswers {
     leaders.serve(LOOK_UP, BoundedReads.ofList(loop, ids -> find(ids, LOOK_UP)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
     leaders.serve(LIST, new BoundedReads(loop, _ -> IN_PAGE, this::list));
-    leaders.serve(EVENTS, new BoundedReads(loop, _ -> IN_PAGE, this::events));
+    new LaneFeed(this, lane, world.operator()).serveOn(leaders);
   }
 
   /** Looks ids up. For {@link #BAR}, it first bars those that are free and this lane's. */
@@ -424,65 +422,6 @@ public final class LaneAnswers {
     return new Listed(withParticulars(store, stored, booked), givenUp, found.next());
   }
 
-  private record FeedPage(FeedPlace from, List<DatedChange> changes) {
-    static FeedPage of(StoredBook book, FeedPlace from) {
-      return new FeedPage(from, book.changes(from.seen(), IN_PAGE).orElseThrow());
-    }
-  }
-
-  private void events(RpcRequest request) {
-    FeedPlace place = Decoder.parse(request.body(), FeedPlace::decode);
-    BiFunction<LaneStore, Optional<FeedPage>, Optional<Json.Fields>> read =
-        (store, page) -> page.map(found -> events(store, found));
-    // Only a leader that is current can say that the feed lacks a cursor's place.
-    Runnable askAgain =
-        () ->
-            whenWhole(
-                request,
-                book -> place.inOrBefore(book).map(from -> FeedPage.of(book, from)),
-                read,
-                page ->
-                    replyOnceLasting(
-                        request,
-                        page.orElse(out -> out.writeBooleanField(Questions.BEYOND_END, true))));
-    consult(
-        request,
-        book -> place.in(book).map(from -> FeedPage.of(book, from)),
-        read,
-        page -> page.ifPresentOrElse(some -> replyOnceLasting(request, some), askAgain));
-  }
-
-  private Json.Fields events(LaneStore store, FeedPage page) {
-    var receipts = new StoredReceipts(store, world.operator());
-    List<PayoutEvent> events =
-        NotFetched.each(
-            page.changes(),
-            dated -> {
-              Change change = dated.change();
-              Particulars particulars = receipts.particulars(change.slot(), dated.utcMs());
-              return new PayoutEvent(
-                  particulars.decision().map(Decision::id).orElse(""),
-                  lane.number(),
-                  change.slot(),
-                  reference(change.slot()),
-                  change.outcome(),
-                  change.remarks(),
-                  particulars);
-            });
-    List<Long> givenUp =
-        events.stream()
-            .filter(each -> each.id().isEmpty())
-            .map(PayoutEvent::slot)
-            .filter(receipts::isGivenUp)
-            .toList();
-    return out -> {
-      Json.writeList(out, Questions.GIVEN_UP, givenUp, (to, slot) -> to.writeNumber(slot));
-      Json.writeList(out, "events", events, PayoutEvent::write);
-      out.writeNumberField("lane", lane.number());
-      out.writeStringField("next", page.from().after(page.changes()).text());
-    };
-  }
-
   private static String idIn(StoredReceipts receipts, long slot) {
     return receipts.body(slot).map(body -> body.decrypt().id()).orElse("");
   }
@@ -579,21 +518,28 @@ public final class LaneAnswers {
   }
 
   public void reply(RpcRequest request, Json.Fields fields) {
-    request.reply(
-        Json.object(
-            out -> {
-              fields.write(out);
-              out.writeNumberField(Questions.CEDED_BELOW, lane.cession().below());
-            }));
+    request.reply(bodyOf(fields));
+  }
+
+  private byte[] bodyOf(Json.Fields fields) {
+    return Json.object(
+        out -> {
+          fields.write(out);
+          out.writeNumberField(Questions.CEDED_BELOW, lane.cession().below());
+        });
   }
 
   /** For an answer that a restore must not take back. */
   public void replyOnceLasting(RpcRequest request, Json.Fields fields) {
+    replyOnceLasting(request, () -> bodyOf(fields));
+  }
+
+  void replyOnceLasting(RpcRequest request, Supplier<byte[]> body) {
     lane.whenLasting()
         .thenAcceptAsync(
             lasts -> {
               if (lasts) {
-                reply(request, fields);
+                request.reply(body.get());
               } else {
                 request.decline("the board has yet to record this lane's newest changes");
               }
@@ -659,7 +605,7 @@ public final class LaneAnswers {
         });
   }
 
-  private <T, U> void consult(
+  <T, U> void consult(
       RpcRequest request,
       Function<StoredBook, T> query,
       BiFunction<LaneStore, T, U> read,

@@ -1,8 +1,6 @@
 package org.tallyway.log.query;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,12 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.tallyway.client.payout.EventPage;
 import org.tallyway.client.payout.Payout;
-import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.PayoutPage;
 import org.tallyway.log.lanes.BoundedReads;
@@ -25,7 +18,6 @@ import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.protocol.decision.PaymentOutcome;
-import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Json;
@@ -41,9 +33,6 @@ public final class Questions {
   /** Marks a leader's answer to a search for which the ledger's word could not be had. */
   static final String NO_LEDGER = "no_ledger";
 
-  /** Marks a leader's answer to a cursor that counts more events than its lane has had. */
-  static final String BEYOND_END = "beyond_end";
-
   /** The slots in a leader's page whose entries are lost for good, so that they have no id. */
   static final String GIVEN_UP = "given_up";
 
@@ -51,8 +40,6 @@ public final class Questions {
   static final String CEDED_BELOW = "ceded_below";
 
   private static final Pattern LIST_CURSOR = Pattern.compile("([0-9]{1,4})-([0-9]{1,15})");
-
-  private static final Duration EVENT_PAUSE = Duration.ofMillis(100);
 
   /** A gateway's news, and a log node's, each leave 50 ms after the answer that told it. */
   public static final Duration NEWS_ON_ITS_WAY = Duration.ofMillis(250);
@@ -107,6 +94,10 @@ public final class Questions {
     return withheld ? payout.withoutPrivatePart() : payout;
   }
 
+  public Feed feed() {
+    return new Feed(this, working, leaders);
+  }
+
   public IdSearch search() {
     return new IdSearch(this, working);
   }
@@ -127,7 +118,8 @@ public final class Questions {
     }
     int lane = Integer.parseInt(at.group(1));
     long slot = Long.parseLong(at.group(2));
-    return lanesKnown(lane + 1)
+    return feed()
+        .lanesKnown(lane + 1)
         .thenCompose(
             lanes -> {
               if (lane < lanes) {
@@ -139,16 +131,6 @@ public final class Questions {
               // Another node may know of a lane that has taken no id yet.
               return CompletableFuture.completedFuture(new PayoutPage(List.of(), Optional.empty()));
             });
-  }
-
-  /**
-   * How many lanes there are. Before a cursor is called false for naming more, the first lane is
-   * asked: this node may have missed an amendment, but no lane takes an id until that one cedes.
-   */
-  private CompletableFuture<Integer> lanesKnown(int named) {
-    return named <= working.added()
-        ? CompletableFuture.completedFuture(working.added())
-        : ask(0, LaneAnswers.EVENTS, FeedPlace.START).thenApply(_ -> working.added());
   }
 
   private CompletableFuture<PayoutPage> list(
@@ -173,93 +155,34 @@ public final class Questions {
             });
   }
 
-  /** The events after a cursor, which has a place for each lane. It waits for the first. */
-  public CompletableFuture<EventPage> events(
-      Optional<String> cursor, Duration wait, BooleanSupplier abandoned) {
-    String[] counts = cursor.filter(text -> !text.isEmpty()).orElse("0").split("\\.", -1);
-    if (counts.length > Genesis.MAX_LANES) {
-      throw badCursor();
-    }
-    List<FeedPlace> seen =
-        Stream.of(counts)
-            .map(text -> FeedPlace.parse(text).orElseThrow(Questions::badCursor))
-            .toList();
-    long deadline = leaders.loop().nanoTime() + wait.toNanos();
-    BooleanSupplier mayWait =
-        () -> leaders.loop().nanoTime() - deadline < 0 && !abandoned.getAsBoolean();
-    return lanesKnown(seen.size())
-        .thenCompose(
-            lanes -> {
-              if (seen.stream().skip(lanes).anyMatch(place -> place.seen() > 0)) {
-                throw badCursor();
-              }
-              var page = new CompletableFuture<EventPage>();
-              poll(seen.stream().limit(lanes).toList(), mayWait, page);
-              return page;
-            });
-  }
-
-  private void poll(
-      List<FeedPlace> cursor, BooleanSupplier mayWait, CompletableFuture<EventPage> page) {
-    List<FeedPlace> seen = new ArrayList<>(cursor);
-    seen.addAll(Collections.nCopies(Math.max(0, working.count() - seen.size()), FeedPlace.START));
-    // A lane with no leader holds up no other lane's events.
-    List<CompletableFuture<JsonValue>> replies =
-        IntStream.range(0, seen.size())
-            .mapToObj(lane -> ask(lane, LaneAnswers.EVENTS, seen.get(lane)))
-            .map(Questions::withNamedEvents)
-            .toList();
-    all(replies)
-        .whenComplete(
-            (_, failure) -> {
-              List<JsonValue> pages =
-                  replies.stream()
-                      .filter(reply -> !reply.isCompletedExceptionally())
-                      .map(CompletableFuture::join)
-                      .toList();
-              if (pages.stream().anyMatch(each -> each.has(BEYOND_END))) {
-                page.completeExceptionally(badCursor());
-                return;
-              }
-              List<PayoutEvent> events = listed(pages, "events", PayoutEvent::read);
-              if (events.isEmpty() && mayWait.getAsBoolean()) {
-                leaders.loop().schedule(EVENT_PAUSE, () -> poll(seen, mayWait, page));
-              } else if (events.isEmpty() && failure != null) {
-                page.completeExceptionally(failure);
-              } else {
-                pages.forEach(
-                    each ->
-                        seen.set(
-                            each.count("lane"), FeedPlace.parse(each.text("next")).orElseThrow()));
-                page.complete(
-                    new EventPage(
-                        events,
-                        seen.stream().map(FeedPlace::text).collect(Collectors.joining("."))));
-              }
-            });
-  }
-
-  private static CompletableFuture<JsonValue> withNamedEvents(CompletableFuture<JsonValue> reply) {
-    return reply.thenApply(
-        page -> {
-          if (!page.has(BEYOND_END)) {
-            requireNamed(page, "events");
-          }
-          return page;
-        });
-  }
-
   /** A leader cannot read an id without its bank's key, and no cursor may pass over one unread. */
   private static void requireNamed(JsonValue page, String items) {
     List<Long> givenUp = page.list(GIVEN_UP, JsonValue::number);
     if (page.get(items).list().stream()
         .anyMatch(item -> item.text("id").isEmpty() && !givenUp.contains(item.number("slot")))) {
-      throw Problem.unavailable("A lane's leader lacks a bank's key. See `tallyway status`.");
+      throw keyMissing();
     }
   }
 
+  static Problem keyMissing() {
+    return Problem.unavailable("A lane's leader lacks a bank's key. See `tallyway status`.");
+  }
+
   public CompletableFuture<JsonValue> ask(int lane, RpcMethod method, Wire question) {
-    var answer = new CompletableFuture<JsonValue>();
+    return call(
+        lane,
+        method,
+        question,
+        body -> {
+          JsonValue reply = Json.parse(body);
+          working.atLeast(reply.count(CEDED_BELOW));
+          return reply;
+        });
+  }
+
+  <T> CompletableFuture<T> call(
+      int lane, RpcMethod method, Wire question, Function<byte[], T> read) {
+    var answer = new CompletableFuture<T>();
     leaders.call(
         lane,
         method,
@@ -268,9 +191,7 @@ public final class Questions {
           if (result instanceof RpcResult.Reply(byte[] body) && BoundedReads.isRefusal(body)) {
             answer.completeExceptionally(Problem.overloaded());
           } else if (result instanceof RpcResult.Reply(byte[] body)) {
-            JsonValue reply = Json.parse(body);
-            working.atLeast(reply.count(CEDED_BELOW));
-            answer.complete(reply);
+            answer.complete(read.apply(body));
           } else {
             answer.completeExceptionally(noLeader());
           }
@@ -288,7 +209,7 @@ public final class Questions {
         "A lane has no leader, has yet to hear from the board, or may lack some of its history. See `tallyway status`.");
   }
 
-  private static Problem badCursor() {
+  static Problem badCursor() {
     return Problem.badRequest("'after' must be the 'next' of an earlier answer.");
   }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -15,7 +16,9 @@ import org.tallyway.client.payout.PayoutPage;
 import org.tallyway.client.payout.Resumed;
 import org.tallyway.client.payout.WaitingPayouts;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.query.Feed;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.json.Json;
 
 /** A node's look-ups, for tests outside this package. */
 public record LookUps(Payouts payouts) {
@@ -91,10 +94,24 @@ public record LookUps(Payouts payouts) {
   }
 
   public CompletableFuture<EventPage> poll(Duration wait, BooleanSupplier abandoned) {
-    return payouts.questions().events(Optional.empty(), wait, abandoned);
+    return page(
+        new Feed.Wish(Optional.empty(), OptionalInt.empty(), Feed.MOST_EVENTS, wait), abandoned);
   }
 
   public CompletableFuture<EventPage> events(Optional<String> cursor) {
-    return payouts.questions().events(cursor, Duration.ZERO, () -> false);
+    return events(cursor, OptionalInt.empty(), Feed.MOST_EVENTS);
+  }
+
+  public CompletableFuture<EventPage> events(Optional<String> cursor, OptionalInt lane, int limit) {
+    return page(new Feed.Wish(cursor, lane, limit, Duration.ZERO), () -> false);
+  }
+
+  private CompletableFuture<EventPage> page(Feed.Wish wish, BooleanSupplier abandoned) {
+    return payouts
+        .questions()
+        .feed()
+        .page(wish, abandoned)
+        .thenApply(Json::parse)
+        .thenApply(EventPage::read);
   }
 }

@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -30,14 +32,24 @@ final class LaneFollower {
    *     that is earlier
    * @param alone held while anything is taken out of the index
    * @param lanes told how many there are, before any page counts as read
-   * @param background takes work for which no answer should wait
+   * @param background gives a thread for each piece of work
    */
   record Shared(LongUnaryOperator keptFromMs, Lock alone, IntConsumer lanes, Executor background) {}
+
+  /** A read that is under way or done, and when it began. */
+  private record Read(
+      LanePage.Place from, long beganNanos, boolean advances, CompletableFuture<Fetched> result) {}
+
+  /** A page, with the work on it that needs no index. */
+  private record Fetched(LanePage page, List<byte[]> termKeys) {}
 
   private final LaneIndex index;
   private final LaneSource source;
   private final Shared shared;
   private long checkedFromMs;
+
+  /** While the index is behind, the next page is read as this one is written. */
+  private Optional<Read> next = Optional.empty();
 
   /**
    * When the last read began that reached the lane's end, and the last that also moved its time.
@@ -131,13 +143,43 @@ final class LaneFollower {
       return Optional.empty();
     } finally {
       synchronized (this) {
-        advancingAtNanos = OptionalLong.empty();
+        if (next.isEmpty()) {
+          advancingAtNanos = OptionalLong.empty();
+        }
         notifyAll();
       }
     }
   }
 
-  private LanePage step() {
+  private LanePage step() throws InterruptedException {
+    Optional<Read> begun = next;
+    next = Optional.empty();
+    dropOld(keptFromMs(index.progress().closedBeforeMs()));
+    LanePage.Place place = index.progress().place();
+    Read read =
+        begun.filter(its -> its.from().equals(place)).orElseGet(() -> read(place, Runnable::run));
+    Fetched fetched = await(read);
+    LanePage page = fetched.page();
+    shared.lanes().accept(page.lanes());
+    if (!index.isContinuedBy(page) || hasDroppedTheFuture(page)) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "Lane {0} or the date has gone back, so the lane is indexed again",
+          index.lane());
+      alone(this::beginAgain);
+      return page;
+    }
+    if (page.closedBeforeMs().isEmpty() && !page.isEmpty()) {
+      next = Optional.of(read(page.end(), shared.background()));
+    }
+    index.take(page, fetched.termKeys());
+    if (page.closedBeforeMs().isPresent()) {
+      reached(read.beganNanos(), read.advances());
+    }
+    return page;
+  }
+
+  private Read read(LanePage.Place from, Executor reader) {
     // Either clock may be wrong, so a day is dropped only once it is old by both.
     long laneMs = index.progress().closedBeforeMs();
     boolean awaitsLane = laneMs > 0 && keptFromMs(laneMs) < keptFromMs(Long.MAX_VALUE);
@@ -149,22 +191,26 @@ final class LaneFollower {
       began = System.nanoTime();
       advancingAtNanos = advance ? OptionalLong.of(began) : OptionalLong.empty();
     }
-    dropOld(keptFromMs(laneMs));
-    LanePage page = source.page(index.progress().place(), advance);
-    shared.lanes().accept(page.lanes());
-    if (!index.isContinuedBy(page) || hasDroppedTheFuture(page)) {
-      LOG.log(
-          System.Logger.Level.WARNING,
-          "Lane {0} or the date has gone back, so the lane is indexed again",
-          index.lane());
-      alone(this::beginAgain);
-      return page;
+    return new Read(
+        from,
+        began,
+        advance,
+        CompletableFuture.supplyAsync(
+            () -> {
+              LanePage page = source.page(from, advance);
+              return new Fetched(page, index.termKeysOf(page));
+            },
+            reader));
+  }
+
+  private static Fetched await(Read read) throws InterruptedException {
+    try {
+      return read.result().get();
+    } catch (ExecutionException failed) {
+      throw failed.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(failed);
     }
-    index.take(page);
-    if (page.closedBeforeMs().isPresent()) {
-      reached(began, advance);
-    }
-    return page;
   }
 
   private long keptFromMs(long atMostMs) {

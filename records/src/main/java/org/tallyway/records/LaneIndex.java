@@ -110,7 +110,12 @@ final class LaneIndex {
     return check.equals(Hash.ZERO) || check.equals(page.startCheck());
   }
 
-  void take(LanePage page) {
+  /** For {@link #take}. Any thread. */
+  List<byte[]> termKeysOf(LanePage page) {
+    return terms.keysOf(page.decisions());
+  }
+
+  void take(LanePage page, List<byte[]> termKeys) {
     Progress old = progress;
     var after =
         new Progress(
@@ -129,7 +134,7 @@ final class LaneIndex {
         update.addChange(number++, change);
       }
       decisions.add(batch, page.decisions());
-      terms.add(batch, page.decisions());
+      terms.add(batch, termKeys);
       rows.add(batch, update.added);
       sums.add(batch, update.bySecond);
       update.outcomes.writeTo(batch);

@@ -20,7 +20,7 @@ record TermTable(KeyValue store, int lane) {
   private static final int EPOCH_BITS = 31;
   private static final byte[] NOTHING = {};
 
-  void add(Batch batch, List<LoggedDecision> decisions) {
+  List<byte[]> keysOf(List<LoggedDecision> decisions) {
     List<byte[]> keys = new ArrayList<>();
     for (LoggedDecision logged : decisions) {
       for (Term term : Term.allOf(logged)) {
@@ -29,6 +29,10 @@ record TermTable(KeyValue store, int lane) {
     }
     // In order, each insertion finds most of its path in the processor's cache.
     keys.sort(Arrays::compareUnsigned);
+    return keys;
+  }
+
+  void add(Batch batch, List<byte[]> keys) {
     keys.forEach(key -> batch.put(key, NOTHING));
   }
 

@@ -43,10 +43,15 @@ import org.tallyway.runtime.store.DamagedException;
  * leader need not. Any thread may ask. An answer is empty if this replica cannot give it now.
  */
 public final class LanePages {
-  /** About 25 ms of a reader's time. */
-  private static final int DECISIONS_IN_PAGE = 8192;
+  /**
+   * About 100 ms of a reader's time. A page waits for up to eight round trips between sites, so at
+   * 55,000 a second a smaller one falls behind. The lanes share it, since the index holds two of
+   * each.
+   */
+  private static final int DECISIONS_IN_PAGES = 32_768;
 
-  private static final int CHANGES_IN_PAGE = 2 * DECISIONS_IN_PAGE;
+  private static final int LEAST_IN_PAGE = 8192;
+  private static final int CHANGES_IN_PAGE = 2 * DECISIONS_IN_PAGES;
   private static final int FEW = 64;
 
   /** {@code events} begins with the last that the reader has, if it has any. */
@@ -165,9 +170,10 @@ public final class LanePages {
 
   private Optional<LanePage> page(
       LaneStore store, Feed feed, long slot, long seen, long unopenedBeforeMs) {
+    int lanes = Math.max(world.operator().genesis().lanes(), lane.cession().below());
     Optional<DatedChange> lastSeen = feed.events().stream().limit(Math.min(seen, 1)).findFirst();
     Hash startCheck = check(handlingBefore(store, slot), lastSeen);
-    var reading = new Reading(store, slot, DECISIONS_IN_PAGE);
+    var reading = new Reading(store, slot, Math.max(LEAST_IN_PAGE, DECISIONS_IN_PAGES / lanes));
     reading.takeAll();
     if (reading.stuck && reading.size() == 0) {
       return Optional.empty();
@@ -191,7 +197,7 @@ public final class LanePages {
             new LanePage.Place(reading.next, seen + events.size(), endCheck),
             Optional.of(feed.timeUtcMs())
                 .filter(_ -> reading.ended && feed.events().size() < CHANGES_IN_PAGE),
-            Math.max(world.operator().genesis().lanes(), lane.cession().below()),
+            lanes,
             lane.replica().leading()));
   }
 

@@ -83,7 +83,7 @@ public final class LaneAnswers {
   private static final int IN_PAGE = 1000;
   private static final Duration BRIEF_PATIENCE = Duration.ofMillis(500);
   private static final String PARTIAL = "this lane may lack some of its history";
-  private static final String UNREADABLE = "this replica cannot read its files";
+  static final String UNREADABLE = "this replica cannot read its files";
 
   /** A decision as the disk has it. The book lacks those of release 0.1.0. */
   private record Stored(
@@ -146,7 +146,7 @@ public final class LaneAnswers {
     leaders.serve(LOOK_UP, BoundedReads.ofList(loop, ids -> find(ids, LOOK_UP)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
     leaders.serve(LIST, new BoundedReads(loop, _ -> IN_PAGE, this::list));
-    new LaneFeed(this, lane, world.operator()).serveOn(leaders);
+    new LaneFeed(this, lane, world.operator(), world.readers()).serveOn(leaders);
   }
 
   /** Looks ids up. For {@link #BAR}, it first bars those that are free and this lane's. */

@@ -1,13 +1,17 @@
 package org.tallyway.log.query;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.tallyway.archive.pack.Block;
+import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.client.payout.Particulars;
@@ -46,6 +50,9 @@ final class LaneFeed {
   /** A usual event has 440 bytes. This bounds a page of all lanes' longest to 10 MB. */
   private static final int BYTES_FOR_EACH = 1000;
 
+  /** About 20 ms of one reader's time. */
+  private static final int IN_SHARE = 2500;
+
   private static final Bytes NO_EVENTS = Bytes.wrap(new byte[0]);
 
   private record Page(FeedPlace from, List<DatedChange> changes) {
@@ -68,8 +75,10 @@ final class LaneFeed {
   private final LaneAnswers answers;
   private final Lane lane;
   private final Operator operator;
+  private final Executor readers;
 
-  LaneFeed(LaneAnswers answers, Lane lane, Operator operator) {
+  LaneFeed(LaneAnswers answers, Lane lane, Operator operator, Executor readers) {
+    this.readers = readers;
     this.answers = answers;
     this.lane = lane;
     this.operator = operator;
@@ -91,44 +100,70 @@ final class LaneFeed {
     }
     FeedPlace place = question.after().get();
     int limit = question.limit();
-    BiFunction<LaneStore, Optional<Page>, Optional<byte[]>> read =
-        (store, page) -> page.map(found -> write(store, found, limit));
     // Only a leader that is current can say that the feed lacks a cursor's place.
     Runnable askAgain =
         () ->
             answers.whenWhole(
                 request,
                 book -> place.inOrBefore(book).map(from -> Page.of(book, from, limit)),
-                read,
+                (store, page) -> page.map(found -> open(store, found, limit)),
                 part ->
-                    answers.replyOnceLasting(
-                        request, () -> part.orElseGet(() -> refusal(FeedPart.Verdict.BEYOND_END))));
+                    reply(
+                        request,
+                        part.orElseGet(
+                            () ->
+                                completedFuture(
+                                    Optional.of(refusal(FeedPart.Verdict.BEYOND_END))))));
     answers.consult(
         request,
         book -> place.in(book).map(from -> Page.of(book, from, limit)),
-        read,
-        part ->
-            part.ifPresentOrElse(some -> answers.replyOnceLasting(request, () -> some), askAgain));
+        (store, page) -> page.map(found -> open(store, found, limit)),
+        part -> part.ifPresentOrElse(some -> reply(request, some), askAgain));
   }
 
-  private byte[] write(LaneStore store, Page page, int limit) {
+  private void reply(RpcRequest request, CompletableFuture<Optional<byte[]>> part) {
+    var _ =
+        part.thenAccept(
+            read ->
+                read.ifPresentOrElse(
+                    bytes -> answers.replyOnceLasting(request, () -> bytes),
+                    () -> request.decline(LaneAnswers.UNREADABLE)));
+  }
+
+  /** Shares a long page among the readers. The result is empty if the store cannot be read. */
+  private CompletableFuture<Optional<byte[]>> open(LaneStore store, Page page, int limit) {
     List<DatedChange> changes = page.changes();
     List<Wanted> bySlot =
         IntStream.range(0, changes.size())
             .mapToObj(place -> new Wanted(slotOf(changes.get(place)), place))
             .sorted((one, other) -> Long.compare(one.slot(), other.slot()))
             .toList();
-    var receipts = new StoredReceipts(store, operator);
     var inOrder = new Written[changes.size()];
-    // All the tiles of one block are fetched together, if they must be.
-    NotFetched.each(
-            grouped(bySlot, Block.SLOTS),
-            block ->
-                NotFetched.each(grouped(block, Tile.WIDTH), tile -> write(receipts, changes, tile)))
-        .forEach(
-            block -> block.forEach(tile -> tile.forEach(each -> inOrder[each.place()] = each)));
+    List<CompletableFuture<Boolean>> shares = new ArrayList<>();
+    for (int from = 0; from < bySlot.size(); from += IN_SHARE) {
+      List<Wanted> share = bySlot.subList(from, Math.min(bySlot.size(), from + IN_SHARE));
+      var read = new CompletableFuture<Boolean>();
+      shares.add(read);
+      readers.execute(
+          () ->
+              ColdRead.RECEIPTS.run(
+                  () -> store.read(() -> write(store, changes, share)),
+                  readers,
+                  written -> {
+                    written.ifPresent(all -> all.forEach(each -> inOrder[each.place()] = each));
+                    read.complete(written.isPresent());
+                  }));
+    }
+    return Questions.all(shares)
+        .thenApply(
+            read ->
+                read.contains(false)
+                    ? Optional.empty()
+                    : Optional.of(joined(page, inOrder, limit)));
+  }
 
-    var events = new Encoder(changes.size() * BYTES_FOR_EACH / 2);
+  private byte[] joined(Page page, Written[] inOrder, int limit) {
+    var events = new Encoder(inOrder.length * BYTES_FOR_EACH / 2);
     int taken = 0;
     for (; taken < inOrder.length && events.size() < limit * BYTES_FOR_EACH; taken++) {
       if (inOrder[taken].lacksKey()) {
@@ -139,10 +174,24 @@ final class LaneFeed {
     return part(
         FeedPart.Verdict.SOUND,
         Bytes.wrap(events.toArray()),
-        page.from().after(changes.subList(0, taken)));
+        page.from().after(page.changes().subList(0, taken)));
   }
 
-  private List<Written> write(
+  /** All the tiles of one block are fetched together, if they must be. */
+  private List<Written> write(LaneStore store, List<DatedChange> changes, List<Wanted> bySlot) {
+    var receipts = new StoredReceipts(store, operator);
+    return NotFetched.each(
+            grouped(bySlot, Block.SLOTS),
+            block ->
+                NotFetched.each(
+                    grouped(block, Tile.WIDTH), tile -> writeTile(receipts, changes, tile)))
+        .stream()
+        .flatMap(List::stream)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<Written> writeTile(
       StoredReceipts receipts, List<DatedChange> changes, List<Wanted> tile) {
     receipts.readAhead(tile.getFirst().slot(), tile.getLast().slot());
     List<Written> written = new ArrayList<>(tile.size());

@@ -1,26 +1,29 @@
 package org.tallyway.log.link;
 
+import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.tallyway.client.engine.Outcome;
-import org.tallyway.client.engine.Progress;
+import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentResult;
-import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.client.gateway.Presented;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
 
 /**
  * Gives each receipt of one cancellation its own outcome, even if a gateway refuses this node. That
  * refusal is not the engine's, and the log may already have barred other ids of the same list.
  */
-public final class CancelRequest implements Progress<PaymentResult> {
-  /** So few leave in one request, so a refusal of the first attempt shows that nothing was done. */
-  public static final int MAX_RECEIPTS = 2000;
+public final class CancelRequest implements ListQuestion.Form<String, PaymentResult> {
+  /** So many leave in one request. */
+  public static final int MAX_RECEIPTS = ListQuestion.MOST_IN_REQUEST;
+
+  private static final long IN_DOUBT_PAUSE_MILLIS = 50;
 
   /** At a bank with keys a cancelled doubt may never end, and the leader goes on cancelling it. */
   private static final Duration PATIENCE_FOR_DOUBT = Duration.ofSeconds(2);
@@ -41,11 +44,7 @@ public final class CancelRequest implements Progress<PaymentResult> {
     }
   }
 
-  private final CompletableFuture<List<Outcome<PaymentResult>>> all = new CompletableFuture<>();
-  private final List<Outcome<PaymentResult>> outcomes;
-  private final BitSet ended = new BitSet();
   private final BooleanSupplier insists;
-  private boolean sentAgain;
 
   /**
    * Spends receipts without paying them. Call it on the loop, if the gateways are known. It never
@@ -54,53 +53,45 @@ public final class CancelRequest implements Progress<PaymentResult> {
    */
   public static CompletableFuture<List<Outcome<PaymentResult>>> send(
       Gateways gateways, Loop loop, List<String> receipts, Effort effort) {
-    List<CompletableFuture<List<Outcome<PaymentResult>>>> requests = new ArrayList<>();
+    if (receipts.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    var all = new CompletableFuture<List<Outcome<PaymentResult>>>();
     long until = loop.nanoTime() + PATIENCE_FOR_DOUBT.toNanos();
-    BooleanSupplier insists = () -> effort == Effort.INSISTING && loop.nanoTime() - until < 0;
-    for (int from = 0; from < receipts.size(); from += MAX_RECEIPTS) {
-      List<String> part = receipts.subList(from, Math.min(receipts.size(), from + MAX_RECEIPTS));
-      var request = new CancelRequest(part.size(), insists);
-      gateways.from(loop).cancelForLog(part, effort.patience, request);
-      requests.add(request.all);
-    }
-    return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> requests.stream().flatMap(each -> each.join().stream()).toList());
+    var form = new CancelRequest(() -> effort == Effort.INSISTING && loop.nanoTime() - until < 0);
+    ListQuestion.ask(loop, gateways.link(loop), form, receipts, effort.patience, all::complete);
+    return all;
   }
 
-  private CancelRequest(int receipts, BooleanSupplier insists) {
+  private CancelRequest(BooleanSupplier insists) {
     this.insists = insists;
-    outcomes = new ArrayList<>(Collections.nCopies(receipts, new Outcome.Unknown<>("no answer")));
+  }
+
+  /** The mark says that the log has recorded who gave the order. */
+  @Override
+  public Request request(URI gateway, List<String> receipts, Duration timeout) {
+    byte[] body = Json.list("receipts", receipts, Json::writeLongText);
+    return Request.post(gateway, "/v1/cancellations", body, timeout)
+        .withHeader(Presented.FOR_LOG_HEADER, "1");
   }
 
   @Override
-  public void ended(int index, Outcome<PaymentResult> outcome) {
-    ended.set(index);
-    outcomes.set(index, outcome);
+  public PaymentResult read(JsonValue result) {
+    return PaymentJson.read(result);
   }
 
   @Override
-  public boolean keepsTrying(int index, String reason) {
-    return insists.getAsBoolean() || !reason.equals(PaymentOutcome.IN_DOUBT.code());
+  public OptionalLong pauseMillisAfter(PaymentResult result) {
+    return switch (result) {
+      case PaymentResult.Retry retry -> OptionalLong.of(retry.afterMillis());
+      case PaymentResult.InDoubt _ when insists.getAsBoolean() ->
+          OptionalLong.of(IN_DOUBT_PAUSE_MILLIS);
+      default -> OptionalLong.empty();
+    };
   }
 
   @Override
-  public void delayed(int index, String reason, boolean mayHaveHappened) {
-    sentAgain = true;
-  }
-
-  @Override
-  public void rejected(Problem problem) {
-    String detail = "A gateway refuses this log node: " + problem.detail();
-    for (int i = ended.nextClearBit(0); i < outcomes.size(); i = ended.nextClearBit(i)) {
-      ended(i, sentAgain ? new Outcome.Unknown<>(detail) : new Outcome.NotSent<>(detail));
-    }
-    caughtUp();
-  }
-
-  @Override
-  public void caughtUp() {
-    if (ended.cardinality() == outcomes.size()) {
-      all.complete(outcomes);
-    }
+  public boolean isDoubt(PaymentResult result) {
+    return result instanceof PaymentResult.InDoubt;
   }
 }

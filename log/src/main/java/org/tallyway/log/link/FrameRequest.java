@@ -180,9 +180,9 @@ final class FrameRequest implements FrameAnswer.Listener {
     if (problem.status() < 500) {
       failAll(Silence.REFUSED, NO_GATEWAY_PAUSE_MILLIS);
     } else {
-      // A proxy's 503 may come after the gateway has acted; only its own says that it did not.
-      boolean untouched = problem.reason().equals(Problem.UNAVAILABLE);
-      failAll(untouched ? Silence.NOT_SENT : Silence.UNKNOWN, FAILED_PAUSE_MILLIS);
+      failAll(
+          GatewayLink.mayHaveActed(problem) ? Silence.UNKNOWN : Silence.NOT_SENT,
+          FAILED_PAUSE_MILLIS);
     }
   }
 

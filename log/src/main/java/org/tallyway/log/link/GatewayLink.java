@@ -14,7 +14,9 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
 
 /**
  * Takes frames and questions from one loop to the gateways. It picks a gateway for each, and says
@@ -59,12 +61,7 @@ public final class GatewayLink {
           () -> listener.unanswered(all, FrameListener.Silence.NOT_SENT, NO_GATEWAY_PAUSE_MILLIS));
       return;
     }
-    Duration timeout =
-        Duration.ofNanos(
-            Math.clamp(
-                TimeUnit.NANOSECONDS.convert(timeLeft),
-                SHORTEST_REQUEST.toNanos(),
-                LONGEST_REQUEST.toNanos()));
+    Duration timeout = timeoutWithin(timeLeft);
     for (GatewaysByBank.Share share : banks.divide(frame, priority)) {
       requestTo(share.gateway(), priority, timeout).add(frame, share, listener);
     }
@@ -93,13 +90,26 @@ public final class GatewayLink {
    *
    * @param request is given the gateway's address, and leaves the token out
    */
-  public void ask(Function<URI, Request> request, Consumer<HttpResult> done) {
+  void ask(Function<URI, Request> request, Consumer<Response> parts, Consumer<HttpResult> done) {
     if (!followList()) {
       loop.execute(() -> done.accept(new HttpResult.NotSent("no gateway is known")));
       return;
     }
     LinkedGateway gateway = gateways.forQuestion();
-    gateway.send(request.apply(gateway.url()).withToken(service.get().token()), _ -> {}, done);
+    gateway.send(request.apply(gateway.url()).withToken(service.get().token()), parts, done);
+  }
+
+  static Duration timeoutWithin(Duration timeLeft) {
+    return Duration.ofNanos(
+        Math.clamp(
+            TimeUnit.NANOSECONDS.convert(timeLeft),
+            SHORTEST_REQUEST.toNanos(),
+            LONGEST_REQUEST.toNanos()));
+  }
+
+  /** A proxy's 503 may come after the gateway has acted; only its own says that it did not. */
+  static boolean mayHaveActed(Problem problem) {
+    return problem.status() >= 500 && !problem.reason().equals(Problem.UNAVAILABLE);
   }
 
   /** Takes up any change to the list of gateways, and says whether there are any. */

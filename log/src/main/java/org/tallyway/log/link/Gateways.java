@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,22 +16,27 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.tallyway.client.engine.Collector;
+import org.tallyway.client.archive.SlotList;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
-import org.tallyway.client.engine.Progress;
 import org.tallyway.client.engine.Sender;
 import org.tallyway.client.engine.Shunning;
+import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Race;
+import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.spend.OutcomeRule;
 
 /** The way to the gateways from each of a log node's loops. It follows changes to their list. */
@@ -41,6 +47,7 @@ public final class Gateways {
   private static final Duration REVIEW = Duration.ofSeconds(1);
   private static final Duration SILENCE = Duration.ofMillis(300);
   private static final int MOST_ASKED = 3;
+  private static final String BINARY = "application/octet-stream";
 
   private record Opened(Endpoints.Service service, Sender sender) {}
 
@@ -102,13 +109,7 @@ public final class Gateways {
         new Race.Question<Optional<T>, T>() {
           @Override
           public void ask(int turn, Consumer<Optional<T>> done) {
-            from(loop)
-                .callGateway(
-                    path,
-                    body.map(Wire::toBytes),
-                    QUERY_PATIENCE,
-                    bytes -> Decoder.parse(bytes, reader),
-                    done);
+            call(loop, path, body, QUERY_PATIENCE, bytes -> Decoder.parse(bytes, reader), done);
           }
 
           @Override
@@ -129,8 +130,7 @@ public final class Gateways {
       return CompletableFuture.completedFuture(false);
     }
     var heard = new CompletableFuture<Optional<Boolean>>();
-    from(loop)
-        .callGateway("/v1/banks", Optional.empty(), QUERY_PATIENCE, _ -> true, heard::complete);
+    call(loop, "/v1/banks", Optional.empty(), QUERY_PATIENCE, _ -> true, heard::complete);
     return heard.thenApply(Optional::isPresent);
   }
 
@@ -165,7 +165,7 @@ public final class Gateways {
 
   void reports(
       Loop loop, List<SlotId> slots, Duration patience, Consumer<List<PaymentReport>> done) {
-    ask(loop, slots, patience, progress -> from(loop).outcomes(slots, patience, progress), done);
+    ask(loop, "outcomes", slots, patience, done);
   }
 
   /**
@@ -197,18 +197,18 @@ public final class Gateways {
             return;
           }
           SlotId first = slots.get(onlyInBook.getFirst());
-          from(loop)
-              .callGateway(
-                  ReturnState.PATH + "?lane=" + first.lane() + "&slot=" + first.slot(),
-                  Optional.empty(),
-                  patience,
-                  _ -> true,
-                  listed -> {
-                    if (listed.isEmpty()) {
-                      onlyInBook.forEach(i -> told.set(i, PaymentReport.UNKNOWN));
-                    }
-                    done.accept(told);
-                  });
+          call(
+              loop,
+              ReturnState.PATH + "?lane=" + first.lane() + "&slot=" + first.slot(),
+              Optional.empty(),
+              patience,
+              _ -> true,
+              listed -> {
+                if (listed.isEmpty()) {
+                  onlyInBook.forEach(i -> told.set(i, PaymentReport.UNKNOWN));
+                }
+                done.accept(told);
+              });
         });
   }
 
@@ -217,42 +217,22 @@ public final class Gateways {
    * it.
    */
   public void follow(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
-    ask(
-        loop,
-        slots,
-        FOLLOW_PATIENCE,
-        progress -> from(loop).follow(slots, FOLLOW_PATIENCE, progress),
-        done);
+    ask(loop, "follow", slots, FOLLOW_PATIENCE, done);
   }
 
   /** The same, once the ledger has parked the slots, or has lifted that. */
   void park(Loop loop, List<SlotId> slots, boolean parked, Consumer<List<PaymentReport>> done) {
-    ask(
-        loop,
-        slots,
-        QUERY_PATIENCE,
-        progress -> from(loop).park(slots, parked, QUERY_PATIENCE, progress),
-        done);
+    ask(loop, parked ? "park" : "unpark", slots, QUERY_PATIENCE, done);
   }
 
   /** The same, once these cancelled payouts are parked, and out of any file that has not left. */
   void recall(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
-    ask(
-        loop,
-        slots,
-        QUERY_PATIENCE,
-        progress -> from(loop).recall(slots, QUERY_PATIENCE, progress),
-        done);
+    ask(loop, "recall", slots, QUERY_PATIENCE, done);
   }
 
   /** The same, once those that have not left are on their way back to being unsent. */
   public void takeBack(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
-    ask(
-        loop,
-        slots,
-        QUERY_PATIENCE,
-        progress -> from(loop).takeBack(slots, QUERY_PATIENCE, progress),
-        done);
+    ask(loop, "take-back", slots, QUERY_PATIENCE, done);
   }
 
   /** A lane's facts after a cursor, if a gateway gives any. It completes on the loop. */
@@ -262,46 +242,89 @@ public final class Gateways {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     var heard = new CompletableFuture<Optional<FactPage>>();
-    from(loop)
-        .callGateway(
-            FactPage.PATH + "?lane=" + lane + "&patient=" + (patient ? 1 : 0) + "&after=" + after,
-            Optional.empty(),
-            QUERY_PATIENCE,
-            body -> Decoder.parse(body, FactPage::decode),
-            heard::complete);
+    call(
+        loop,
+        FactPage.PATH + "?lane=" + lane + "&patient=" + (patient ? 1 : 0) + "&after=" + after,
+        Optional.empty(),
+        QUERY_PATIENCE,
+        body -> Decoder.parse(body, FactPage::decode),
+        heard::complete);
     return heard;
+  }
+
+  /** Asks one gateway, once. Empty if it gives no answer that can be read. */
+  private <T> void call(
+      Loop loop,
+      String path,
+      Optional<Wire> body,
+      Duration timeout,
+      Function<byte[], T> reader,
+      Consumer<Optional<T>> done) {
+    link(loop)
+        .ask(
+            gateway ->
+                body.map(Wire::toBytes)
+                    .map(
+                        bytes ->
+                            Request.post(gateway, path, bytes, timeout).withBody(BINARY, bytes))
+                    .orElse(Request.get(gateway, path, timeout)),
+            _ -> {},
+            result -> done.accept(bodyOf(result, reader)));
+  }
+
+  private static <T> Optional<T> bodyOf(HttpResult result, Function<byte[], T> reader) {
+    try {
+      return result instanceof HttpResult.Answered(Response reply) && reply.status() == 200
+          ? Optional.of(reader.apply(reply.body()))
+          : Optional.empty();
+    } catch (InvalidException garbled) {
+      return Optional.empty();
+    }
   }
 
   private void ask(
       Loop loop,
+      String route,
       List<SlotId> slots,
       Duration patience,
-      Consumer<Progress<PaymentReport>> call,
       Consumer<List<PaymentReport>> done) {
-    List<PaymentReport> unknown = Collections.nCopies(slots.size(), PaymentReport.UNKNOWN);
     if (slots.isEmpty() || !areKnown()) {
-      done.accept(unknown);
+      done.accept(Collections.nCopies(slots.size(), PaymentReport.UNKNOWN));
       return;
     }
-    var collector = new Collector<PaymentReport>(slots.size(), () -> {});
-    call.accept(collector);
-    var all = collector.all();
-    if (patience.compareTo(QUERY_PATIENCE) < 0) {
-      // The sender gives even a last attempt a second.
-      loop.schedule(patience, () -> all.cancel(false));
+    ListQuestion.ask(
+        loop,
+        link(loop),
+        new AboutSlots("/v1/payments/" + route),
+        slots,
+        patience,
+        outcomes -> done.accept(outcomes.stream().map(Gateways::reportOf).toList()));
+  }
+
+  private static PaymentReport reportOf(Outcome<PaymentReport> outcome) {
+    return outcome instanceof Outcome.Answered<PaymentReport>(var report)
+        ? report
+        : PaymentReport.UNKNOWN;
+  }
+
+  private record AboutSlots(String path) implements ListQuestion.Form<SlotId, PaymentReport> {
+    private static final long PAUSE_MILLIS = 250;
+
+    @Override
+    public Request request(URI gateway, List<SlotId> slots, Duration timeout) {
+      return Request.post(gateway, path, SlotList.json(slots), timeout);
     }
-    all.whenCompleteAsync(
-        (answers, _) ->
-            done.accept(
-                answers == null
-                    ? unknown
-                    : answers.stream()
-                        .map(
-                            answer ->
-                                answer instanceof Outcome.Answered<PaymentReport>(var outcome)
-                                    ? outcome
-                                    : PaymentReport.UNKNOWN)
-                        .toList()),
-        loop);
+
+    @Override
+    public PaymentReport read(JsonValue result) {
+      return ReportJson.read(result);
+    }
+
+    @Override
+    public OptionalLong pauseMillisAfter(PaymentReport report) {
+      return report.outcome() == PaymentOutcome.UNKNOWN
+          ? OptionalLong.of(PAUSE_MILLIS)
+          : OptionalLong.empty();
+    }
   }
 }

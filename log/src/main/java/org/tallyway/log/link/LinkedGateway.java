@@ -230,6 +230,9 @@ final class LinkedGateway {
     }
     if (response.status() == 429) {
       turnedWorkAway();
+    } else if (response.status() == 401) {
+      // It may be the only one that lacks the newest token.
+      avoid();
     }
   }
 

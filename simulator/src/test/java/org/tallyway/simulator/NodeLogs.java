@@ -19,7 +19,7 @@ final class NodeLogs extends Handler {
     Logger root = Logger.getLogger("");
     Stream.of(root.getHandlers()).forEach(root::removeHandler);
     root.addHandler(new NodeLogs());
-    root.setLevel(Boolean.getBoolean("tallyway.traceLogs") ? Level.INFO : Level.WARNING);
+    root.setLevel(Level.WARNING);
     HALTS.setLevel(Level.ALL);
   }
 

@@ -28,6 +28,11 @@ final class LibraryPayer implements Payer {
             engine.loop(), Endpoints.of(trust, ""), engine.multiplexed(), engine.serial(), random);
   }
 
+  LibraryPayer bounded(int mostWaiting) {
+    sender.limitWaitingCashOuts(Math.ceilDiv(mostWaiting, Work.SCALE));
+    return this;
+  }
+
   @Override
   public void pay(List<Decision> decisions, Priority priority, Runnable taken) {
     var answers = new Collector<PayoutResult>(decisions.size(), taken);
@@ -40,7 +45,8 @@ final class LibraryPayer implements Payer {
     for (int i = 0; i < sent.size(); i++) {
       if (outcomes.get(i) instanceof Outcome.Answered<PayoutResult>(PayoutResult.Logged logged)) {
         payouts.answered(sent.get(i).id(), logged.isExecuted());
-      } else {
+      } else if (!(outcomes.get(i) instanceof Outcome.NotSent<PayoutResult>
+          && payouts.withdrawIfJustOffered(sent.get(i).id()))) {
         again.add(sent.get(i));
       }
     }

@@ -20,6 +20,9 @@ public final class LoadOptions {
   @Option(names = "--plain", description = "Send the cash-outs without the client library.")
   boolean plain;
 
+  @Option(names = "--bound", description = "Have the library refuse cash-outs while so many wait.")
+  int mostWaiting = Integer.MAX_VALUE;
+
   @Option(names = "--fault", description = "One of ${COMPLETION-CANDIDATES}.")
   Upset upset = Upset.NONE;
 
@@ -28,7 +31,7 @@ public final class LoadOptions {
 
   /** Prints the run's report. */
   public Simulation.Result run(long seed, Consumer<String> trace) {
-    var trial = new Trial(cashOuts, file, plain, upset, Duration.ofSeconds(seconds));
+    var trial = new Trial(cashOuts, file, plain, mostWaiting, upset, Duration.ofSeconds(seconds));
     LoadRun.Ended ended = LoadRun.run(seed, trial, trace);
     ended
         .report()

@@ -150,7 +150,7 @@ public final class LoadRun {
   }
 
   private void noteSecond() {
-    journal.note("open payouts", payouts.open());
+    journal.note("open payouts", payouts.open() + ", the oldest for " + payouts.oldestMillis() + " ms");
   }
 
   private void slowTheBank() {
@@ -171,7 +171,8 @@ public final class LoadRun {
     Payer payer =
         trial.plain()
             ? new PlainPayer(engine.multiplexed(), trust.nodes(Role.LOG), dice.split(), payouts)
-            : new LibraryPayer(engine, trust, dice.random().split(), payouts);
+            : new LibraryPayer(engine, trust, dice.random().split(), payouts)
+.bounded(trial.mostWaiting());
     atRandom(
         engine.loop(),
         trial.cashOutsPerSecond() / Work.SCALE,

@@ -44,6 +44,7 @@ final class Payouts implements Onlooker {
   private final Journal journal;
   private final Map<String, Times> byId = new LinkedHashMap<>();
   private int open;
+  private int offers;
 
   Payouts(SimulatedClock clock, Journal journal) {
     this.clock = clock;
@@ -51,7 +52,7 @@ final class Payouts implements Onlooker {
   }
 
   Decision offer(boolean cashOut, int worker) {
-    String id = (cashOut ? "cash-" : "file-") + byId.size();
+    String id = (cashOut ? "cash-" : "file-") + offers++;
     byId.put(id, new Times(cashOut, clock.nanoTime()));
     open++;
     return new Decision(
@@ -65,6 +66,16 @@ final class Payouts implements Onlooker {
         null,
         null,
         null);
+  }
+
+  /** Drops one that a full queue has refused on the spot. */
+  boolean withdrawIfJustOffered(String id) {
+    boolean refused = Objects.requireNonNull(byId.get(id)).offered == clock.nanoTime();
+    if (refused) {
+      byId.remove(id);
+      open--;
+    }
+    return refused;
   }
 
   void answered(String id, boolean executed) {
@@ -93,6 +104,14 @@ final class Payouts implements Onlooker {
   /** Those that are offered and have not ended. */
   int open() {
     return open;
+  }
+
+  long oldestMillis() {
+    return byId.values().stream()
+        .filter(times -> times.ended() == NOT_YET)
+        .findFirst()
+        .map(times -> (clock.nanoTime() - times.offered) / 1_000_000)
+        .orElse(0L);
   }
 
   /** In the order in which they were offered. */

@@ -17,7 +17,7 @@ import org.tallyway.simulator.Dice;
 
 /**
  * An engine that knows only the guide's rule: on {@code retry}, {@code unknown}, an error or no
- * answer, it sends the same decision again, to any log node. It speaks HTTP/2, in order.
+ * answer, it sends the same decision again, to the next log node. It speaks HTTP/2, in order.
  */
 record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) implements Payer {
   /** It is the least stall that this engine sees when a node falls silent. */
@@ -27,6 +27,10 @@ record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) 
 
   @Override
   public void pay(List<Decision> decisions, Priority priority, Runnable taken) {
+    sendTo(dice.oneOf(logs), decisions, taken);
+  }
+
+  private void sendTo(Node node, List<Decision> decisions, Runnable taken) {
     byte[] body =
         Json.object(
             out -> {
@@ -34,7 +38,7 @@ record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) 
               Json.writeList(out, "decisions", decisions, DecisionJson::write);
             });
     http.send(
-        Request.post(dice.oneOf(logs).url(), "/v1/payouts", body, TIMEOUT).withToken(""),
+        Request.post(node.url(), "/v1/payouts", body, TIMEOUT).withToken(""),
         result -> {
           List<Decision> again =
               result instanceof HttpResult.Answered(Response response) && response.status() == 200
@@ -43,7 +47,8 @@ record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) 
           if (again.isEmpty()) {
             taken.run();
           } else {
-            http.loop().schedule(dice.millis(100, 300), () -> pay(again, priority, taken));
+            Node next = logs.get((logs.indexOf(node) + 1) % logs.size());
+            http.loop().schedule(dice.millis(100, 300), () -> sendTo(next, again, taken));
           }
         });
   }

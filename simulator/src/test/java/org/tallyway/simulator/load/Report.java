@@ -124,6 +124,25 @@ public final class Report {
     return paid * Work.SCALE * 1e9 / Math.max(1, unloadedAt - struckAt);
   }
 
+  /** Of the cash-outs that were offered from the fault on. */
+  private String waits() {
+    long[] sorted =
+        cashOuts.stream()
+            .filter(each -> each.offered >= struckAt)
+            .mapToLong(this::stallNanos)
+            .sorted()
+            .toArray();
+    long prompt = LongStream.of(sorted).filter(nanos -> nanos <= PROMPT.toNanos()).count();
+    return sorted.length == 0
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "; of %d since, %d%% were prompt, and half waited %.2f s",
+            sorted.length,
+            100 * prompt / sorted.length,
+            sorted[sorted.length / 2] / 1e9);
+  }
+
   private Stream<Times> open() {
     return all.stream().filter(each -> each.offered <= caughtUpAt && each.ended() > struckAt);
   }
@@ -189,7 +208,7 @@ public final class Report {
         Locale.ROOT,
         """
         longest stall %.2f s (%.2f before the fault); prompt again after %.1f s%s
-          changes of leader %d; overtaken by %.1f s; paid %.0f cash-outs and %.0f rows a second
+          changes of leader %d; overtaken by %.1f s; paid %.0f cash-outs and %.0f rows a second%s
           for each of %d open payouts: %.1f reads (usually %.1f), %.1f calls (%.1f), %.2f first tries of %.0f us\
         """,
         seconds(longestStall()),
@@ -200,6 +219,7 @@ public final class Report {
         seconds(worstOvertaking()),
         paidPerSecond(true),
         paidPerSecond(false),
+        waits(),
         openPayouts(),
         forOpenPayout(Report::reads),
         usual(Report::reads),

@@ -17,7 +17,10 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.Timer;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -35,6 +38,7 @@ public class EventLoop implements Loop {
   private static final int LEAST_READ_BYTES = 8 << 10;
   private static final int MOST_READ_BYTES = 64 << 10;
   private static final int READS_IN_TURN = 16;
+  private static final Path OWN_TIMES = Path.of("/proc/thread-self/schedstat");
 
   /** A replica's tick, of which nearly every period is a multiple. */
   private static final long GRID_NANOS = Duration.ofMillis(25).toNanos();
@@ -124,6 +128,15 @@ public class EventLoop implements Loop {
   public long busyNanos() {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos()
         / Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public long ownBusyNanos() {
+    try {
+      return Long.parseLong(Files.readString(OWN_TIMES).split(" ", 2)[0]);
+    } catch (IOException | NumberFormatException notLinux) {
+      return 0;
+    }
   }
 
   @Override

@@ -30,6 +30,11 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /** The processor time that this loop's own thread has used, or zero. Ask it on the loop. */
+  default long ownBusyNanos() {
+    return 0;
+  }
+
   /**
    * Queues a task, from any thread. Tasks run in order and never inside this call. One queued while
    * input is being read runs after all the input that has arrived, which makes it the place to send

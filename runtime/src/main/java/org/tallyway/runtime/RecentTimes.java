@@ -21,7 +21,7 @@ public final class RecentTimes {
 
   /** The shortest, which shows distance rather than load. There must be one. */
   public long least() {
-    return sorted()[0];
+    return Arrays.stream(ring, 0, count()).min().orElseThrow();
   }
 
   /** The upper quartile, which shows lasting trouble but not one hiccup. There must be one. */

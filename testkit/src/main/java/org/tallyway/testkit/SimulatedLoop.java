@@ -15,6 +15,7 @@ public final class SimulatedLoop implements Loop {
   private final SimulatedClock clock;
   private final Queue<Runnable> held = new ArrayDeque<>();
   private long busyBefore;
+  private OptionalLong saturatedSince = OptionalLong.empty();
   private OptionalLong busySince = OptionalLong.empty();
   private long utcSkewMillis;
   private long originNanos;
@@ -69,6 +70,16 @@ public final class SimulatedLoop implements Loop {
   @Override
   public long busyNanos() {
     return busyBefore + (busySince.isPresent() ? nanoTime() - busySince.getAsLong() : 0);
+  }
+
+  /** From now on, this one thread seems to keep a processor busy, whatever the others do. */
+  public void saturate() {
+    saturatedSince = OptionalLong.of(nanoTime());
+  }
+
+  @Override
+  public long ownBusyNanos() {
+    return nanoTime() - saturatedSince.orElse(nanoTime());
   }
 
   @Override

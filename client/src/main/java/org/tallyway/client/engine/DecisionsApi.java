@@ -89,7 +89,7 @@ final class DecisionsApi implements ListApi<Decision, DecisionResult> {
   /** Adds this client's round trip to each log node, by which a lane moves its lead nearer. */
   Request located(Request request) {
     Map<String, Long> now = new HashMap<>();
-    byName.forEach((name, server) -> server.roundTrip().ifPresent(nanos -> now.put(name, nanos)));
+    byName.forEach((name, server) -> server.distance().ifPresent(nanos -> now.put(name, nanos)));
     if (!now.equals(roundTrips)) {
       roundTrips = now;
       whereabouts = new CallerRoundTrips(now).text();

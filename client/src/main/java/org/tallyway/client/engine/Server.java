@@ -37,6 +37,9 @@ final class Server {
 
   private static final int ROUND_TRIPS_KEPT = 4;
 
+  /** A minute's or more. The shortest of fewer can all be from a spell in which a node was busy. */
+  private static final int DISTANCES_KEPT = 240;
+
   /**
    * A node that is given up on again and again is only overloaded, and sending its work twice makes
    * that worse. So each time within this long of the last doubles the patience.
@@ -71,7 +74,9 @@ final class Server {
   private final HttpClient probes;
   private final Set<Flight> flights = new LinkedHashSet<>();
   private final RecentTimes roundTrips = new RecentTimes(ROUND_TRIPS_KEPT);
+  private final RecentTimes distances = new RecentTimes(DISTANCES_KEPT);
   private OptionalLong roundTrip = OptionalLong.empty();
+  private OptionalLong distance = OptionalLong.empty();
   private Duration probeTimeout;
   private Doubts doubts = (_, _) -> {};
   private boolean leads;
@@ -213,6 +218,11 @@ final class Server {
     return loop.nanoTime();
   }
 
+  /** The shortest round trip of the last minutes, in nanoseconds, which load does not lengthen. */
+  OptionalLong distance() {
+    return distance;
+  }
+
   /** The shortest of the last few round trips, in nanoseconds. */
   OptionalLong roundTrip() {
     return roundTrip;
@@ -243,7 +253,9 @@ final class Server {
           measuring = false;
           if (health instanceof HttpResult.Answered) {
             roundTrips.add(loop.nanoTime() - sentAt);
+            distances.add(loop.nanoTime() - sentAt);
             if (roundTrips.count() > 1) {
+              distance = OptionalLong.of(distances.least());
               roundTrip = OptionalLong.of(roundTrips.least());
             }
           }

@@ -7,6 +7,9 @@ package org.tallyway.replication.engine;
 final class BidDelay {
   private static final int YIELD_TICKS = 4;
 
+  /** Long enough for the bid of a voter that is a site away, and missed the leader a tick later. */
+  private static final int ASIDE_TICKS = 4;
+
   private final String self;
   private int termAtLastTick;
   private int biddingTicks;
@@ -16,10 +19,10 @@ final class BidDelay {
     this.self = self;
   }
 
-  void tick(int term, boolean leaderKnown) {
+  void tick(int term, boolean leaderKnown, boolean standsAside) {
     biddingTicks = Math.max(0, biddingTicks - 1);
     if (leaderKnown) {
-      yieldingTicks = 0;
+      yieldingTicks = standsAside ? ASIDE_TICKS : 0;
     } else {
       yieldingTicks = term == termAtLastTick ? Math.max(0, yieldingTicks - 1) : YIELD_TICKS;
     }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -471,7 +472,11 @@ public final class RaftReplica<R> implements Replica<R> {
 
   private void reviewPlacement() {
     List<String> successors = leadership == null ? List.of() : leadership.promptSuccessors();
-    Optional<String> better = placement.review(leadership != null, successors);
+    OptionalLong toApply =
+        standing.serving()
+            ? OptionalLong.empty()
+            : OptionalLong.of(Math.max(0, log.commitIndex() - applier.applied()));
+    Optional<String> better = placement.review(leadership != null, successors, toApply);
     if (better.isPresent() && handOver == null) {
       handOver = HandOver.atOnce(better.get());
       successor = better;
@@ -485,7 +490,7 @@ public final class RaftReplica<R> implements Replica<R> {
     busyNotices.beat(log.ballot().term(), waiters());
     tickDueAt = now + world.tuning().tick().toNanos();
     restartRollCall.tick();
-    voter.tick();
+    voter.tick(voter.leader().filter(placement::hasBetterSuccessorTo).isPresent());
     follower.tick();
     mending.tick();
     comparison.tick(voter.leader());

@@ -1,6 +1,8 @@
 package org.tallyway.replication.engine;
 
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.consensus.Consensus;
@@ -21,7 +23,15 @@ final class Voter {
   /** A pre-vote that has waited longer for the disk says nothing of the present. */
   private static final int TRIAL_STALE_TICKS = 2;
 
+  /**
+   * The follower beside the leader misses it first, and distant ones refuse it while they still
+   * hear the leader. MicroRaft would ask again only after 150 ms or more, when one of them has won.
+   */
+  private static final int TICKS_OF_ASKING_AGAIN = 3;
+
   private final String self;
+  private final Map<String, Message.AskVote> lastTrials = new TreeMap<>();
+  private int leaderlessTicks = TICKS_OF_ASKING_AGAIN;
   private final GroupLog log;
   private final World world;
   private final Outbox outbox;
@@ -68,6 +78,7 @@ final class Voter {
 
   /** Starts MicroRaft on the log as it is. */
   void start() {
+    lastTrials.clear();
     consensus = new Consensus(self, log, world, this::send, slowVotes::awaited, changed);
   }
 
@@ -105,9 +116,13 @@ final class Voter {
     electionBackoff.notePause(nanos);
   }
 
-  void tick() {
-    bidDelay.tick(log.ballot().term(), leader().isPresent());
+  /**
+   * @param standsAside whether another voter should have the first bid if the leader is lost now
+   */
+  void tick(boolean standsAside) {
+    bidDelay.tick(log.ballot().term(), leader().isPresent(), standsAside);
     slowVotes.tick(leader().isPresent());
+    askAgainIfEarly();
     if (consensus != null) {
       boolean counts = electionBackoff.tickCounts();
       if (consensus.leader().isEmpty()) {
@@ -123,6 +138,20 @@ final class Voter {
       }
     }
     hungUp = Optional.empty();
+  }
+
+  private void askAgainIfEarly() {
+    if (leader().isPresent()) {
+      leaderlessTicks = 0;
+      lastTrials.clear();
+    } else if (leaderlessTicks < TICKS_OF_ASKING_AGAIN) {
+      leaderlessTicks++;
+      for (Map.Entry<String, Message.AskVote> each : new TreeMap<>(lastTrials).entrySet()) {
+        if (each.getValue().term() == log.ballot().term() + 1) {
+          send(each.getKey(), each.getValue());
+        }
+      }
+    }
   }
 
   void learnCommitted(Position position) {
@@ -210,6 +239,9 @@ final class Voter {
     } else if (mayStand() && !(message.trial() && bidDelay.yields(log.ballot().term()))) {
       // A bid whose answers would be ignored must not go out, since it makes the others yield too.
       bidDelay.bid();
+      if (message instanceof Message.AskVote ask && ask.trial()) {
+        lastTrials.put(node, ask);
+      }
     } else {
       return;
     }

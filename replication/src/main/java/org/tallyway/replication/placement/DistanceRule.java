@@ -20,6 +20,12 @@ final class DistanceRule {
   /** Under a load that may be the cause, a gain takes this many times as long to be believed. */
   private static final int OVERLOAD_DOUBT = 40;
 
+  /**
+   * If the callers are not beside the other voter either, a gain takes this many times as long.
+   * They may be in several sites, whose shares swing for seconds as backlogs drain.
+   */
+  private static final int SPREAD_DOUBT = 20;
+
   /** A minute's reviews. */
   private static final int DISTANCES_KEPT = 600;
 
@@ -62,14 +68,15 @@ final class DistanceRule {
             own - callers.applyAsLong(best) - survey.leastCommit(best),
             2 * survey.distance(self, best));
     long enough = Math.max(LEAST_GAIN_NANOS, own / LEAST_PART);
+    long counted = callers.applyAsLong(best) < LEAST_GAIN_NANOS ? elapsed : elapsed / SPREAD_DOUBT;
     if (gain < enough) {
       fartherNanos = 0;
     } else if (sureGain(best, callers.applyAsLong(best)) >= enough
         && survey.strain(best) < gain + survey.strain(self)) {
-      fartherNanos += elapsed;
+      fartherNanos += counted;
     } else if (gain > survey.strain(self) + survey.strain(best)) {
       // A queue can lengthen even the shortest round trip, but is seldom as steady as distance.
-      fartherNanos += bearable ? elapsed : elapsed / OVERLOAD_DOUBT;
+      fartherNanos += bearable ? counted : elapsed / OVERLOAD_DOUBT;
     }
     return fartherNanos >= patience.nanos(now);
   }

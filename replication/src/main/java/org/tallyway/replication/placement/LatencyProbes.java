@@ -3,6 +3,7 @@ package org.tallyway.replication.placement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.log.GroupLog;
@@ -129,6 +130,15 @@ final class LatencyProbes {
     Map<String, Reading> readings = new TreeMap<>();
     heard.forEach((node, last) -> readings.put(node, last.reading()));
     return readings;
+  }
+
+  Optional<Reading> lastOf(String node) {
+    return Optional.ofNullable(heard.get(node)).map(Heard::reading);
+  }
+
+  boolean hasAnsweredWithin(String node, long nanos) {
+    Heard last = heard.get(node);
+    return last != null && loop.nanoTime() - last.at() <= nanos;
   }
 
   private void ended(String node, long sentAt, RpcResult result) {

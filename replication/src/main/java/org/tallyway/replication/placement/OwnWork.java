@@ -16,7 +16,19 @@ final class OwnWork {
   /** Queues for busy processors add less than this to a commit. More is a fault. */
   private static final long LONGEST_EXCUSED_NANOS = Duration.ofMillis(180).toNanos();
 
+  /** A loop that works this much of the time queues without limit, and so would any replica's. */
+  private static final int SATURATED_PERCENT = 60;
+
+  /** Shorter than the spell for which a gravely slow leader is borne with. */
+  private static final long LOOP_SPAN_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** The waits of such a spell stay in the readings for this long. */
+  private static final long SATURATION_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Loop loop;
+  private long loopReadAt;
+  private long loopNanos;
+  private long saturatedUntil;
   private long readAt;
   private long busyNanos;
   private boolean busy;
@@ -25,9 +37,19 @@ final class OwnWork {
     this.loop = loop;
     readAt = loop.nanoTime();
     busyNanos = loop.busyNanos();
+    loopReadAt = readAt;
+    saturatedUntil = readAt;
   }
 
-  void review(long now) {
+  void review(long now, boolean leading) {
+    if (leading && now - loopReadAt >= LOOP_SPAN_NANOS) {
+      long before = loopNanos;
+      loopNanos = loop.ownBusyNanos();
+      if (before > 0 && 100 * (loopNanos - before) >= SATURATED_PERCENT * (now - loopReadAt)) {
+        saturatedUntil = now + SATURATION_MEMORY_NANOS;
+      }
+      loopReadAt = now;
+    }
     if (now - readAt >= SPAN_NANOS) {
       long before = busyNanos;
       busyNanos = loop.busyNanos();
@@ -38,6 +60,6 @@ final class OwnWork {
 
   /** Whether commits may take this much longer here than under an idle replica. */
   boolean explains(long extraNanos) {
-    return busy && extraNanos < LONGEST_EXCUSED_NANOS;
+    return loop.nanoTime() - saturatedUntil < 0 || (busy && extraNanos < LONGEST_EXCUSED_NANOS);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.tallyway.protocol.wire.Decoder;
@@ -39,6 +40,15 @@ public final class Placement {
   /** A hand-over that fails holds commands up, so the next try leaves them some time. */
   private static final long RETRY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** A voter stands aside for one under which callers would wait this much less. */
+  private static final long BETTER_PLACED_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A voter that has not answered two soundings may have been lost with the leader. */
+  private static final long ALIVE_NANOS = 2 * PERIOD.toNanos();
+
+  /** A replay that will be over within this many reviews is not worth another election. */
+  private static final int SHORT_REPLAY_REVIEWS = 3;
+
   private final String self;
   private final Supplier<List<String>> listed;
   private final World world;
@@ -52,6 +62,9 @@ public final class Placement {
   private final OwnWork ownWork;
   private final Map<String, Long> fitAt = new TreeMap<>();
   private Optional<String> roleUnfit = Optional.empty();
+  private List<Reading.Prospect> prospects = List.of();
+  private boolean serving;
+  private long unapplied = Long.MAX_VALUE;
   private long retryAt;
   private long reviewedAt;
   private long unreviewedBytes;
@@ -126,6 +139,26 @@ public final class Placement {
     return reading != null && reading.listed().contains(node);
   }
 
+  /**
+   * Whether another voter that still runs would make a better successor, by the leader's last word.
+   * Electing this one would then cost a second change of leader a moment later.
+   */
+  public boolean hasBetterSuccessorTo(String leader) {
+    List<Reading.Prospect> all =
+        latencyProbes.lastOf(leader).map(Reading::prospects).orElse(List.of());
+    long own =
+        all.stream()
+            .filter(each -> each.node().equals(self))
+            .mapToLong(Reading.Prospect::nanos)
+            .findAny()
+            .orElse(0);
+    return all.stream()
+        .anyMatch(
+            other ->
+                other.nanos() + BETTER_PLACED_NANOS <= own
+                    && latencyProbes.hasAnsweredWithin(other.node(), ALIVE_NANOS));
+  }
+
   /** Takes the time by which a timer on the replica's loop was late. */
   public void notePause(long nanos) {
     latencyProbes.notePause(nanos);
@@ -139,8 +172,12 @@ public final class Placement {
    * Measures again, and names the voter that should take the lead now, if there is one.
    *
    * @param successors the voters that are fit to take over; none unless this node leads
+   * @param toApply the committed entries that it has yet to apply, if it does not serve yet
    */
-  public Optional<String> review(boolean leading, List<String> successors) {
+  public Optional<String> review(boolean leading, List<String> successors, OptionalLong toApply) {
+    serving = toApply.isEmpty();
+    long appliedLately = unapplied - toApply.orElse(0);
+    unapplied = toApply.orElse(0);
     long now = world.loop().nanoTime();
     long sinceLast = Math.max(1, now - reviewedAt);
     reviewedAt = now;
@@ -149,11 +186,12 @@ public final class Placement {
     unreviewedBytes = 0;
     latencyProbes.sound(
         log.voters().stream().filter(voter -> !voter.equals(self)).toList(),
-        !leading || load < SlownessRule.LEAST_LOAD);
+        serving && (!leading || load < SlownessRule.LEAST_LOAD));
     distance.measured(latencyProbes.trips());
-    ownWork.review(now);
+    ownWork.review(now, leading);
     if (!leading) {
       fitAt.clear();
+      prospects = List.of();
       callers.forget();
       slowness.forgetTerm(now);
       distance.forgetTerm();
@@ -168,6 +206,14 @@ public final class Placement {
     callers.review(survey);
     successors.forEach(voter -> fitAt.put(voter, now));
     fitAt.values().removeIf(at -> now - at > STILL_FIT_NANOS);
+    prospects =
+        fitAt.keySet().stream()
+            .filter(voter -> isFit(survey, voter) && !survey.of(voter).resting())
+            .map(voter -> new Reading.Prospect(voter, leastWait(survey, voter)))
+            .toList();
+    if (unapplied / SHORT_REPLAY_REVIEWS > Math.max(0, appliedLately)) {
+      return yieldToOneThatServes(survey, successors, now);
+    }
     // One long pause of this node's is not a long spell of slowness.
     long elapsed = Math.min(sinceLast, 3 * PERIOD.toNanos());
     return best(survey, fitAt.keySet())
@@ -188,8 +234,39 @@ public final class Placement {
         Comparator.comparingLong(
             voter -> callers.distanceTo(voter, survey) + survey.usualCommit(voter));
     return successors.stream()
-        .filter(voter -> survey.readings().containsKey(voter) && survey.of(voter).fit())
+        .filter(voter -> isFit(survey, voter))
         .min(comparing((String voter) -> survey.of(voter).resting()).thenComparing(byWait));
+  }
+
+  private static boolean isFit(Survey survey, String voter) {
+    return survey.readings().containsKey(voter) && survey.of(voter).fit();
+  }
+
+  private long leastWait(Survey survey, String voter) {
+    return callers.distanceTo(voter, survey) + survey.leastCommit(voter);
+  }
+
+  /**
+   * After a restart only the newest log can be elected, and its replica may have far more to apply
+   * again than another, since each persists in its own time.
+   */
+  private Optional<String> yieldToOneThatServes(Survey survey, List<String> successors, long now) {
+    Optional<String> ready =
+        best(
+                survey,
+                successors.stream()
+                    .filter(v -> isFit(survey, v) && survey.of(v).serving())
+                    .toList())
+            .filter(_ -> now - retryAt >= 0);
+    if (ready.isPresent()) {
+      retryAt = now + RETRY_NANOS;
+      count("behind");
+      LOG.log(
+          System.Logger.Level.INFO,
+          "Handing over to {0}, since this node is still applying its log.",
+          ready.get());
+    }
+    return ready;
   }
 
   /** If the quorum's disks are all slow, an election would only add several syncs to the wait. */
@@ -273,6 +350,8 @@ public final class Placement {
         slowness.gaveUpLately(world.loop().nanoTime()),
         slowness.isResting(world.loop().nanoTime()),
         unfitness().isEmpty(),
+        serving,
+        prospects,
         listed.get());
   }
 }

@@ -15,6 +15,8 @@ import org.tallyway.replication.model.Members;
  * @param gaveUp whether it gave up the lead for being slow, not long ago
  * @param resting whether it should not be handed the lead yet
  * @param fit whether it could do a leader's work at all
+ * @param serving whether it has applied all that it had to when it started
+ * @param prospects from a leader: how long callers would wait under each voter that could follow it
  * @param listed the nodes of the group that its trust file lists
  */
 record Reading(
@@ -24,6 +26,8 @@ record Reading(
     boolean gaveUp,
     boolean resting,
     boolean fit,
+    boolean serving,
+    List<Prospect> prospects,
     List<String> listed)
     implements Wire {
   private static final int MAX_NAME_BYTES = 127;
@@ -36,6 +40,13 @@ record Reading(
     }
   }
 
+  record Prospect(String node, long nanos) implements Wire {
+    @Override
+    public void encode(Encoder out) {
+      out.text(node).number(nanos);
+    }
+  }
+
   static Reading decode(Decoder in) {
     return new Reading(
         in.list(Members.MAX_COUNT, t -> new Trip(t.text(MAX_NAME_BYTES), t.number(), t.number())),
@@ -44,6 +55,8 @@ record Reading(
         in.bool(),
         in.bool(),
         in.bool(),
+        in.bool(),
+        in.list(Members.MAX_COUNT, each -> new Prospect(each.text(MAX_NAME_BYTES), each.number())),
         in.list(Integer.MAX_VALUE, from -> from.text(MAX_NAME_BYTES)));
   }
 
@@ -54,6 +67,6 @@ record Reading(
   @Override
   public void encode(Encoder out) {
     out.list(trips).number(sync).number(provenLoad).bool(gaveUp).bool(resting);
-    out.bool(fit).list(listed, Encoder::text);
+    out.bool(fit).bool(serving).list(prospects).list(listed, Encoder::text);
   }
 }

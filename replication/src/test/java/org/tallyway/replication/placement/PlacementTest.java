@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallyway.replication.placement.ThreeSites.siteOf;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.rig.Life;
+import org.tallyway.replication.rig.Rig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.CallerRoundTrips;
 import org.tallyway.runtime.rpc.LeaderCalls;
@@ -160,6 +166,78 @@ class PlacementTest {
     sites.rig.life(leader).loop.setBusy(false);
     sites.run(5);
     assertThat(sites.moves()).isOne();
+  }
+
+  @Test
+  void aLeaderWhoseOneLoopIsFullKeepsTheLeadHoweverLongItsQueue() {
+    var sites = new ThreeSites(21).settledIn(0);
+    String leader = sites.leader();
+    sites.rig.life(leader).loop.saturate();
+    sites.run(0.5);
+    sites.handicaps.put(leader, () -> Duration.ofMillis(100));
+    sites.run(10);
+
+    assertThat(sites.moves()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aFrozenLeaderIsFollowedByTheReplicaBesideItsCallersAndByNoOther(int seed) {
+    var sites = new ThreeSites(seed).settledIn(1);
+    Life frozen = sites.rig.awaitLeader();
+    sites.run(seed * 0.01);
+    sites.rig.lives.remove(frozen.name).loop.pause();
+    sites.run(5);
+
+    assertThat(sites.leaders).hasSize(2).allMatch(name -> siteOf(name) == 1);
+    assertThat(sites.longestGap).isLessThan(Duration.ofMillis(450));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void afterARestartTheLeadGoesToTheReplicaThatHasReplayedItsLog(int quick) {
+    var sites = new ThreeSites(24).settledIn(0);
+    Rig rig = sites.rig;
+    sites.run(3);
+    rig.listed.forEach(rig::kill);
+    for (String name : rig.listed) {
+      Life life = rig.start(name);
+      if (!name.equals("n" + 2 * quick)) {
+        life.whenOpened = tape -> tape.reads = slowReads(life);
+      }
+    }
+
+    assertThat(rig.clock.runUntil(() -> !rig.leaders().isEmpty(), Duration.ofSeconds(2))).isTrue();
+    assertThat(sites.leader()).isEqualTo("n" + 2 * quick);
+    rig.assertAllHoldEverything();
+  }
+
+  /** One command's read after another's, each of 10 ms. */
+  private static LongFunction<CompletableFuture<?>> slowReads(Life life) {
+    Map<Long, CompletableFuture<Void>> reads = new HashMap<>();
+    var waiting = new ArrayDeque<CompletableFuture<Void>>();
+    life.loop.every(
+        Duration.ofMillis(10),
+        () -> Optional.ofNullable(waiting.poll()).ifPresent(read -> read.complete(null)));
+    return number ->
+        reads.computeIfAbsent(
+            number,
+            _ -> {
+              waiting.add(new CompletableFuture<>());
+              return waiting.getLast();
+            });
+  }
+
+  @Test
+  void callersInTwoSitesWhoseSharesSwingForSecondsMoveNothing() {
+    var sites = new ThreeSites(23).settledIn(0);
+    for (int swing = 0; swing < 6; swing++) {
+      int most = (swing + 1) % 2;
+      int[] step = {0};
+      sites.run(8, () -> sites.callersSite = step[0]++ % 4 == 0 ? 1 - most : most);
+    }
+
+    assertThat(sites.moves()).isZero();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -39,6 +40,7 @@ public final class Life implements Replica.Listener {
   public Duration syncTime = Duration.ofMillis(1);
 
   public boolean toldLeading;
+  public Consumer<Tape> whenOpened = _ -> {};
   private @Nullable Tape tape;
 
   Life(
@@ -83,6 +85,7 @@ public final class Life implements Replica.Listener {
                 directory -> {
                   tape = new Tape(directory, flusher, witness);
                   tape.rest = rest;
+                  whenOpened.accept(tape);
                   return tape;
                 },
                 this);

@@ -13,7 +13,9 @@ final class CallerReport {
   private static final int LEAST_WORK_BYTES = 48;
 
   private static final long PERIOD_NANOS = Duration.ofMillis(250).toNanos();
-  private static final int TRIPS_KEPT = 8;
+
+  /** A minute's. The shortest of fewer can all be from a spell in which a replica was busy. */
+  private static final int TRIPS_KEPT = 240;
 
   private final Map<String, RecentTimes> trips = new HashMap<>();
   private long unreportedBytes;

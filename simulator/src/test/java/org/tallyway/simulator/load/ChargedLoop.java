@@ -29,6 +29,9 @@ final class ChargedLoop extends SocketLoop {
   private final Queue<Task> waiting = new ArrayDeque<>();
   private boolean busy;
 
+  /** A process has one core, so this counts a task's wait for it as work on a core of its own. */
+  private long ownBusyNanos;
+
   ChargedLoop(Cores cores, Sockets.OfProcess sockets, Loop thread) {
     this.cores = cores;
     this.sockets = sockets;
@@ -87,7 +90,13 @@ final class ChargedLoop extends SocketLoop {
   private void runNext() {
     for (Task task = waiting.poll(); task != null; task = waiting.poll()) {
       if (!task.cancelled) {
-        cores.run(task.code, () -> thread.execute(this::runNext));
+        long began = nanoTime();
+        cores.run(
+            task.code,
+            () -> {
+              ownBusyNanos += nanoTime() - began;
+              thread.execute(this::runNext);
+            });
         return;
       }
     }
@@ -112,6 +121,11 @@ final class ChargedLoop extends SocketLoop {
   @Override
   public long busyNanos() {
     return cores.busyNanos();
+  }
+
+  @Override
+  public long ownBusyNanos() {
+    return ownBusyNanos;
   }
 
   @Override

@@ -150,7 +150,8 @@ public final class LoadRun {
   }
 
   private void noteSecond() {
-    journal.note("open payouts", payouts.open() + ", the oldest for " + payouts.oldestMillis() + " ms");
+    journal.note(
+        "open payouts", payouts.open() + ", the oldest for " + payouts.oldestMillis() + " ms");
   }
 
   private void slowTheBank() {
@@ -172,7 +173,7 @@ public final class LoadRun {
         trial.plain()
             ? new PlainPayer(engine.multiplexed(), trust.nodes(Role.LOG), dice.split(), payouts)
             : new LibraryPayer(engine, trust, dice.random().split(), payouts)
-.bounded(trial.mostWaiting());
+                .bounded(trial.mostWaiting());
     atRandom(
         engine.loop(),
         trial.cashOutsPerSecond() / Work.SCALE,

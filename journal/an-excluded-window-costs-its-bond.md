@@ -93,10 +93,11 @@ With the power cuts restored, seed 53 failed, alone among the first 400. The wat
 
 `LostEntryTest.aWatchThatCrashesAfterEachLateAnswerGetsPastTheLoss` fails without it.
 
-After each restart the watch still waited two deadlines or for a person, so one that never lived that long never got past the loss. Two more things had to outlast a restart.
+After each restart the watch still waited two deadlines or for a person, so one that never lived that long never got past the loss. Two more things now outlast a restart.
 
 - **The time waited.** The waits at one saved point are added up in a note, and once earlier runs have waited four deadlines, the watch gives up at once. With two in place of four, a single long run would have taken the wait from the next, which is the option that failed above.
-- **The demand.** Each step's demand named the newest seal, so a restart made it another one. A watch that lived under a deadline never saw a late answer. A step now keeps its window, and so its id.
+- **The demand.** Each step's demand named the newest seal, so a restart made it another one, and the first answer was wasted. A step now keeps its window, and so its id.
+  The guess was that a short-lived watch would otherwise never see a late answer. That was wrong: every restart asks from the window of the loss, so the test passes without this too.
 
 `LostEntryTest.aWatchThatNeverRunsForTwoDeadlinesGetsPastTheLoss` has lives of 30 s and 15 s, at a deadline of 20 s. A run must still be long enough to read the windows since the loss.
 

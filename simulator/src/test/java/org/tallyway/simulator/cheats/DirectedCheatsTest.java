@@ -18,6 +18,7 @@ import org.tallyway.board.serve.LoneBoard;
 import org.tallyway.client.board.WindowItem;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Offence;
 import org.tallyway.protocol.genesis.Signed;
@@ -67,7 +68,7 @@ class DirectedCheatsTest {
     long first = books.openWindow();
     books.falseCounts.put(new Hash(-1, 0, 0, 0), 1L);
     if (firstWindowComesLate) {
-      sealLate();
+      sealLate(() -> {});
     }
 
     workUntil(() -> covers(first));
@@ -76,11 +77,19 @@ class DirectedCheatsTest {
     assertThat(covers(first)).isFalse();
   }
 
+  /**
+   * The bond before had these gaps conceded, so nothing seems wrong while the window is late. No
+   * later seal's counts show them, since each account has had its next entry.
+   */
   @Test
   void aFirstWindowThatIsComplainedOfIsConcededToo() {
-    payForGaps();
+    List<Leaf> paid = payForGaps();
+    long before = books.openWindow();
+    workUntil(() -> vouchesFrom(before));
+    seal(books::putMalformed);
+    postBond();
     long first = books.openWindow();
-    sealLate();
+    sealLate(() -> paid.forEach(leaf -> decide(leaf.tag())));
 
     workUntil(() -> vouchesFrom(first));
 
@@ -104,10 +113,15 @@ class DirectedCheatsTest {
   /**
    * The operator shows the leaf of an entry that the watch has demanded, so the miss is charged to
    * the standing bond and forfeits nothing. It then leaves another account's entry out of a count.
+   * A watch that has restarted has no lower count to file the demand again with.
    */
-  @Test
-  void aFreeMissOnTheStandingBondEndsNoLaterSearch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFreeMissOnTheStandingBondEndsNoLaterSearch(boolean restartsFirst) {
     withholdUncounted(List.of(own));
+    if (restartsFirst) {
+      auditor.cutPower();
+    }
     postBond();
     defence.whenAsked = Defence.WhenAsked.SHOWS_THE_LEAF;
     long bond = chain.status().bondNumber();
@@ -122,7 +136,8 @@ class DirectedCheatsTest {
     assertThat(vouchesFrom(next)).isTrue();
 
     seal(() -> books.falseCounts.put(victim, decide(victim).ordinal() - 1));
-    workUntil(() -> false);
+    // Only the search convicts this soon. It may first rest for 30 s.
+    pass(60);
 
     assertLostTo(Offence.COUNT_TOO_LOW);
   }
@@ -143,6 +158,22 @@ class DirectedCheatsTest {
     postBond();
 
     books.falseCounts.put(own, 1L);
+    workUntil(() -> false);
+
+    assertLostTo(Offence.COUNT_TOO_LOW);
+  }
+
+  @Test
+  void aServedLeafAboveACountIsFoundBelowALongRunOfLostEntries() {
+    seal(() -> IntStream.range(0, 300).forEach(_ -> books.withhold(decide(own))));
+    workUntil(() -> false);
+    postBond();
+    long first = books.openWindow();
+    workUntil(() -> vouchesFrom(first));
+    seal(books::putMalformed);
+    postBond();
+
+    books.falseCounts.put(own, 0L);
     workUntil(() -> false);
 
     assertLostTo(Offence.COUNT_TOO_LOW);
@@ -179,10 +210,19 @@ class DirectedCheatsTest {
     assertThat(auditedWindows()).isEqualTo(books.openWindow());
   }
 
-  /** Seals a window whose one entry is given only after the watch has complained. */
-  private void sealLate() {
-    seal(() -> books.slow.add(decide(victim).slot()));
-    pass(30);
+  /** Seals a window whose entries take two demands, so that the watch complains of it. */
+  private void sealLate(Runnable fillNext) {
+    long window = books.openWindow();
+    seal(
+        () -> {
+          for (int i = 0; i <= Demand.Range.MAX_SLOTS; i++) {
+            books.slow.add(decide(victim).slot());
+          }
+        });
+    seal(fillNext);
+    pass(26);
+    assertThat(auditedWindows()).isEqualTo(window);
+    assertThat(chain.state().reach(0, CheatRun.TIMING).report().isComplainedOf(window)).isTrue();
     books.slow.clear();
   }
 

@@ -29,6 +29,18 @@ It is for claw-backs only. A recorded hold did what it says, and every engine th
 
 A gateway's own answers keep `executed` and `already_spent`, with `"outcome": "recorded"`. Those words tell racing callers who spent the receipt, `already_spent` is also said of money that came back, and the Java client of 0.4.0 throws on any other status there.
 
+This was listed as a wrong result, and is none. The answer is the pair of status and outcome, and release 0.4.0's manual says so in bold: "Its status is still `executed`, so read `outcome` before you count a claw-back as money recovered."
+
+| Change | What a program that follows that manual would do |
+| --- | --- |
+| A new status | Fail on every such claw-back, since that list of statuses is closed. |
+| `refused` | Issue it anew if `spendable` is false, and else present it for ever. |
+| `in_doubt` or `retry` | Send it again for ever. |
+| A new status only on request | Nothing. Whoever knows to ask already reads `outcome`. |
+
+So the one thing to hold is that no answer lacks the outcome, and one did. A caller that named an earlier attempt got a bare `already_spent` for a recorded claw-back, which reads as money recovered.
+Every `already_spent` that rests on the ledger now comes from one method, which asks whether it was recorded (`RecordedTest.aCallerThatNamesAnAttemptIsToldTooThatNoMoneyMoved`). `tallyway pay` counts such lines apart from paid ones.
+
 ## The sum of an export
 
 A paid payout has two rows, and both had its `amount_minor`, so the first sum that anyone takes was double. The amount is now in the decision's row only. Change rows have it in the new last column `change_of_minor`, since a month's export can hold a cancellation of the month before, whose amount is in no other column. Signed rows that reverse each earlier state would make every grouping add up, but would double the rows and change every cursor.

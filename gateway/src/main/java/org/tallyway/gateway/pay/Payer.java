@@ -364,9 +364,7 @@ final class Payer {
                       grounds.ifPresentOrElse(
                           payment::finishRejected,
                           () -> payment.finish(Answers.LEDGER_UNREACHABLE)));
-      case SlotState.Settled(Fate fate)
-          when fate == Fate.EXECUTED && mayHaveBeenRecorded(payment) ->
-          askWhetherRecorded(payment);
+      case SlotState.Settled(Fate fate) when fate == Fate.EXECUTED -> finishSpent(payment);
       case SlotState.Settled(Fate fate) -> payment.finish(resultOf(payment, fate));
       case SlotState.NotYet _ -> awaitWitness(payment);
       case SlotState.Frozen _ -> payment.finish(Answers.FROZEN);
@@ -393,7 +391,12 @@ final class Payer {
         && (bank == null || bank.desk().carriageOf(decision) != Carriage.SENT);
   }
 
-  private void askWhetherRecorded(Payment payment) {
+  /** Another request has spent it, and the answer must say if that moved no money. */
+  private void finishSpent(Payment payment) {
+    if (!mayHaveBeenRecorded(payment)) {
+      payment.finish(new PaymentResult.AlreadySpent(payment.reference));
+      return;
+    }
     LedgerApi ledger = world.ledger();
     ledger.outcomes(
         ledger.shardOf(payment.slot),
@@ -409,18 +412,22 @@ final class Payer {
 
   /** The ledger forgets which attempt was executed, and the caller's may have lost to a rival's. */
   private void askWhose(Payment payment, long own) {
-    var spent = new PaymentResult.AlreadySpent(payment.reference);
     ServedBank bank = world.banks().get(payment.decision().bank());
     if (bank == null || bank.desk().isDown()) {
-      payment.finish(spent);
+      finishSpent(payment);
       return;
     }
     bank.desk()
         .enquire(
             new Attempt(payment.reference, own),
             false,
-            answer ->
-                payment.finish(answer == BankAnswer.EXECUTED ? payment.executedBy(own) : spent));
+            answer -> {
+              if (answer == BankAnswer.EXECUTED) {
+                payment.finish(payment.executedBy(own));
+              } else {
+                finishSpent(payment);
+              }
+            });
   }
 
   private void awaitWitness(Payment payment) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,8 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
+import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.log.LockedKeys;
 import org.tallyway.gateway.bank.HttpBank;
 import org.tallyway.gateway.bank.Transfer;
@@ -82,6 +85,21 @@ class RecordedTest {
     assertThat(outcomeOf(receipt)).isEqualTo(PaymentOutcome.RECORDED);
     assertThat(side.executed()).isEmpty();
     assertThat(side.doubts()).isEmpty();
+  }
+
+  /** A caller keeps the attempt of an earlier try, from when its bank still carried that kind. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCallerThatNamesAnAttemptIsToldTooThatNoMoneyMoved(boolean bankDown) {
+    Receipt receipt = issue(Kind.CLAWBACK, null);
+    side.sealAndAudit();
+    assertThat(side.pay(0, receipt)).isEqualTo("executed");
+    side.line(BANK).down = bankDown;
+
+    var again = new Presented(receipt.format(), OptionalLong.of(7));
+
+    assertThat(side.clock.await(side.present(1, List.of(again))).getFirst().result())
+        .matches(result -> result instanceof PaymentResult.AlreadySpent spent && spent.recorded());
   }
 
   @Test

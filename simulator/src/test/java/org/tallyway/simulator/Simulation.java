@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -85,6 +86,11 @@ public final class Simulation {
       noneMissing.run();
     }
 
+    /** Whether a gateway has ever made a bank file with this id that holds this transfer. */
+    default boolean hasFiled(String messageId, String reference) {
+      return false;
+    }
+
     /** Called once, before any node starts. */
     default void plant(Cluster cluster) {}
 
@@ -120,6 +126,7 @@ public final class Simulation {
   private final Cluster cluster;
   private final Referee referee;
   private final Consumer<Runnable> askAboutFreezes;
+  private final BiPredicate<String, String> hasFiled;
   private final Engine engine;
   private final boolean payingAnew;
   private final Runnable sendPayouts;
@@ -135,6 +142,7 @@ public final class Simulation {
       Referee referee,
       Defect variant) {
     askAboutFreezes = variant::checkFreezes;
+    hasFiled = variant::hasFiled;
     this.clock = clock;
     this.journal = journal;
     this.dice = dice;
@@ -333,7 +341,7 @@ public final class Simulation {
     work.accept(this);
     journal.note("calm", "at board time " + referee.board.newest().timeMs());
     Status atCalm = referee.board.newest();
-    new Steward(cluster, journal, referee, askAboutFreezes).start();
+    new Steward(cluster, journal, referee, askAboutFreezes, hasFiled).start();
     journal.collect();
     engine.onReceipt(_ -> {});
     engine.decideLast();

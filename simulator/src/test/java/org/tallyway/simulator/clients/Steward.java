@@ -9,7 +9,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.ledgerapi.Return;
@@ -47,10 +50,13 @@ public final class Steward {
   /** Watches that have their disks are heard long before this. */
   private static final Duration WAIT_BEFORE_FORCE = Duration.ofSeconds(8);
 
+  private static final Pattern WENT_IN_A_FILE = Pattern.compile("went in the file ([\\w-]+)");
+
   private final Cluster cluster;
   private final Journal journal;
   private final Referee referee;
   private final Consumer<Runnable> askAboutFreezes;
+  private final BiPredicate<String, String> hasFiled;
   private final Loop loop;
   private final HttpClient http;
   private final Set<SlotId> settledFromStatement = new HashSet<>();
@@ -59,9 +65,15 @@ public final class Steward {
 
   /**
    * @param askAboutFreezes runs its argument if whoever may freeze misses no freeze
+   * @param hasFiled whether a file with a message id was ever made with a reference in it
    */
   public Steward(
-      Cluster cluster, Journal journal, Referee referee, Consumer<Runnable> askAboutFreezes) {
+      Cluster cluster,
+      Journal journal,
+      Referee referee,
+      Consumer<Runnable> askAboutFreezes,
+      BiPredicate<String, String> hasFiled) {
+    this.hasFiled = hasFiled;
     this.askAboutFreezes = askAboutFreezes;
     this.cluster = cluster;
     this.journal = journal;
@@ -209,12 +221,23 @@ public final class Steward {
           if (result instanceof HttpResult.Answered(Response response)) {
             if (response.status() == 200) {
               answered.accept(Json.parse(response.body()));
-            } else if (outcome == Ruling.NOT_EXECUTED
-                && new String(response.body(), UTF_8).contains("went in the file")) {
-              ruleLost(gateway, path, attempt);
+            } else if (outcome == Ruling.NOT_EXECUTED) {
+              Matcher refusal = WENT_IN_A_FILE.matcher(new String(response.body(), UTF_8));
+              if (refusal.find() && isLostIn(refusal.group(1), slot)) {
+                ruleLost(gateway, path, attempt);
+              }
             }
           }
         });
+  }
+
+  /** The refusal is checked against the files themselves, and the bank is asked once more. */
+  private boolean isLostIn(String messageId, SlotId slot) {
+    String reference = slot.reference(cluster.deployment().genesis());
+    boolean filed = hasFiled.test(messageId, reference);
+    journal.check(
+        filed, Promise.PROGRESS, () -> reference + " was falsely said to be in " + messageId);
+    return filed && referee.transfers.ruleOn(reference) == Ruling.NOT_EXECUTED;
   }
 
   /** What has left in a file is never freed, so the refusal asks for this if the bank lacks it. */

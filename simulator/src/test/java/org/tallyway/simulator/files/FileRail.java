@@ -96,6 +96,11 @@ public final class FileRail implements Simulation.Defect, AutoCloseable {
     return new FileBank(name, gateway.loop(), worker, exchange, gateway.board()::utcMillis);
   }
 
+  @Override
+  public boolean hasFiled(String messageId, String reference) {
+    return folder.hasEverHeld(messageId, reference);
+  }
+
   /** Wages fall due, and the folder and the bank have faults of their own, until {@link #calm}. */
   public void start(Journal journal, Referee referee) {
     List<Node> gateways = cluster.deployment().trust().nodes(Role.GATEWAY);

@@ -11,7 +11,7 @@ class FileRailTest {
   @Test
   void eachWageIsPaidOnceThroughFilesWhateverFails() {
     List<Simulation.Result> results =
-        LongStream.of(1, 2, 3, 5, 6, 8, 2)
+        LongStream.of(1, 2, 3, 5, 6, 8, 52, 2)
             .parallel()
             .mapToObj(seed -> Simulation.runWithFiles(seed, _ -> {}))
             .toList();

@@ -10,7 +10,9 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.tallyway.gateway.bank.iso.Share;
 import org.tallyway.runtime.Loop;
@@ -18,6 +20,7 @@ import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 import org.tallyway.simulator.Dice;
 import org.tallyway.simulator.Journal;
+import org.tallyway.testkit.Iso20022;
 
 /** The directory that a bank's gateways share, and what goes wrong with it. */
 final class Folder {
@@ -30,6 +33,10 @@ final class Folder {
   private final Loop loop;
   private final Dice dice;
   private final Mount mount;
+
+  /** The references in each bank file that was seen here, by its message id. */
+  private final Map<String, List<String>> seen = new HashMap<>();
+
   private BiConsumer<String, Object> notes = (_, _) -> {};
   private boolean faulty;
   private boolean unreachable;
@@ -44,7 +51,7 @@ final class Folder {
                 .setFileTimeSource(() -> FileTime.fromMillis(loop.utcMillis()))
                 .build());
     root = files.getPath("/bank");
-    mount = new Mount(files, this::step);
+    mount = new Mount(files, this::step, this::note);
     makeFolders();
   }
 
@@ -103,6 +110,7 @@ final class Folder {
         dice.millis(100, 4000),
         () -> {
           notes.accept("the folder was restored", backup);
+          noteFiles();
           copy(backup, root);
         });
   }
@@ -110,8 +118,35 @@ final class Folder {
   private void empty() {
     Path lost = dice.oneIn(2) ? root : root.resolve("records");
     notes.accept("the folder was emptied", lost);
+    noteFiles();
     FileWork.orHalt("empty a folder", () -> FileTrees.delete(lost));
     makeFolders();
+  }
+
+  /** It also knows the files that have gone since. */
+  boolean hasEverHeld(String messageId, String reference) {
+    noteFiles();
+    return seen.getOrDefault(messageId, List.of()).contains(reference);
+  }
+
+  private void noteFiles() {
+    FileWork.orHalt("list the folder", () -> FileTrees.walk(root).forEach(this::note));
+  }
+
+  /** Call it before a file is deleted. */
+  void note(Path path) {
+    if (path.toString().endsWith(".xml") && Files.isRegularFile(path)) {
+      FileWork.orHalt(
+          "read " + path,
+          () -> {
+            String text = Files.readString(path);
+            if (text.contains("</CstmrCdtTrfInitn>")) {
+              seen.computeIfAbsent(
+                  Iso20022.texts(text, "MsgId").getFirst(),
+                  _ -> Iso20022.texts(text, "EndToEndId"));
+            }
+          });
+    }
   }
 
   private void whileFaulty(Duration delay, Runnable blow) {
@@ -157,6 +192,7 @@ final class Folder {
             try (var found = Files.newDirectoryStream(within, glob)) {
               for (Path file : found) {
                 texts.add(Files.readString(file));
+                note(file);
                 Files.delete(file);
               }
             }

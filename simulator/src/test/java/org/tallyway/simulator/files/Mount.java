@@ -32,6 +32,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +47,11 @@ final class Mount extends FileSystemProvider {
 
   private final FileSystem real;
   private final Step step;
+  private final Consumer<Path> beforeDelete;
   private final FileSystem view = new View();
 
-  Mount(FileSystem real, Step step) {
+  Mount(FileSystem real, Step step, Consumer<Path> beforeDelete) {
+    this.beforeDelete = beforeDelete;
     this.real = real;
     this.step = step;
   }
@@ -165,7 +168,9 @@ final class Mount extends FileSystemProvider {
 
   @Override
   public void delete(Path path) throws IOException {
-    Files.delete(reach(path));
+    Path file = reach(path);
+    beforeDelete.accept(file);
+    Files.delete(file);
   }
 
   @Override

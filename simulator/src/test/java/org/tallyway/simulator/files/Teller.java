@@ -77,6 +77,7 @@ record Teller(
   }
 
   private void delete(String stuck) {
+    folder.note(folder.root.resolve(stuck));
     FileWork.orHalt(
         "delete " + stuck,
         () -> {

@@ -12,4 +12,4 @@ Meanwhile the work had spread to 58 gateways. A busy gateway answers a few milli
 
 With both, the same run's longest wait was 0.64 s and the file went at 17,400 a second. That is one run each, and the two changes were not timed apart. Where disks are so slow that every cash-out is late, a file beside them now gets only its least room.
 
-**Tests.** `BulkAllowanceTest.bulkNeverGetsUsedToLongWaits` and `longWaitsAlsoTakeTheRoomForDistance`; `RouteTest.aNodeThatItsWorkSlowsALittleKeepsItsShare`.
+**Tests.** `FileRoomTest.bulkNeverGetsUsedToLongWaits` and `longWaitsAlsoTakeTheRoomForDistance`; `RouteTest.aNodeThatItsWorkSlowsALittleKeepsItsShare`.

@@ -2,12 +2,8 @@ package org.tallyway.log;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -23,19 +19,13 @@ import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
-import org.tallyway.client.payout.Priority;
 import org.tallyway.log.brakes.Batches;
 import org.tallyway.log.callers.Acts;
 import org.tallyway.log.callers.Controls;
 import org.tallyway.log.callers.SettingsExchange;
-import org.tallyway.log.intake.Decisions;
+import org.tallyway.log.intake.Front;
 import org.tallyway.log.intake.Intake;
-import org.tallyway.log.intake.Issuer;
 import org.tallyway.log.intake.Payouts;
-import org.tallyway.log.intake.PlainIssuer;
-import org.tallyway.log.intake.PlainPath;
-import org.tallyway.log.intake.Router;
-import org.tallyway.log.intake.Screening;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.Copier;
 import org.tallyway.log.lanes.Donor;
@@ -44,10 +34,8 @@ import org.tallyway.log.lanes.Lasting;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.TermsExchange;
 import org.tallyway.log.lanes.WorkingLanes;
-import org.tallyway.log.link.BulkAllowance;
 import org.tallyway.log.link.LaneCalendar;
 import org.tallyway.log.link.PayoutWorld;
-import org.tallyway.log.link.Purpose;
 import org.tallyway.log.recovery.Helpers;
 import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Lane;
@@ -59,7 +47,6 @@ import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.replication.Replication;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
 
@@ -118,23 +105,21 @@ public final class LogCore {
   private final StatusFeed feed;
   private final WindowKeeper keeper;
   private final SafeStop safeStop;
-  private final Function<Urgency, Decisions> decisions;
   private final Payouts payouts;
   private final Batches batches;
   private final TermsExchange terms;
   private final Control control;
   private final Controls controls;
   private final Recovery recovery;
-  private final LogMetrics logMetrics;
 
   public LogCore(World world) {
     this(world, UnaryOperator.identity());
   }
 
   /**
-   * @param wrapper stands between every route and the logging of its decisions
+   * @param wrapper stands between every route and the lanes
    */
-  public LogCore(World world, UnaryOperator<Decisions> wrapper) {
+  public LogCore(World world, UnaryOperator<Intake> wrapper) {
     Threads threads = world.threads();
     Operator operator = world.operator();
 
@@ -207,53 +192,17 @@ public final class LogCore {
                 () -> feed.latest().map(StatusFeed.Reading::status),
                 dated));
     PayoutWorld paying = controls.payouts();
-    var allowance = new BulkAllowance(loop::nanoTime, lane.replica()::quorumDistance);
-    var issuer =
-        new Issuer(
-            lane, operator, keeper, working, allowance, paying.rules(), loop, threads.readers());
     var barring = new Barring(lane, keeper, recovery, loop);
     batches = Batches.start(barring, working, leaders, paying.rules().clock(), threads.readers());
-    var screening = new Screening(lane, operator, issuer, this::loggedAmong, batches.lanes());
     terms = new TermsExchange(lane, operator, leaders, loop);
     terms.start();
-    logMetrics = new LogMetrics(world.metrics(), lane, keeper, loop, world.accountLimit());
-    var intake = new Intake(threads.workers(), loop::nanoTime, allowance);
-    var forwarded = new Intake(threads.workers(), loop::nanoTime, allowance);
-    var plain =
-        new PlainPath(
-            new PlainIssuer(lane, operator, working, earlier, issuer),
-            Intake.patient(threads.workers(), loop::nanoTime, allowance, paying.inHandLimit()),
-            allowance,
-            logMetrics::countIssued);
-    Function<Purpose, Function<Urgency, Decisions>> doors =
-        purpose -> {
-          Map<Priority, Decisions> routers = new EnumMap<>(Priority.class);
-          for (Priority priority : Priority.values()) {
-            routers.put(
-                priority,
-                Router.open(
-                    working, lane, earlier, screening, purpose, priority, leaders, forwarded));
-          }
-          return urgency ->
-              wrapper.apply(
-                  logMetrics.counting(
-                      intake.before(
-                          behindRefs(
-                              Objects.requireNonNull(routers.get(Priority.of(urgency))), purpose),
-                          urgency)));
-        };
-    decisions = doors.apply(Purpose.RECEIPT);
+    LogMetrics.watch(world.metrics(), lane, keeper, world.accountLimit());
     payouts =
         new Payouts(
             paying,
-            lane,
-            loop,
-            leaders,
-            working,
-            earlier,
             barring,
-            doors.apply(Purpose.PAYOUT),
-            Optional.of(plain).filter(_ -> wrapsNothing(wrapper)),
+            leaders,
+            new Front.Parts(working, earlier, batches.lanes(), threads.workers(), wrapper),
             world.metrics());
 
     control = new Control(world.name(), working, lane, keeper, recovery, leaders, loop);
@@ -267,22 +216,6 @@ public final class LogCore {
     recovery.start();
     CountsMending.start(world, lane, reach);
     keeper.start();
-  }
-
-  /** The plain path would go round a wrapper. */
-  private static boolean wrapsNothing(UnaryOperator<Decisions> wrapper) {
-    Decisions any = (_, _, _, _) -> {};
-    return wrapper.apply(any).equals(any);
-  }
-
-  /** Takes decisions for any lane. */
-  public Decisions decisions() {
-    return (list, origin, front, done) ->
-        decisions(Priority.ofList(list.size()).urgency()).decide(list, origin, front, done);
-  }
-
-  public Decisions decisions(Urgency urgency) {
-    return decisions.apply(urgency);
   }
 
   /** The board's status, unless this node has not heard it lately. Any thread may ask. */
@@ -301,7 +234,7 @@ public final class LogCore {
 
   /** Whether any caller has had a receipt from this node. Any thread may ask. */
   public boolean hasIssued() {
-    return logMetrics.issued() > 0;
+    return payouts.front().hasIssued();
   }
 
   public Payouts payouts() {
@@ -359,14 +292,6 @@ public final class LogCore {
     feed.close();
     loop.execute(keeper::close);
     loop.execute(safeStop::close);
-  }
-
-  private Decisions behindRefs(Decisions lanes, Purpose purpose) {
-    return payouts.behindRefs(lanes, purpose);
-  }
-
-  private CompletableFuture<Set<String>> loggedAmong(List<String> ids) {
-    return payouts.loggedAmong(ids);
   }
 
   /** The lane's other voters. A replica that has not caught up cannot be sure who they are. */

@@ -61,7 +61,7 @@ class BacklogTest {
     }
     rig.node(0).lead();
     rig.run(5);
-    RigNode taker = rig.node(2);
+    RigNode taker = rig.node(0);
     rig.gateway.bankDown = true;
     rig.gateway.script =
         _ -> {
@@ -79,6 +79,7 @@ class BacklogTest {
     assertThat(rig.gateway.presented).isOne();
 
     rig.gateway.bankDown = false;
+    rig.node(1).lead();
     rig.run(13);
     assertThat(rig.gateway.paidSlots).hasSize(1);
   }

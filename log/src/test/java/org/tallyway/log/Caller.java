@@ -11,7 +11,6 @@ import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Handling;
-import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.intake.LookUps;
@@ -32,7 +31,7 @@ record Caller(Rig rig) {
 
   List<DecisionResult> decide(RigNode node, List<Decision> decisions) {
     var answer = new CompletableFuture<List<DecisionResult>>();
-    node.core.decisions().decide(decisions, Origin.OPERATOR, node.loop, answer::complete);
+    node.decide(decisions, answer::complete);
     return rig.clock.await(answer);
   }
 

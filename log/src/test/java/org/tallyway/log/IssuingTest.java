@@ -155,12 +155,14 @@ class IssuingTest {
 
   @Test
   void beyondItsBoundANodeAnswersOverloadedAtOnce() {
-    rig.node(0).loop.pause();
+    rig.node(0).group.stall();
     List<Decision> full = Collections.nCopies(10_000, decision("a"));
-    var answers = IntStream.range(0, 3).mapToObj(_ -> rig.send(rig.node(0), full)).toList();
+    var answers = IntStream.range(0, 4).mapToObj(_ -> rig.send(rig.node(0), full)).toList();
+    rig.run(0.001);
 
     assertThat(answers.subList(0, 2)).noneMatch(answer -> answer.isDone());
-    assertThat(answers.getLast().join())
+    assertThat(answers.getLast().getNow(List.of()))
+        .hasSameSizeAs(full)
         .allMatch(result -> ((Retry) result).reason() == Delay.OVERLOADED);
   }
 

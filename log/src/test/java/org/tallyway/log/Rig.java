@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.LogState;
-import org.tallyway.log.book.Origin;
 import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Operator;
@@ -158,17 +157,13 @@ final class Rig {
 
   CompletableFuture<List<DecisionResult>> send(RigNode node, List<Decision> decisions) {
     var answered = new CompletableFuture<List<DecisionResult>>();
-    node.core
-        .decisions()
-        .decide(
-            decisions,
-            Origin.OPERATOR,
-            node.loop,
-            results -> {
-              IntStream.range(0, decisions.size())
-                  .forEach(i -> check(decisions.get(i), results.get(i)));
-              answered.complete(results);
-            });
+    node.decide(
+        decisions,
+        results -> {
+          IntStream.range(0, decisions.size())
+              .forEach(i -> check(decisions.get(i), results.get(i)));
+          answered.complete(results);
+        });
     return answered;
   }
 

@@ -4,11 +4,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.Salvage;
 import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.window.Packer;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.link.PayoutWorld;
@@ -17,10 +21,12 @@ import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
@@ -138,6 +144,12 @@ final class RigNode {
   /** The archive as of its last save, as a watch might hold it. */
   Archive copyOfArchive() {
     return Archive.open(lane, files.copy(), archiveIndex.copy(), Runnable::run);
+  }
+
+  /** Asks for receipts, with the priority that a request of this length has. */
+  void decide(List<Decision> decisions, Consumer<List<DecisionResult>> done) {
+    Urgency urgency = Priority.ofList(decisions.size()).urgency();
+    core.payouts().front().decide(loop, Origin.OPERATOR, decisions, urgency, done);
   }
 
   void lead() {

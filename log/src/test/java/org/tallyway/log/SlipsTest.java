@@ -11,7 +11,6 @@ import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.DecisionResult.Refusal;
 import org.tallyway.client.log.DecisionResult.Refused;
-import org.tallyway.log.book.Origin;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
@@ -86,10 +85,7 @@ class SlipsTest {
   private DecisionResult ask(Decision decision) {
     var answer = new CompletableFuture<List<DecisionResult>>();
     RigNode follower = rig.node(1);
-    follower
-        .core
-        .decisions()
-        .decide(List.of(decision), Origin.OPERATOR, follower.loop, answer::complete);
+    follower.decide(List.of(decision), answer::complete);
     return rig.clock.await(answer).getFirst();
   }
 

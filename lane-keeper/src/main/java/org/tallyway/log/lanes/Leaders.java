@@ -69,11 +69,20 @@ public final class Leaders {
 
   /** The call must be safe to repeat. The callback runs on {@link #loop}. */
   public void call(int lane, RpcMethod method, byte[] body, LeaderCalls.Ending done) {
+    call(lane, done, calls -> calls.call(method, body, done));
+  }
+
+  /** The same, for a call that the leader may hold for {@code longest} beyond the usual wait. */
+  public void callInParts(int lane, RpcMethod method, Duration longest, LeaderCalls.LongCall call) {
+    call(lane, call, calls -> calls.callInParts(method, BUSY_LEADER_WAIT.plus(longest), call));
+  }
+
+  private void call(int lane, LeaderCalls.Ending done, Consumer<LeaderCalls> calling) {
     loop.dispatch(
         () ->
             callsTo(lane)
                 .ifPresentOrElse(
-                    calls -> calls.call(method, body, done),
+                    calling,
                     () ->
                         done.ended(
                             new RpcResult.NotDone("the lane's nodes are not known yet"), false)));

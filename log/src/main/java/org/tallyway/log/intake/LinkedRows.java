@@ -2,6 +2,7 @@ package org.tallyway.log.intake;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +34,22 @@ final class LinkedRows {
 
   /** The places of the rows that name each id. */
   private final Map<String, List<Integer>> naming = new HashMap<>();
+
+  /** The places of the rows that name another id, and of all that share an id with those. */
+  static BitSet among(List<Decision> list) {
+    Set<String> ids = new HashSet<>(0);
+    for (Decision row : list) {
+      if (row.follows()) {
+        ids.add(IdForms.composed(row.id()));
+        row.namedIds().forEach(named -> ids.add(IdForms.composed(named)));
+      }
+    }
+    var places = new BitSet(0);
+    for (int place = 0; place < list.size() && !ids.isEmpty(); place++) {
+      places.set(place, ids.contains(IdForms.composed(list.get(place).id())));
+    }
+    return places;
+  }
 
   /**
    * A row may have no part while the one that it names must be sent again. So it is not
@@ -118,11 +135,11 @@ final class LinkedRows {
     return IdForms.composed(rows.get(place).id());
   }
 
-  /** Any other "unknown" is a repeat, which has its slot. */
+  /** Any other "unknown" has its slot. */
   private boolean isOpen(int place) {
     return answers.get(place) instanceof DecisionResult.Retry
         || (answers.get(place) instanceof DecisionResult.Unknown unknown
-            && (unknown.reason().equals(Decisions.LEADER_CHANGED)
+            && (unknown.reason().equals(NoReceiptResults.LEADER_CHANGED)
                 || unknown.reason().equals(AGAIN)));
   }
 

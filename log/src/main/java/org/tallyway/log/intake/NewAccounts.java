@@ -19,14 +19,14 @@ final class NewAccounts {
    * The places of the tags that do not fit.
    *
    * @param rows the tags for which those that fit hold a row, until they are released
-   * @param contested their bucket is full only if the tickets on their way get their slots, or it
+   * @param contested their bucket is full only if the decisions on their way get their slots, or it
    *     is under repair, and their command would hold up every later one
    * @param shutOut their bucket is full for good
    */
   record Sorted(List<Hash> rows, BitSet contested, BitSet shutOut) {}
 
-  /** How many tickets each new tag has on their way to the quorum. */
-  private final Map<Hash, Integer> tickets = new HashMap<>();
+  /** How many decisions each new tag has on their way to the quorum. */
+  private final Map<Hash, Integer> decisions = new HashMap<>();
 
   private final Map<Integer, Integer> tagsByBucket = new HashMap<>();
 
@@ -43,10 +43,10 @@ final class NewAccounts {
       int free = CountsTree.MAX_BUCKET_ROWS - neighbours;
       if (free <= 0) {
         sorted.shutOut().set(i);
-      } else if (!tickets.containsKey(tag) && free <= tagsByBucket.getOrDefault(bucket, 0)) {
+      } else if (!decisions.containsKey(tag) && free <= tagsByBucket.getOrDefault(bucket, 0)) {
         sorted.contested().set(i);
       } else {
-        if (tickets.merge(tag, 1, Integer::sum) == 1) {
+        if (decisions.merge(tag, 1, Integer::sum) == 1) {
           tagsByBucket.merge(bucket, 1, Integer::sum);
         }
         sorted.rows().add(tag);
@@ -55,10 +55,10 @@ final class NewAccounts {
     return sorted;
   }
 
-  /** Call it once the tickets' command has ended, or will not be sent. */
+  /** Call it once the decisions' command has ended, or will not be sent. */
   void release(List<Hash> rows) {
     for (Hash tag : rows) {
-      if (lower(tickets, tag)) {
+      if (lower(decisions, tag)) {
         lower(tagsByBucket, CountsTree.bucketOf(tag));
       }
     }

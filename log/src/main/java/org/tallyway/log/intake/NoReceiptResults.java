@@ -3,7 +3,6 @@ package org.tallyway.log.intake;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Delay;
@@ -12,13 +11,15 @@ import org.tallyway.log.book.BatchStanding;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.brakes.LaneBatches;
 import org.tallyway.log.windows.Obstacle;
-import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.json.Codes;
 
 /** The results that carry no receipt. */
 final class NoReceiptResults {
+  /** The reason of an "unknown" that may have no slot. */
+  static final String LEADER_CHANGED = "leader_changed";
+
   private static final long SOON_MILLIS = 50;
   private static final long LATER_MILLIS = 250;
   private static final String TERMS_AWAITED =
@@ -30,11 +31,6 @@ final class NoReceiptResults {
           .toList();
 
   private NoReceiptResults() {}
-
-  static List<DecisionResult> forAll(
-      List<Decision> decisions, Function<String, DecisionResult> setback) {
-    return decisions.stream().map(Decision::id).map(setback).toList();
-  }
 
   static DecisionResult unknownBank(String id) {
     return againstTerms(id, "bank must be one of this deployment's banks");
@@ -125,11 +121,6 @@ final class NoReceiptResults {
     };
   }
 
-  static boolean isConflict(DecisionResult result) {
-    return result instanceof DecisionResult.Refused refused
-        && refused.reason() == Refusal.ID_CONFLICT;
-  }
-
   static DecisionResult invalid(String id, String why) {
     return new DecisionResult.Refused(id, Refusal.INVALID, why);
   }
@@ -149,7 +140,7 @@ final class NoReceiptResults {
         id, Delay.NO_LEADER, "The decision's lane has no leader just now.", SOON_MILLIS);
   }
 
-  /** For the router, which follows it. To a client it is a retry like any other. */
+  /** For the relay, which follows it. To a client it is a retry like any other. */
   static DecisionResult elsewhere(String id, int lane) {
     return new DecisionResult.Retry(id, Delay.NO_LEADER, ELSEWHERE.get(lane), SOON_MILLIS);
   }
@@ -167,19 +158,7 @@ final class NoReceiptResults {
 
   static DecisionResult leaderChanged(String id) {
     return new DecisionResult.Unknown(
-        id,
-        Decisions.LEADER_CHANGED,
-        "The lane's leader did not answer. Send the same decision again.");
-  }
-
-  /** "Nothing was done" cannot be said while an earlier leader may have taken the decision. */
-  static DecisionResult inDoubtUnlessFinal(DecisionResult result) {
-    return result instanceof DecisionResult.Retry retry ? leaderChanged(retry.id()) : result;
-  }
-
-  static DecisionResult.Unknown lookUp(String id, String reason) {
-    return new DecisionResult.Unknown(
-        id, reason, "The payout is logged. Send it again, or look it up by its id.");
+        id, LEADER_CHANGED, "The lane's leader did not answer. Send the same decision again.");
   }
 
   static DecisionResult keyMissing(String id) {
@@ -192,6 +171,6 @@ final class NoReceiptResults {
     return (result instanceof DecisionResult.Retry retry
             && (retry.reason() == Delay.NO_LEADER || retry.detail().equals(TERMS_AWAITED)))
         || (result instanceof DecisionResult.Unknown unknown
-            && unknown.reason().equals(Decisions.LEADER_CHANGED));
+            && unknown.reason().equals(LEADER_CHANGED));
   }
 }

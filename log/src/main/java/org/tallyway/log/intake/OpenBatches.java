@@ -7,14 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.book.Origin;
-import org.tallyway.log.dispatch.PayoutCall;
+import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.IdForms;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.ResultSink;
 
@@ -25,73 +23,80 @@ import org.tallyway.runtime.http.ResultSink;
 final class OpenBatches {
   private record Key(int lane, Origin origin, Duration patience, boolean wantsReceipts) {}
 
-  private record Single(Key key, Decision decision, PayoutCall call) {}
+  private final WorkingLanes working;
+  private final Intake next;
+  private final Map<Loop, Map<Key, List<Call>>> byLoop = new ConcurrentHashMap<>();
 
-  private final Payouts payouts;
-  private final Map<Loop, Conveyor<Single>> byLoop = new ConcurrentHashMap<>();
-
-  OpenBatches(Payouts payouts) {
-    this.payouts = payouts;
+  OpenBatches(WorkingLanes working, Intake next) {
+    this.working = working;
+    this.next = next;
   }
 
   /** Call it on the call's loop. {@code wait} is how long it had when it came. */
-  void pay(PayoutCall call, List<Decision> decisions, Duration wait) {
-    Decision first = decisions.getFirst();
-    // One that names another must first ask about it.
-    if (decisions.size() > 1 || !call.urgency().instant() || first.follows()) {
-      payouts.pay(call, decisions);
-    } else {
-      payouts.requireGateways();
-      var key = new Key(payouts.laneOf(first), call.origin(), wait, call.wantsReceipts());
-      byLoop.computeIfAbsent(call.loop(), this::open).add(new Single(key, first, call));
+  void take(Call call, Duration wait) {
+    Map<Key, List<Call>> open = byLoop.computeIfAbsent(call.loop(), _ -> new LinkedHashMap<>());
+    if (!isSingle(call)) {
+      // What came earlier stays ahead.
+      sendAll(open);
+      next.take(call);
+      return;
     }
+    if (open.isEmpty()) {
+      call.loop().execute(() -> sendAll(open));
+    }
+    int lane = working.laneOf(call.rows().getFirst());
+    var key = new Key(lane, call.origin(), wait, call.wantsReceipts());
+    open.computeIfAbsent(key, _ -> new ArrayList<>()).add(call);
   }
 
-  private Conveyor<Single> open(Loop loop) {
-    return new Conveyor<>(
-        loop,
-        Intake.PIECE,
-        1,
-        (singles, returned) -> {
-          Map<Key, List<Single>> lists = new LinkedHashMap<>();
-          singles.forEach(
-              single -> lists.computeIfAbsent(single.key(), _ -> new ArrayList<>()).add(single));
-          lists.forEach((key, list) -> send(loop, key, list));
-          returned.run();
-        });
+  /** Other lanes are first asked about a ref, or about another Unicode form of an id. */
+  private static boolean isSingle(Call call) {
+    return call.rows().size() == 1
+        && call.urgency().instant()
+        && !call.rows().getFirst().follows()
+        && IdForms.others(call.rows().getFirst().id()).isEmpty();
   }
 
-  private void send(Loop loop, Key key, List<Single> singles) {
-    List<Decision> decisions = new ArrayList<>(singles.size());
+  private void sendAll(Map<Key, List<Call>> open) {
+    List<List<Call>> lists = List.copyOf(open.values());
+    open.clear();
+    lists.forEach(this::send);
+  }
+
+  private void send(List<Call> calls) {
+    List<Decision> rows = new ArrayList<>(calls.size());
     // An answered call is let go, so that one slow bank keeps no neighbour's request in memory.
-    var calls = new AtomicReferenceArray<@Nullable PayoutCall>(singles.size());
-    for (Single single : singles) {
-      calls.setPlain(decisions.size(), single.call());
-      decisions.add(single.decision());
+    List<@Nullable ResultSink<Answer>> sinks = new ArrayList<>(calls.size());
+    for (Call call : calls) {
+      rows.add(call.rows().getFirst());
+      sinks.add(call.sink());
     }
-    ResultSink<PayoutResult> sink =
-        (index, result) ->
-            Objects.requireNonNull(calls.getAndSet(index, null)).sink().put(0, result);
-    Runnable leftDoor =
-        () -> {
-          for (int i = 0; i < calls.length(); i++) {
-            PayoutCall call = calls.get(i);
-            if (call != null) {
-              call.leftDoor().run();
+    var sink =
+        new ResultSink<Answer>() {
+          @Override
+          public void put(int index, Answer answer) {
+            Objects.requireNonNull(sinks.set(index, null)).put(0, answer);
+          }
+
+          @Override
+          public void taken() {
+            for (ResultSink<Answer> each : sinks) {
+              if (each != null) {
+                each.taken();
+              }
             }
           }
         };
-    long deadline = singles.getFirst().call().deadline();
-    payouts.start(
-        new PayoutCall(
-            loop,
-            key.origin(),
-            false,
-            key.wantsReceipts(),
+    Call first = calls.getFirst();
+    next.take(
+        new Call(
+            first.loop(),
+            first.step(),
+            first.origin(),
             Urgency.INSTANT,
-            deadline,
-            sink,
-            leftDoor),
-        decisions);
+            first.wantsReceipts(),
+            first.deadline(),
+            rows,
+            sink));
   }
 }

@@ -2,7 +2,6 @@ package org.tallyway.log.intake;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +15,6 @@ import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionJson;
-import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutFilter;
@@ -27,9 +25,6 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.callers.Acts;
-import org.tallyway.log.dispatch.PayoutCall;
-import org.tallyway.log.dispatch.PayoutOrder;
-import org.tallyway.log.link.Delivered;
 import org.tallyway.log.query.ClawBackResults;
 import org.tallyway.log.query.Feed;
 import org.tallyway.protocol.decision.Decision;
@@ -77,34 +72,20 @@ public final class PayoutRoutes {
   private final Payouts payouts;
   private final Acts acts;
   private final Consumer<Exchange> search;
-  private final OpenBatches openBatches;
 
   /** {@code search} answers what only the index can. */
   public PayoutRoutes(Payouts payouts, Acts acts, Consumer<Exchange> search) {
     this.search = search;
     this.acts = acts;
     this.payouts = payouts;
-    openBatches = new OpenBatches(payouts);
   }
 
   /** Made-up payouts, each paid as soon as {@code lane} has given its receipt. */
-  public static Practice practice(Genesis genesis, WarmUp lane) {
+  public static Practice practice(WarmUp lane) {
     return new Practice(
         PATH,
         lane.requests(),
-        PAYOUTS.sinkHandler(
-            (decisions, done) ->
-                lane.decide(decisions, results -> done.accept(asPaid(genesis, results)))));
-  }
-
-  private static List<PayoutResult> asPaid(Genesis genesis, List<DecisionResult> results) {
-    List<PayoutResult> paid = new ArrayList<>();
-    var order = new PayoutOrder(genesis, (_, result) -> paid.add(result));
-    for (int i = 0; i < results.size(); i++) {
-      order.add(i, (DecisionResult.Issued) results.get(i));
-      order.ended(i, new Delivered(PaymentOutcome.PAID));
-    }
-    return paid;
+        PAYOUTS.sinkHandler((decisions, done) -> done.accept(lane.pay(decisions))));
   }
 
   /** {@code amended} gives each answer to a payout its last touches. */
@@ -152,19 +133,16 @@ public final class PayoutRoutes {
       request.pushBack(priority == Priority.INSTANT);
       ResultSink<PayoutResult> sink =
           request.sink(call.loop(), declined ? PayoutJson::writeWithoutReceipt : PayoutJson::write);
-      long deadline = call.loop().nanoTime() + wait.toNanos();
-      openBatches.pay(
-          new PayoutCall(
+      payouts
+          .front()
+          .pay(
               call.loop(),
               origin,
-              true,
-              !declined,
+              decisions,
               priority.urgencyOf(call),
-              deadline,
-              new ClawBackResults(decisions, sink),
-              call::passedOn),
-          decisions,
-          wait);
+              wait,
+              !declined,
+              new ClawBackResults(decisions, sink));
     }
   }
 

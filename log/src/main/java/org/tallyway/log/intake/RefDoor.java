@@ -1,363 +1,95 @@
 package org.tallyway.log.intake;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
-import org.tallyway.client.payout.Payout;
-import org.tallyway.log.book.Origin;
-import org.tallyway.log.link.Purpose;
-import org.tallyway.log.query.FoundIds;
-import org.tallyway.log.ref.RefRule;
-import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.refs.FirstReceipts;
-import org.tallyway.log.refs.LaterHolds;
 import org.tallyway.log.refs.RefLookUp;
-import org.tallyway.log.refs.Reserving;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Stage;
+import org.tallyway.runtime.http.ResultSink;
 
 /**
- * Stands before the lanes. It refuses a new decision that can never follow its {@code ref}, and
- * gives no receipt to carry for one that must wait. It keeps a list's order, but for {@link
- * LaterHolds}, and a list with no {@code ref} passes straight through.
+ * Sets apart the rows of a call that have a {@code ref}, and those that they name. Only they wait
+ * for a {@link RefCheck}, and all others go straight to their lanes.
  */
-record RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Purpose purpose, Decisions lanes)
-    implements Decisions {
-  /** The rest of the list waits too. A payout is then logged, and judged before it is sent. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+final class RefDoor implements Intake {
+  /** Each check asks several lanes, and gives up on one that takes a second to answer. */
+  private static final Stage.Limits INSTANT_CHECKS = new Stage.Limits(20_000, 20_000);
 
-  private static final Duration PATIENCE_FOR_BARS = Duration.ofSeconds(3);
-  private static final Duration PATIENCE_FOR_RESERVING = Duration.ofSeconds(3);
-  private static final long RETRY_MILLIS = 1000;
+  private static final Stage.Limits BULK_CHECKS = new Stage.Limits(2048, 20_000);
 
-  /** The winner of a race is logged within a round or two, and the losers can then be refused. */
-  private static final List<Duration> PAUSES_WHEN_CONTESTED =
-      List.of(Duration.ofMillis(10), Duration.ofMillis(100), Duration.ofMillis(400));
+  private final RefLookUp refs;
+  private final FirstReceipts firstReceipts;
+  private final Intake lanes;
+  private final Stage checks;
 
-  /**
-   * @param result stands in for the receipt, or for the whole result if the lane is not asked
-   * @param onceBarred replaces that once the id is barred
-   */
-  private record Plan(
-      boolean asksLane, Optional<DecisionResult> result, Optional<DecisionResult> onceBarred) {
-    static final Plan PASS = new Plan(true, Optional.empty(), Optional.empty());
-
-    static Plan answer(DecisionResult result) {
-      return new Plan(false, Optional.of(result), Optional.empty());
-    }
-
-    /** Whether the id is left open for this decision, which is to be sent again. */
-    boolean defers() {
-      return !asksLane && result.orElseThrow() instanceof DecisionResult.Retry;
-    }
-  }
-
-  static boolean anyFollows(List<Decision> decisions) {
-    for (Decision decision : decisions) {
-      if (decision.follows()) {
-        return true;
-      }
-    }
-    return false;
+  RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Intake lanes) {
+    this.refs = refs;
+    this.firstReceipts = firstReceipts;
+    this.lanes = lanes;
+    checks = new Stage(refs.loop()::nanoTime, Admission.PATIENCE, INSTANT_CHECKS, BULK_CHECKS);
   }
 
   @Override
-  public void decide(
-      List<Decision> decisions,
-      Origin origin,
-      Executor front,
-      Consumer<List<DecisionResult>> done) {
-    if (!anyFollows(decisions)) {
-      lanes.decide(decisions, origin, front, done);
+  public void take(Call call) {
+    BitSet linked = LinkedRows.among(call.rows());
+    if (linked.isEmpty()) {
+      lanes.take(call);
       return;
     }
-    if (purpose != Purpose.PAYOUT) {
-      judge(decisions, origin, front, 0, _ -> {}, done);
-      return;
+    var replies = new Replies(call);
+    int[] free = IntStream.range(0, call.rows().size()).filter(row -> !linked.get(row)).toArray();
+    if (free.length > 0) {
+      lanes.take(call.with(call.step(), call.rowsAt(free), replies.of(free)));
     }
-    BitSet later = LaterHolds.in(decisions);
-    if (later.isEmpty()) {
-      logAndReserve(decisions, origin, front, (results, _) -> done.accept(results));
-    } else {
-      decideInTurn(decisions, later, origin, front, done);
-    }
+    int[] places = linked.stream().toArray();
+    check(call.with(call.step(), call.rowsAt(places), replies.of(places)));
   }
 
-  /** Logs the others and reserves their parts, before it turns to those in the later places. */
-  private void decideInTurn(
-      List<Decision> decisions,
-      BitSet later,
-      Origin origin,
-      Executor front,
-      Consumer<List<DecisionResult>> done) {
-    List<Decision> first =
-        IntStream.range(0, decisions.size())
-            .filter(i -> !later.get(i))
-            .mapToObj(decisions::get)
-            .toList();
-    List<Decision> rest = later.stream().mapToObj(decisions::get).toList();
-    logAndReserve(
-        first,
-        origin,
-        front,
-        (ofFirst, open) -> {
-          Consumer<List<DecisionResult>> merged =
-              ofRest -> {
-                Iterator<DecisionResult> early = ofFirst.iterator();
-                Iterator<DecisionResult> late = ofRest.iterator();
-                done.accept(
-                    IntStream.range(0, decisions.size())
-                        .mapToObj(i -> (later.get(i) ? late : early).next())
-                        .toList());
-              };
-          if (open.isEmpty()) {
-            decide(rest, origin, front, merged);
-          } else {
-            // A later hold would take the place of one that has yet to get it.
-            merged.accept(
-                rest.stream().map(row -> retry(row.id(), whyNotYet(open.get()))).toList());
-          }
-        });
-  }
-
-  /**
-   * A row that names another of its list can get its part only once that is logged, and one that
-   * names a free id gets a turn. This gives the results, and why some part that a later hold is
-   * judged by may be missing.
-   */
-  private void logAndReserve(
-      List<Decision> decisions,
-      Origin origin,
-      Executor front,
-      BiConsumer<List<DecisionResult>, Optional<RefVerdict>> done) {
-    Set<String> withTurns = ConcurrentHashMap.newKeySet();
-    judge(
-        decisions,
-        origin,
-        front,
-        0,
-        withTurns::add,
-        results -> {
-          var rows = new LinkedRows(decisions, results);
-          List<Decision> awaited = rows.namingLoggedRows(withTurns);
-          Optional<RefVerdict> unlogged =
-              Optional.<RefVerdict>of(LinkedRows.NOT_ALL_LOGGED).filter(_ -> rows.anyLeftOpen());
-          if (awaited.isEmpty()) {
-            done.accept(rows.answers(Set.of()), unlogged);
-          } else {
-            refs.reserveLogged(awaited, PATIENCE.plus(PATIENCE_FOR_RESERVING))
-                .thenAcceptAsync(
-                    all -> {
-                      Optional<RefVerdict> open =
-                          all.each().stream().filter(RefVerdict::isUndecided).findFirst();
-                      done.accept(
-                          rows.answers(all.lackingPlaces(awaited)), open.or(() -> unlogged));
-                    },
-                    front);
-          }
-        });
-  }
-
-  /** {@code withTurns} is told each id that must reserve, or get a turn, once it is logged. */
-  private void judge(
-      List<Decision> decisions,
-      Origin origin,
-      Executor front,
-      int tries,
-      Consumer<String> withTurns,
-      Consumer<List<DecisionResult>> done) {
-    List<Decision> followers = decisions.stream().filter(Decision::follows).toList();
-    Consumer<List<DecisionResult>> answered =
-        results -> {
-          List<Integer> contested =
-              IntStream.range(0, results.size())
-                  .filter(
-                      i ->
-                          results
-                              .get(i)
-                              .equals(retry(decisions.get(i).id(), Reserving.CONTESTED.detail())))
-                  .boxed()
-                  .toList();
-          if (contested.isEmpty() || tries == PAUSES_WHEN_CONTESTED.size()) {
-            done.accept(results);
-            return;
-          }
-          Consumer<List<DecisionResult>> merged =
-              later -> {
-                List<DecisionResult> all = new ArrayList<>(results);
-                IntStream.range(0, later.size())
-                    .forEach(i -> all.set(contested.get(i), later.get(i)));
-                done.accept(all);
-              };
-          refs.loop()
-              .schedule(
-                  PAUSES_WHEN_CONTESTED.get(tries),
-                  () ->
-                      judge(
-                          contested.stream().map(decisions::get).toList(),
-                          origin,
-                          front,
-                          tries + 1,
-                          withTurns,
-                          merged));
-        };
-    refs.judgeAtDoor(followers, purpose, PATIENCE, PATIENCE_FOR_RESERVING)
-        .thenCompose(
-            verdicts -> {
-              followers.stream()
-                  .filter(verdicts::bearsOnTurns)
-                  .map(Decision::id)
-                  .forEach(withTurns);
-              verdicts.lackingPlaces(followers).forEach(withTurns);
-              return firstReceipts
-                  .withheld(repeats(followers, verdicts))
-                  .thenApply(withheld -> plans(decisions, verdicts, withheld));
-            })
-        .thenAcceptAsync(plans -> pass(decisions, plans, origin, front, answered), front);
-  }
-
-  /** Those that ask again for a receipt, which they may never have had. */
-  private List<FirstReceipts.Repeat> repeats(
-      List<Decision> followers, RefLookUp.Verdicts verdicts) {
-    List<FirstReceipts.Repeat> repeats = new ArrayList<>();
-    for (int i = 0; i < followers.size() && purpose != Purpose.PAYOUT; i++) {
-      Decision typed = followers.get(i);
-      FoundIds found = verdicts.found().orElse(FoundIds.NONE);
-      Payout own = found.payouts().get(typed.id());
-      if (own != null
-          && !own.asked()
-          && RefRule.withholdsReceipt(typed, own.outcome())
-          && !found.conflictsWith(typed)) {
-        repeats.add(new FirstReceipts.Repeat(own, verdicts.each().get(i)));
-      }
+  private void check(Call call) {
+    Call.Step step = call.step().pays() ? Call.Step.LOG : call.step();
+    Loop loop = call.loop();
+    var check =
+        new RefCheck(
+            refs,
+            firstReceipts,
+            step.purpose(),
+            loop,
+            (rows, done) -> lanes.take(call.with(step, rows, Answer.decided(rows.size(), done))));
+    ResultSink<DecisionResult> logged =
+        call.step().pays()
+            ? new LinkedPayouts(call, lanes, refs)
+            : (row, result) -> call.sink().put(row, new Answer.Decided(result));
+    List<Stage.Job> jobs = new ArrayList<>();
+    for (int next = 0; next < call.rows().size(); next += Admission.ROUND) {
+      int from = next;
+      List<Decision> rows =
+          call.rows().subList(from, Math.min(call.rows().size(), from + Admission.ROUND));
+      Consumer<List<DecisionResult>> tell =
+          results ->
+              IntStream.range(0, rows.size()).forEach(i -> logged.put(from + i, results.get(i)));
+      Consumer<List<DecisionResult>> done =
+          results -> {
+            checks.finished(call.urgency(), rows.size());
+            loop.dispatch(() -> tell.accept(results));
+          };
+      jobs.add(
+          new Stage.Job(
+              rows.size(),
+              () -> loop.execute(() -> check.decide(rows, done)),
+              () ->
+                  loop.execute(
+                      () ->
+                          tell.accept(
+                              rows.stream()
+                                  .map(row -> NoReceiptResults.overloaded(row.id()))
+                                  .toList()))));
     }
-    return repeats;
-  }
-
-  private List<Plan> plans(
-      List<Decision> decisions, RefLookUp.Verdicts verdicts, Set<String> withheld) {
-    Iterator<RefVerdict> each = verdicts.each().iterator();
-    FoundIds found = verdicts.found().orElse(FoundIds.NONE);
-    List<Plan> plans = new ArrayList<>();
-    Map<String, Plan> deferred = new HashMap<>();
-    for (Decision decision : decisions) {
-      Plan own = !decision.follows() ? Plan.PASS : plan(decision, each.next(), found, withheld);
-      // Of two decisions with one id, the later must not take it while the earlier waits.
-      Plan plan = deferred.getOrDefault(decision.id(), own);
-      if (plan.defers()) {
-        deferred.put(decision.id(), plan);
-      }
-      plans.add(plan);
-    }
-    return plans;
-  }
-
-  /** An id that has its slot is never refused here, since it may have been executed. */
-  private Plan plan(Decision decision, RefVerdict verdict, FoundIds found, Set<String> withheld) {
-    String id = decision.id();
-    if (withheld.contains(id)) {
-      return new Plan(true, Optional.of(retry(id, whyNotYet(verdict))), Optional.empty());
-    }
-    if (verdict
-        instanceof
-        RefVerdict.Never(DecisionResult.Refusal reason, String detail, boolean mayChange)) {
-      if (mayChange && !found.payouts().containsKey(id)) {
-        // An engine may pay anew on the refusal, so no copy may follow if the outcome changes.
-        return new Plan(
-            false,
-            Optional.of(retry(id, "It is about to be refused.")),
-            Optional.of(new DecisionResult.Refused(id, reason, detail + ", so this id is barred")));
-      } else if (found.lacks(id)) {
-        return Plan.answer(new DecisionResult.Refused(id, reason, detail));
-      }
-    }
-    if (verdict instanceof RefVerdict.Go
-        || (purpose == Purpose.PAYOUT
-            && !(found.lacks(id) && mustReserveFirst(decision, verdict)))) {
-      return Plan.PASS;
-    }
-    DecisionResult retry = retry(id, whyNotYet(verdict));
-    if (found.lacks(id)) {
-      return Plan.answer(retry);
-    }
-    Payout own = found.payouts().get(id);
-    return own != null && own.asked() && RefRule.withholdsReceipt(decision, own.outcome())
-        ? new Plan(true, Optional.of(retry), Optional.empty())
-        : Plan.PASS;
-  }
-
-  private static String whyNotYet(RefVerdict verdict) {
-    return switch (verdict) {
-      case RefVerdict.Wait wait -> wait.detail();
-      case RefVerdict.Never _ -> "It cannot follow the decision that it names.";
-      case RefVerdict.Go _ -> "Its lane has yet to record that it may have its receipt.";
-    };
-  }
-
-  /**
-   * A second successor must never be logged, and the loser of a race is better refused than
-   * cancelled.
-   */
-  private static boolean mustReserveFirst(Decision payout, RefVerdict verdict) {
-    return verdict.equals(Reserving.CONTESTED)
-        || (verdict.isUndecided() && payout.details().replaces() != null);
-  }
-
-  private static DecisionResult retry(String id, String detail) {
-    return new DecisionResult.Retry(id, DecisionResult.Delay.AWAITING_REF, detail, RETRY_MILLIS);
-  }
-
-  private void pass(
-      List<Decision> decisions,
-      List<Plan> plans,
-      Origin origin,
-      Executor front,
-      Consumer<List<DecisionResult>> done) {
-    List<Decision> asked = new ArrayList<>();
-    List<String> toBar = new ArrayList<>();
-    for (int i = 0; i < plans.size(); i++) {
-      if (plans.get(i).asksLane()) {
-        asked.add(decisions.get(i));
-      } else if (plans.get(i).onceBarred().isPresent()) {
-        toBar.add(decisions.get(i).id());
-      }
-    }
-    CompletableFuture<Set<String>> bars =
-        toBar.isEmpty()
-            ? CompletableFuture.completedFuture(Set.of())
-            : refs.bar(toBar, PATIENCE_FOR_BARS).thenApplyAsync(barred -> barred, front);
-    Consumer<List<DecisionResult>> answered =
-        results -> bars.thenAccept(barred -> done.accept(merge(plans, results, barred)));
-    if (asked.isEmpty()) {
-      answered.accept(List.of());
-    } else {
-      lanes.decide(asked, origin, front, answered);
-    }
-  }
-
-  private static List<DecisionResult> merge(
-      List<Plan> plans, List<DecisionResult> fromLanes, Set<String> barred) {
-    Iterator<DecisionResult> each = fromLanes.iterator();
-    List<DecisionResult> results = new ArrayList<>();
-    for (Plan plan : plans) {
-      DecisionResult result = plan.asksLane() ? each.next() : plan.result().orElseThrow();
-      results.add(
-          result instanceof DecisionResult.Issued
-              ? plan.result().orElse(result)
-              : plan.onceBarred().filter(refusal -> barred.contains(refusal.id())).orElse(result));
-    }
-    return results;
+    checks.offer(call.urgency(), jobs);
   }
 }

@@ -1,121 +1,138 @@
 package org.tallyway.log.intake;
 
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.client.log.DecisionResult;
-import org.tallyway.log.ids.IdKey;
-import org.tallyway.log.ids.IdState;
-import org.tallyway.log.ids.Moment;
+import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Tracked;
+import org.tallyway.log.dispatch.OpenPayouts;
+import org.tallyway.log.dispatch.Payable;
 import org.tallyway.log.ids.Placement;
+import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredBatches;
+import org.tallyway.log.query.LaneAnswers;
+import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LeafBatch;
-import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
 
 /**
- * Answers ids that already have a slot, by signing their batch again from the disk. Signatures are
- * deterministic, so the receipt is the same, and it needs no window and no command.
+ * Answers rows whose ids have their slots. Signatures are deterministic, so the receipt is the
+ * same, and it needs no window and no command. A repeat of an open payout joins its first try. Any
+ * thread may use it.
  */
 final class Repeats {
-  private record Repeat(Ticket ticket, Placement at) {}
+  /** {@code whole} may be shown only once the book or the table of open payouts allows that. */
+  record Row(
+      int place, Payable payable, Placement at, Handling handling, DecisionResult.Issued whole) {}
 
-  private final Operator operator;
-  private final Executor readers;
-  private final Asks asks;
-  private final StoredBatches batches = new StoredBatches();
-
-  Repeats(Operator operator, Executor readers, Asks asks) {
-    this.asks = asks;
-    this.operator = operator;
-    this.readers = readers;
-  }
-
-  /** Takes the tickets whose ids had no slot or bar at some moment. There may be none. */
-  interface IfFree {
-    void take(List<Ticket> free, Moment lookedUp);
-  }
-
-  static List<IdKey> idsOf(List<Ticket> tickets) {
-    return tickets.stream().map(ticket -> ticket.draft().id()).toList();
-  }
-
-  /** Finishes the tickets on a reader thread. {@code ifFree} answers an id that is free. */
-  void answer(LaneStore store, List<Ticket> tickets, Function<Ticket, DecisionResult> ifFree) {
-    answerKnown(store, tickets, (free, _) -> free.forEach(each -> each.finish(ifFree.apply(each))));
-  }
-
-  /** The same, except that it leaves the free ones unfinished. */
-  void answerKnown(LaneStore store, List<Ticket> tickets, IfFree ifFree) {
-    readers.execute(
-        () -> {
-          Moment now = store.ids().now();
-          var _ =
-              store
-                  .ids()
-                  .statesOf(idsOf(tickets), now.absentBelow())
-                  .thenAccept(
-                      found ->
-                          readers.execute(
-                              () -> ifFree.take(finishKnown(store, tickets, found), now)));
-        });
-  }
-
-  /** Returns the others. */
-  private List<Ticket> finishKnown(
-      LaneStore store, List<Ticket> tickets, Optional<List<IdState>> found) {
-
-    List<Ticket> free = new ArrayList<>();
-    Map<Long, List<Repeat>> byBatch = new LinkedHashMap<>();
-    for (int i = 0; i < tickets.size(); i++) {
-      Ticket ticket = tickets.get(i);
-      if (found.isEmpty()) {
-        ticket.finish(NoReceiptResults.noLeader(ticket.id()));
-      } else if (found.get().get(i) instanceof Placement at) {
-        byBatch
-            .computeIfAbsent(at.batchStart(), _ -> new ArrayList<>())
-            .add(new Repeat(ticket, at));
-      } else if (found.get().get(i) == IdState.Unplaced.BARRED) {
-        ticket.finish(NoReceiptResults.barred(ticket.id()));
-      } else {
-        free.add(ticket);
-      }
+  /** Repeats of one round, which came in at the door at {@code began}. */
+  record Lot(Call call, Replies replies, long began, List<Row> rows) {
+    Lot with(List<Row> some) {
+      return new Lot(call, replies, began, some);
     }
-    var askings = new ConcurrentLinkedQueue<Asks.Asking>();
-    var left = new AtomicInteger(byBatch.size());
-    for (List<Repeat> repeats : byBatch.values()) {
+
+    void end(Function<Row, DecisionResult> result) {
+      call.loop()
+          .dispatch(
+              () ->
+                  rows.forEach(
+                      row -> replies.end(row.place(), new Answer.Decided(result.apply(row)))));
+    }
+  }
+
+  private final Lane lane;
+  private final PayoutWorld world;
+  private final OpenPayouts open;
+  private final RepeatedPayouts others;
+  private final StoredBatches stored = new StoredBatches();
+
+  Repeats(Lane lane, PayoutWorld world, OpenPayouts open, RepeatedPayouts others) {
+    this.lane = lane;
+    this.world = world;
+    this.open = open;
+    this.others = others;
+  }
+
+  /** Gives the batches that can be had, by their first slots. Call it on a reader. */
+  void batchesOf(
+      LaneStore store, Collection<Placement> places, Consumer<Map<Long, LeafBatch>> then) {
+    Map<Long, Placement> wanted = new LinkedHashMap<>();
+    places.forEach(at -> wanted.putIfAbsent(at.batchStart(), at));
+    Map<Long, LeafBatch> found = new ConcurrentHashMap<>();
+    var left = new AtomicInteger(wanted.size());
+    for (Placement at : wanted.values()) {
       ColdRead.RECEIPTS.run(
-          () -> store.read(() -> batches.holding(store, repeats.getFirst().at())),
-          readers,
+          () -> open.batchOf(at.slot()).or(() -> store.read(() -> stored.holding(store, at))),
+          world.readers(),
           batch -> {
-            repeats.forEach(repeat -> finish(repeat.ticket(), repeat.at(), batch, askings));
-            if (left.decrementAndGet() == 0 && !askings.isEmpty()) {
-              asks.record(List.copyOf(askings));
+            batch.ifPresent(its -> found.put(at.batchStart(), its));
+            if (left.decrementAndGet() == 0) {
+              then.accept(found);
             }
           });
     }
-    return free;
   }
 
-  private void finish(
-      Ticket ticket, Placement at, Optional<LeafBatch> batch, Queue<Asks.Asking> askings) {
-    DecisionResult result =
-        batch
-            .filter(its -> its.has(at.position()))
-            .map(its -> ticket.resultAt(its, at.position(), operator))
-            .orElseGet(() -> NoReceiptResults.noLeader(ticket.id()));
-    if (result instanceof DecisionResult.Issued issued) {
-      askings.add(new Asks.Asking(ticket, at, issued));
-    } else {
-      ticket.finish(result);
+  void answer(Lot lot) {
+    switch (lot.call().step()) {
+      case RECEIPT -> giveReceipts(lot);
+      case LOG -> lot.end(row -> Receipts.without(row.payable()));
+      case PAY, SEND -> {
+        Duration time = lot.call().timeLeft().minus(LaneAnswers.BRIEF_PATIENCE);
+        // A request that names a batch must send nothing, and a ref is judged before each try.
+        if (time.isPositive()
+            && lot.call().origin().batch().isEmpty()
+            && lot.rows().stream().noneMatch(row -> row.payable().decision().follows())) {
+          join(lot, time);
+        } else {
+          others.answer(lot);
+        }
+      }
     }
+  }
+
+  /** No repeat gets the whole receipt of a decision that is withheld. */
+  private void giveReceipts(Lot lot) {
+    List<Long> slots = lot.rows().stream().map(row -> row.at().slot()).toList();
+    lane.readBook(book -> book.get(slots), (_, known) -> known, world.readers())
+        .thenAccept(
+            known -> {
+              Iterator<Optional<Tracked>> each = known.orElse(List.of()).iterator();
+              lot.end(
+                  row ->
+                      known.isEmpty()
+                          ? NoReceiptResults.noLeader(row.whole().id())
+                          : each.next()
+                              .filter(Tracked::withheld)
+                              .map(had -> NoReceiptResults.withheld(row.whole(), had))
+                              .orElse(row.whole()));
+            });
+  }
+
+  /**
+   * Only an ending is taken from the table. The ledger may have told somebody more than the table
+   * knows of an open payout, so it is asked about any that is about to be reported as pending.
+   */
+  private void join(Lot lot, Duration time) {
+    List<Row> rows = lot.rows();
+    var waiting =
+        new Waiting(lot.call(), lot.replies(), world.operator(), lot.began(), rows.size());
+    rows.forEach(row -> waiting.add(row.place(), row.payable()));
+    waiting.startJoining(
+        world.dispatchLoop(),
+        time,
+        rest -> others.answer(lot.with(rest.stream().mapToObj(rows::get).toList())));
+    open.join(
+        rows.stream().mapToLong(row -> row.at().slot()).toArray(), lot.call().priority(), waiting);
   }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
-import org.tallyway.log.clearing.Amount;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.RowMarks;
 import org.tallyway.log.state.Command;
@@ -39,21 +38,16 @@ final class Rows {
     tags = new ArrayList<>(expected);
   }
 
-  static Rows of(List<Ticket> tickets) {
-    var rows = new Rows(tickets.size());
-    tickets.forEach(
-        ticket -> rows.add(ticket.draft(), ticket.handling(), ticket.amount(), ticket.marks()));
-    return rows;
-  }
-
-  void add(Draft draft, Handling handling, Amount amount, List<IdKey> itsMarks) {
-    marks.put(size(), itsMarks);
-    markBytes += itsMarks.size() * IdKey.BYTES;
+  void add(Encrypted row) {
+    Draft draft = row.draft();
+    Handling handling = row.handling();
+    marks.put(size(), row.marks());
+    markBytes += row.marks().size() * IdKey.BYTES;
     draft.encode(drafts);
     handling.encodeAfter(origin, handlings);
     origin = handling.origin();
     inBatch |= !origin.batch().isEmpty();
-    amount.encode(amounts);
+    row.amount().encode(amounts);
     tags.add(draft.tag());
     lastCommitment = draft.commitment();
   }

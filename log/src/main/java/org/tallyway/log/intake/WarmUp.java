@@ -11,11 +11,14 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.AmountCipher;
 import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.book.Stamp;
+import org.tallyway.log.dispatch.Payable;
+import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.link.Purpose;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
@@ -25,6 +28,8 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -95,22 +100,18 @@ public final class WarmUp {
     };
   }
 
-  /** Stands in for a lane. */
-  public void decide(List<Decision> decisions, Consumer<List<DecisionResult>> done) {
-    var answers = new Answers(decisions.size(), done);
-    List<Ticket> tickets = new ArrayList<>();
-    decisions.forEach(
-        decision ->
-            tickets.add(
-                Ticket.prepare(
-                    decision,
-                    bank,
-                    Purpose.PAYOUT,
-                    Priority.INSTANT,
-                    Origin.OPERATOR,
-                    answers,
-                    tickets.size())));
-    List<Command.IssueTracked.Part> parts = List.of(Rows.of(tickets).asPart());
+  /** Stands in for a lane and its bank. */
+  List<PayoutResult> pay(List<Decision> decisions) {
+    var rows = new Rows(decisions.size());
+    List<KeyedBody> bodies = new ArrayList<>();
+    for (Decision decision : decisions) {
+      IdKey id = IdKey.of(Decision.hashOfId(decision.id()));
+      var made =
+          Encrypted.of(decision, id, bank, Purpose.PAYOUT, Priority.INSTANT, Origin.OPERATOR);
+      rows.add(made);
+      bodies.add(made.body());
+    }
+    List<Command.IssueTracked.Part> parts = List.of(rows.asPart());
     Figures amounts =
         random.nextBoolean() ? Command.IssueTracked.encryptAmounts(parts, cipher) : Figures.NONE;
     byte[] command = Command.IssueTracked.join(0, 0, Stamp.at(0), parts, amounts);
@@ -123,11 +124,12 @@ public final class WarmUp {
     var batch = new LeafBatch(window, leaves);
     var all = new BitSet();
     all.set(0, batch.size());
-    var _ =
-        batch
-            .signed(operator)
-            .orElseThrow()
-            .frame(all, tickets.stream().map(Ticket::body).toList());
-    tickets.forEach(ticket -> ticket.finish(ticket.resultAt(batch, ticket.index(), operator)));
+    var _ = batch.signed(operator).orElseThrow().frame(all, bodies);
+    return all.stream()
+        .mapToObj(at -> new Payable(batch, at, bodies.get(at), decisions.get(at)))
+        .map(payable -> (DecisionResult.Issued) Receipts.of(payable, operator))
+        .map(issued -> Answer.Standing.of(operator.genesis(), issued, PaymentOutcome.PAID))
+        .map(answer -> answer.forPayout(operator.genesis()))
+        .toList();
   }
 }

@@ -1,7 +1,6 @@
 package org.tallyway.log.link;
 
 import java.util.Optional;
-import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.gateway.OwnWait;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -31,13 +30,6 @@ public record Delivered(
 
   public Delivered(PaymentOutcome outcome) {
     this(outcome, Remarks.NONE, Optional.empty(), Optional.empty());
-  }
-
-  public static Delivered of(Outcome<PaymentReply> ending) {
-    if (!(ending instanceof Outcome.Answered<PaymentReply>(PaymentReply reply))) {
-      return ending instanceof Outcome.NotSent ? NOT_SENT : UNKNOWN;
-    }
-    return of(reply);
   }
 
   /** From the ledger's word, as a look-up would put it. */

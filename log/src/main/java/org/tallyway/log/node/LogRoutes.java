@@ -113,8 +113,9 @@ public final class LogRoutes {
             (decisions, done) -> {
               Urgency urgency = Priority.read(exchange, decisions.size()).urgencyOf(exchange);
               exchange.pushBack(urgency.instant());
-              core.decisions(urgency)
-                  .decide(decisions, Origin.of(exchange.caller()), exchange.loop(), done);
+              core.payouts()
+                  .front()
+                  .decide(exchange.loop(), Origin.of(exchange.caller()), decisions, urgency, done);
             })
         .accept(introducing(exchange, core));
   }

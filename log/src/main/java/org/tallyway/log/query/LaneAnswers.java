@@ -66,10 +66,8 @@ public final class LaneAnswers {
   /** For the log's own use. It alone gives the whole receipt of a decision that is withheld. */
   static final RpcMethod FIND = RpcMethod.of("log.payouts.find", Role.LOG);
 
-  public static final RpcMethod FIND_REPEATS = RpcMethod.of("log.payouts.findRepeats", Role.LOG);
-
-  /** For a caller that would rather hear "unknown" than wait long for the ledger. */
-  public static final RpcMethod FIND_SOON = RpcMethod.of("log.payouts.findSoon", Role.LOG);
+  /** The same, as an engine would be told. */
+  public static final RpcMethod FIND_AS_TOLD = RpcMethod.of("log.payouts.findAsTold", Role.LOG);
 
   /** As {@link #FIND}, for a caller that needs the amounts more than the outcomes. */
   static final RpcMethod FIND_BRIEFLY = RpcMethod.of("log.payouts.findBriefly", Role.LOG);
@@ -80,20 +78,18 @@ public final class LaneAnswers {
   static final RpcMethod BAR = RpcMethod.of("log.payouts.bar", Role.LOG);
   static final RpcMethod LIST = RpcMethod.of("log.payouts.list", Role.LOG);
 
+  /** For a caller that would rather hear "unknown" than wait long for the ledger. */
+  public static final Duration BRIEF_PATIENCE = Duration.ofMillis(500);
+
   private static final int IN_PAGE = 1000;
-  private static final Duration BRIEF_PATIENCE = Duration.ofMillis(500);
   private static final String PARTIAL = "this lane may lack some of its history";
   static final String UNREADABLE = "this replica cannot read its files";
 
   /** A decision as the disk has it. The book lacks those of release 0.1.0. */
-  private record Stored(
+  public record Stored(
       String id, long slot, String receipt, Optional<Tracked> tracked, Particulars particulars) {
     Stored(String id, long slot, String receipt, Optional<Tracked> tracked) {
       this(id, slot, receipt, tracked, Particulars.NONE);
-    }
-
-    Stored dated(ResultDates dates) {
-      return new Stored(id, slot, receipt, tracked, dates.of(slot));
     }
   }
 
@@ -140,8 +136,7 @@ public final class LaneAnswers {
   public void serveOn(Leaders leaders) {
     Loop loop = leaders.loop();
     leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, FIND)));
-    leaders.serve(FIND_REPEATS, BoundedReads.ofList(loop, ids -> find(ids, FIND_REPEATS)));
-    leaders.serve(FIND_SOON, BoundedReads.ofList(loop, ids -> find(ids, FIND_SOON)));
+    leaders.serve(FIND_AS_TOLD, BoundedReads.ofList(loop, ids -> find(ids, FIND_AS_TOLD)));
     leaders.serve(FIND_BRIEFLY, BoundedReads.ofList(loop, ids -> find(ids, FIND_BRIEFLY)));
     leaders.serve(LOOK_UP, BoundedReads.ofList(loop, ids -> find(ids, LOOK_UP)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
@@ -207,22 +202,15 @@ public final class LaneAnswers {
                   consult(
                       request,
                       book ->
-                          Map.entry(
-                              new Booked<>(
-                                  book.get(slots),
-                                  book,
-                                  method.equals(LOOK_UP) ? slots : List.of()),
-                              method.equals(FIND_REPEATS) || method.equals(FIND_SOON)
-                                  ? ResultDates.read(book, slots)
-                                  : ResultDates.NONE),
-                      (store, read) -> {
-                        var booked = read.getKey();
+                          new Booked<>(
+                              book.get(slots), book, method.equals(LOOK_UP) ? slots : List.of()),
+                      (store, booked) -> {
                         List<Stored> stored =
                             found(store, ids, places, booked.entries().iterator());
                         return new Found(
                             method.equals(LOOK_UP)
                                 ? withParticulars(store, stored, booked)
-                                : stored.stream().map(each -> each.dated(read.getValue())).toList(),
+                                : stored,
                             givenUp(store, stored));
                       },
                       found ->
@@ -426,7 +414,21 @@ public final class LaneAnswers {
     return receipts.body(slot).map(body -> body.decrypt().id()).orElse("");
   }
 
+  /** What repeats are told, from one read of the ledger. Call it on the world's loop. */
+  public void forRepeats(List<Stored> stored, boolean hurried, Consumer<List<Payout>> done) {
+    withOutcomes(stored, FIND_AS_TOLD, hurried ? BRIEF_PATIENCE : Gateways.QUERY_PATIENCE, done);
+  }
+
   private void withOutcomes(List<Stored> stored, RpcMethod method, Consumer<List<Payout>> done) {
+    withOutcomes(
+        stored,
+        method,
+        method.equals(FIND_BRIEFLY) ? BRIEF_PATIENCE : Gateways.QUERY_PATIENCE,
+        done);
+  }
+
+  private void withOutcomes(
+      List<Stored> stored, RpcMethod method, Duration patience, Consumer<List<Payout>> done) {
     List<SlotId> slots =
         stored.stream().map(each -> new SlotId(lane.number(), each.slot())).toList();
     // Before the ledger is asked, since a fact that arrives meanwhile is awaited no more.
@@ -437,9 +439,7 @@ public final class LaneAnswers {
             world.loop(),
             slots,
             known,
-            method.equals(FIND_SOON) || method.equals(FIND_BRIEFLY)
-                ? BRIEF_PATIENCE
-                : Gateways.QUERY_PATIENCE,
+            patience,
             outcomes ->
                 done.accept(
                     IntStream.range(0, stored.size())

@@ -115,7 +115,7 @@ public record RefLookUp(
   }
 
   /** The same for an engine that may just have been told that a named decision was executed. */
-  CompletableFuture<Verdicts> judgeAfterNews(List<Decision> followers, List<String> beside) {
+  public CompletableFuture<Verdicts> judgeAfterNews(List<Decision> followers, List<String> beside) {
     return lookAfterNews(followers, beside)
         .thenCompose(alone -> reserveInTurn(followers, alone, false));
   }

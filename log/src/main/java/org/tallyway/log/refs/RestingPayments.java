@@ -37,7 +37,7 @@ final class RestingPayments {
     // This look-up gives only the public part of a receipt that is withheld.
     return questions
         .search()
-        .inAnyForm(LaneAnswers.FIND_REPEATS, unsent)
+        .inAnyForm(LaneAnswers.FIND_AS_TOLD, unsent)
         .thenApply(
             now ->
                 now.payouts().values().stream()

@@ -8,7 +8,7 @@ import org.tallyway.archive.Archive;
 import org.tallyway.board.follow.AmendmentFollower;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.log.LogCore;
-import org.tallyway.log.intake.Decisions;
+import org.tallyway.log.intake.Intake;
 import org.tallyway.log.node.LogNode;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
@@ -66,7 +66,7 @@ public final class CrookedLog implements LogNode.Parts {
   }
 
   @Override
-  public Decisions decisions(Decisions honest) {
+  public Intake intake(Intake honest) {
     return forger.before(honest);
   }
 

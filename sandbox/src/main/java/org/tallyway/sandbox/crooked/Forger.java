@@ -1,20 +1,20 @@
 package org.tallyway.sandbox.crooked;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.tallyway.client.board.Report;
-import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
-import org.tallyway.log.book.Origin;
-import org.tallyway.log.intake.Decisions;
+import org.tallyway.log.intake.Answer;
+import org.tallyway.log.intake.Call;
+import org.tallyway.log.intake.Intake;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.board.LaneStatus;
@@ -22,6 +22,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -49,18 +50,43 @@ final class Forger {
     this.board = board;
   }
 
-  /** Stands before one of the log's ways of taking decisions, whichever route feeds it. */
-  Decisions before(Decisions honest) {
-    return (decisions, origin, front, done) -> {
-      if (decisions.stream().allMatch(decision -> plot.armedFor(decision.id()).isEmpty())) {
-        honest.decide(decisions, origin, front, done);
+  /**
+   * Takes the armed rows out of each call. The others go the usual way, and so do most of those.
+   */
+  Intake before(Intake honest) {
+    return call -> {
+      if (call.rows().stream().allMatch(row -> plot.armedFor(row.id()).isEmpty())) {
+        honest.take(call);
         return;
       }
-      List<CompletableFuture<DecisionResult>> results =
-          decisions.stream().map(decision -> decide(decision, honest, origin, front)).toList();
-      CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
-          .thenRun(() -> done.accept(results.stream().map(CompletableFuture::join).toList()));
+      for (int place = 0; place < call.rows().size(); place++) {
+        int row = place;
+        decide(call.rows().get(row), new Honest(honest, call))
+            .thenAcceptAsync(answer -> call.sink().put(row, answer), call.loop());
+      }
     };
+  }
+
+  /** The real log, for one row of a call. */
+  private record Honest(Intake intake, Call call) {
+    CompletableFuture<Answer> ask(Decision decision) {
+      return ask(call.step(), decision);
+    }
+
+    CompletableFuture<Answer> ask(Call.Step step, Decision decision) {
+      var answer = new CompletableFuture<Answer>();
+      intake.take(
+          new Call(
+              call.loop(),
+              step,
+              call.origin(),
+              call.urgency(),
+              true,
+              call.deadline(),
+              List.of(decision),
+              (_, given) -> answer.complete(given)));
+      return answer;
+    }
   }
 
   /** Writes each second receipt after its first, in a whole answer or in a line of one. */
@@ -80,67 +106,86 @@ final class Forger {
     return "\"%s\":\"%s\"".formatted(name, receipt);
   }
 
-  private CompletableFuture<DecisionResult> decide(
-      Decision decision, Decisions honest, Origin origin, Executor front) {
+  private CompletableFuture<Answer> decide(Decision decision, Honest honest) {
     Cheat cheat = plot.armedFor(decision.id()).orElse(null);
     int lane = operator.genesis().laneOf(Decision.hashOfId(decision.id()));
     Optional<LaneStatus> onBoard =
         board.get().latest().map(seen -> seen.lane(lane)).filter(seen -> !seen.open().isEmpty());
     if (cheat == null || onBoard.isEmpty() || operator.bankKey(decision.bank()).isEmpty()) {
-      return log(decision, honest, origin, front);
+      return honest.ask(decision);
     }
     ReservedWindow newest = onBoard.get().open().getLast();
     return switch (cheat) {
-      case VOID_RECEIPTED -> signUnlogged(decision, lane, newest.window(), newest.blockHash());
+      case VOID_RECEIPTED ->
+          completedFuture(
+              shown(signUnlogged(decision, lane, newest.window(), newest.blockHash()), honest));
       case OUTSIDE_WINDOW ->
-          signUnlogged(decision, lane, newest.window() + UNRESERVED_LEAD, newest.blockHash());
+          completedFuture(
+              shown(
+                  signUnlogged(
+                      decision, lane, newest.window() + UNRESERVED_LEAD, newest.blockHash()),
+                  honest));
       case ALTER_LEAF ->
-          log(altered(decision, decision.id()), honest, origin, front)
+          honest
+              .ask(Call.Step.RECEIPT, altered(decision, decision.id()))
               .thenApply(
-                  result -> result instanceof Issued real ? signOver(real, decision) : result);
+                  answer ->
+                      receiptIn(answer)
+                          .map(real -> shown(signOver(real, decision), honest))
+                          .orElse(answer));
       case DOUBLE_RECEIPT ->
-          log(decision, honest, origin, front)
-              .thenApply(result -> withSecondReceipt(result, decision));
+          honest.ask(decision).thenApply(answer -> withSecondReceipt(answer, decision));
       case DECOY_EVIDENCE ->
-          log(decision, honest, origin, front)
+          honest
+              .ask(decision)
               .thenCompose(
-                  result ->
-                      fileDecoy(result, decision)
-                          .thenApply(_ -> withSecondReceipt(result, decision)));
+                  answer ->
+                      fileDecoy(answer, decision)
+                          .thenApply(_ -> withSecondReceipt(answer, decision)));
       case SKIP_SEAL, IGNORE_DEMANDS, HIDE_ENTRY, UNDERCOUNT, REUSE_ORDINAL, WITHHOLD_DATA ->
           plot.mark(cheat, passbook(decision).encrypt(decision).published().commitment())
-              .thenComposeAsync(_ -> log(decision, honest, origin, front), front);
+              .thenComposeAsync(_ -> honest.ask(decision), honest.call().loop());
     };
   }
 
-  private static CompletableFuture<DecisionResult> log(
-      Decision decision, Decisions honest, Origin origin, Executor front) {
-    var result = new CompletableFuture<DecisionResult>();
-    honest.decide(List.of(decision), origin, front, results -> result.complete(results.getFirst()));
-    return result;
+  /** A false receipt is in no book, so only its holder can take it to a gateway. */
+  private Answer shown(Issued forged, Honest honest) {
+    return honest.call().step() == Call.Step.RECEIPT
+        ? new Answer.Decided(forged)
+        : Answer.Standing.of(operator.genesis(), forged, PaymentOutcome.NOT_SENT);
+  }
+
+  private static Optional<Issued> receiptIn(Answer answer) {
+    return switch (answer) {
+      case Answer.Decided(Issued issued) -> Optional.of(issued);
+      case Answer.Standing(var payout) -> Optional.of(payout.issued());
+      case Answer.Decided _ -> Optional.empty();
+    };
   }
 
   /** Takes a slot from the window's far end, which the lane will not reach. */
-  private synchronized CompletableFuture<DecisionResult> signUnlogged(
+  private synchronized Issued signUnlogged(
       Decision decision, int lane, long window, Hash blockHash) {
     long slot = Windows.firstSlot(window + 1) - 1 - unlogged.size();
-    return CompletableFuture.completedFuture(
-        unlogged.computeIfAbsent(
-            decision.id(), _ -> sign(decision, lane, window, slot, blockHash, 1)));
+    return unlogged.computeIfAbsent(
+        decision.id(), _ -> sign(decision, lane, window, slot, blockHash, 1));
   }
 
-  private DecisionResult withSecondReceipt(DecisionResult result, Decision decision) {
-    if (result instanceof Issued real) {
-      String twin = Decision.hashOfId(decision.id()).hex();
-      secondReceipts.put(real.receipt(), signOver(real, altered(decision, twin)).receipt());
-    }
-    return result;
+  private Answer withSecondReceipt(Answer answer, Decision decision) {
+    String twin = Decision.hashOfId(decision.id()).hex();
+    receiptIn(answer)
+        .ifPresent(
+            real ->
+                secondReceipts.put(
+                    real.receipt(), signOver(real, altered(decision, twin)).receipt()));
+    return answer;
   }
 
   /** Reports two receipts for the real slot that name window 0, and so charge the first bond. */
-  private CompletableFuture<?> fileDecoy(DecisionResult result, Decision decision) {
-    if (!(result instanceof Issued real)) {
-      return CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> fileDecoy(Answer answer, Decision decision) {
+    Issued real = receiptIn(answer).orElse(null);
+    if (real == null) {
+      return completedFuture(null);
     }
     List<PublicPart> decoys =
         Stream.of(decision, altered(decision, decision.id()))

@@ -13,13 +13,12 @@ class CatchingUpTest {
   private static final double STEP = 500;
   private static final Duration CATCHING_UP = Duration.ofSeconds(10);
 
-  /** Expected to fail: under a backlog the lane pays less than it does when it is calm. */
   @Test
   void afterFiveSecondsOfOutageALaneCatchesUpAtNineTenthsOfItsCalmLoad() {
     Duration end = Upset.OUTAGE.length.plus(CATCHING_UP);
     Report report = Runs.of(Trial.of(0.9 * highestCalmLoad(), Upset.OUTAGE, end));
 
-    StallsTest.stillFails(() -> assertThat(isCatchingUp(report, end)).isTrue());
+    assertThat(isCatchingUp(report, end)).isTrue();
   }
 
   /** At nine tenths a backlog takes most of a minute to go, so it is enough that it shrinks. */

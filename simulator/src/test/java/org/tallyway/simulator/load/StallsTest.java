@@ -39,7 +39,6 @@ class StallsTest {
     stillFails(() -> assertThat(report.workForOpenPayout()).isLessThan(MOST_WORK));
   }
 
-  /** Expected to fail: followers take a leader that is busy with its backlog for a dead one. */
   @Test
   void onePowerCutMakesOneChangeOfLeader() {
     Trial trial = Trial.of(0.6 * CAPACITY, Upset.POWER_CUT, Duration.ofSeconds(20));
@@ -51,7 +50,7 @@ class StallsTest {
             .filter(changes -> changes != 1)
             .findFirst();
 
-    stillFails(() -> assertThat(otherCount).isEmpty());
+    assertThat(otherCount).isEmpty();
   }
 
   /** Expected to fail: once its queue is 2 s old, the client sends its newest request first. */

@@ -1,4 +1,4 @@
-package org.tallyway.log.query;
+package org.tallyway.log.intake;
 
 import java.util.HashMap;
 import java.util.List;
@@ -13,8 +13,6 @@ import org.tallyway.log.book.StoredBook;
  * (journal/answers-and-the-feed.md).
  */
 record ResultDates(Map<Long, Long> bySlot) {
-  static final ResultDates NONE = new ResultDates(Map.of());
-
   static ResultDates read(StoredBook book, List<Long> slots) {
     Map<Long, Long> dates = new HashMap<>();
     book.changesOf(slots)

@@ -1,4 +1,4 @@
-package org.tallyway.log.link;
+package org.tallyway.log.intake;
 
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -10,7 +10,7 @@ import org.tallyway.runtime.flow.Pace;
  * it shrinks when their wait rises, and grows while it does not (journal/bulk-by-waits.md). Any
  * thread may use it.
  */
-public final class BulkAllowance {
+final class FileRoom {
   private static final int ALONE = 8192;
 
   /** Until a cash-out has been timed. */
@@ -41,6 +41,9 @@ public final class BulkAllowance {
 
   private static final int ROUND_TRIPS = 2;
 
+  /** Cash-outs that are this many times as late have a backlog, and want all of the lane. */
+  private static final int LATENESS_OF_BACKLOG = 3;
+
   private static final long INSTANT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long SHORTEST_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -48,12 +51,17 @@ public final class BulkAllowance {
   private final Supplier<Duration> quorumDistance;
   private volatile long lastInstantAt;
   private volatile int besideInstant = FIRST;
+
+  /** After a backlog it starts at one round, and doubles with each pass through the lane. */
+  private volatile int recovered = 1;
+
+  private boolean backlog;
   private long cutAt;
   private long spanBegan;
   private long shortestInSpan = Long.MAX_VALUE;
   private long shortestBefore = Long.MAX_VALUE;
 
-  public BulkAllowance(LongSupplier nanoTime, Supplier<Duration> quorumDistance) {
+  FileRoom(LongSupplier nanoTime, Supplier<Duration> quorumDistance) {
     this.nanoTime = nanoTime;
     this.quorumDistance = quorumDistance;
     spanBegan = nanoTime.getAsLong();
@@ -61,23 +69,35 @@ public final class BulkAllowance {
     lastInstantAt = spanBegan - INSTANT_MEMORY_NANOS;
   }
 
-  public Duration quorumDistance() {
-    return quorumDistance.get();
-  }
-
-  public void noteInstant() {
+  void noteCashOut() {
+    if (!isBesideCashOuts()) {
+      // The lane may have stood still, or had another leader, so a backlog may be on its way.
+      recovered = 1;
+    }
     lastInstantAt = nanoTime.getAsLong();
   }
 
-  public boolean isBesideInstant() {
+  boolean isBesideCashOuts() {
     return nanoTime.getAsLong() - lastInstantAt < INSTANT_MEMORY_NANOS;
   }
 
-  public int room() {
-    if (!isBesideInstant()) {
+  int rows() {
+    if (!isBesideCashOuts()) {
       return ALONE;
     }
     return Math.clamp(besideInstant + onTheWay(), LEAST, ALONE);
+  }
+
+  /** The same for new rows, which come one round at a time while cash-outs have a backlog. */
+  int newRows() {
+    return Boolean.getBoolean("noRamp") ? rows() : Math.min(rows(), recovered);
+  }
+
+  /** These rows of a file have left the door. */
+  synchronized void noteLeft(int rows) {
+    if (!backlog || !isBesideCashOuts()) {
+      recovered = Math.min(recovered + rows, ALONE);
+    }
   }
 
   private long onTheWay() {
@@ -85,7 +105,7 @@ public final class BulkAllowance {
   }
 
   /** Takes how long a round of cash-outs took from the door until it left for its banks. */
-  public synchronized void noteWait(long nanos) {
+  synchronized void noteWait(long nanos) {
     long now = nanoTime.getAsLong();
     if (now - spanBegan >= SHORTEST_MEMORY_NANOS) {
       spanBegan = now;
@@ -93,7 +113,10 @@ public final class BulkAllowance {
       shortestInSpan = Long.MAX_VALUE;
     }
     shortestInSpan = Math.min(shortestInSpan, nanos);
-    boolean veryLate = nanos > LONGEST_NANOS + ROUND_TRIPS * quorumDistance.get().toNanos();
+    long longest = LONGEST_NANOS + ROUND_TRIPS * quorumDistance.get().toNanos();
+    boolean veryLate = nanos > longest;
+    backlog = nanos > LATENESS_OF_BACKLOG * longest;
+    recovered = backlog ? 1 : recovered;
     if (!veryLate && nanos <= 2 * Math.min(shortestInSpan, shortestBefore) + SLACK_NANOS) {
       besideInstant = Math.min(besideInstant + GAIN, ALONE);
     } else if (now - cutAt >= BETWEEN_CUTS_NANOS) {
@@ -102,7 +125,7 @@ public final class BulkAllowance {
       besideInstant =
           (int)
               Math.max(
-                  besideInstant - (veryLate ? room() : Math.max(0, besideInstant)) / PARTS_IN_CUT,
+                  besideInstant - (veryLate ? rows() : Math.max(0, besideInstant)) / PARTS_IN_CUT,
                   least);
     }
   }

@@ -1,0 +1,265 @@
+package org.tallyway.log.intake;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.client.payout.PayoutJson;
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.log.book.Origin;
+import org.tallyway.log.lanes.Leaders;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.ResultSink;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.rpc.LeaderCalls;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/**
+ * Rounds on their way between a log node and a lane's leader. The call stays open while its payouts
+ * are at their banks, and each answer comes back as soon as it is known. If the leader is lost, the
+ * next is sent the rows that have no answer.
+ */
+final class RelayedRounds {
+  private static final RpcMethod METHOD = RpcMethod.of("log.round", Role.LOG);
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+  private static final String TAKEN = "taken";
+  private static final String ROW = "row";
+  private static final String DECIDED = "decided";
+  private static final String STANDING = "standing";
+
+  /** {@code places} names each row in the answers. */
+  record Offer(
+      Call.Step step,
+      Origin origin,
+      Priority priority,
+      boolean wantsReceipts,
+      long waitMillis,
+      List<Integer> places,
+      List<Decision> rows)
+      implements Wire {
+    static Offer decode(Decoder in) {
+      var offer =
+          new Offer(
+              in.choice(Call.Step.values()),
+              Origin.decode(in),
+              in.choice(Priority.values()),
+              in.bool(),
+              in.number((int) LONGEST_WAIT.toMillis()),
+              in.list(Admission.ROUND, from -> from.number(Admission.ROUND - 1)),
+              in.list(
+                  Admission.ROUND, from -> Decision.parse(from.bytes(from.remaining()).array())));
+      InvalidException.require(offer.places.size() == offer.rows.size(), "a row has no place");
+      return offer;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.choice(step).put(origin).choice(priority).bool(wantsReceipts).number(waitMillis);
+      out.list(places, (to, place) -> to.number(place));
+      out.list(rows, (to, each) -> to.bytes(each.toBytes()));
+    }
+  }
+
+  private final Leaders leaders;
+
+  /** Starts serving other nodes' rounds. */
+  RelayedRounds(Leaders leaders, Admission door) {
+    this.leaders = leaders;
+    Loop loop = leaders.loop();
+    leaders.serve(
+        METHOD,
+        request -> {
+          Offer offer = Decoder.parse(request.body(), Offer::decode);
+          var answers = new Serving(loop, request, offer.places());
+          if (offer.rows().isEmpty()) {
+            answers.taken();
+            return;
+          }
+          door.admit(
+              new Call(
+                  loop,
+                  offer.step(),
+                  offer.origin(),
+                  offer.priority().urgency(),
+                  offer.wantsReceipts(),
+                  loop.nanoTime() + Duration.ofMillis(offer.waitMillis()).toNanos(),
+                  offer.rows(),
+                  answers));
+        });
+  }
+
+  /** Call it on the round's loop. */
+  void relay(int lane, Call round) {
+    leaders.callInParts(lane, METHOD, round.timeLeft(), new Asking(round));
+  }
+
+  private static final class Asking implements LeaderCalls.LongCall {
+    private final Call round;
+    private final Replies replies;
+
+    /** The round's loop clears these, and the one that carries the call reads them. */
+    private final BitSet open = new BitSet();
+
+    Asking(Call round) {
+      this.round = round;
+      replies = new Replies(round);
+      open.set(0, round.rows().size());
+    }
+
+    private synchronized List<Integer> openRows() {
+      return open.stream().boxed().toList();
+    }
+
+    @Override
+    public byte[] body() {
+      List<Integer> places = openRows();
+      return new Offer(
+              round.step(),
+              round.origin(),
+              round.priority(),
+              round.wantsReceipts(),
+              Math.min(round.timeLeft().toMillis(), LONGEST_WAIT.toMillis()),
+              places,
+              places.stream().map(round.rows()::get).toList())
+          .toBytes();
+    }
+
+    @Override
+    public void heard(byte[] part, boolean otherCopy) {
+      round.loop().execute(() -> read(Json.parse(part), otherCopy));
+    }
+
+    @Override
+    public void ended(RpcResult result, boolean otherCopy) {
+      round
+          .loop()
+          .execute(
+              () -> {
+                if (result instanceof RpcResult.Reply(byte[] body)) {
+                  read(Json.parse(body), otherCopy);
+                }
+                for (int row : openRows()) {
+                  String id = round.rows().get(row).id();
+                  tell(
+                      row,
+                      new Answer.Decided(NoReceiptResults.noLeader(id)),
+                      otherCopy || !(result instanceof RpcResult.NotDone));
+                }
+              });
+    }
+
+    private void read(JsonValue part, boolean inDoubt) {
+      for (JsonValue each : part.get(ListRequest.RESULTS).list()) {
+        Answer answer =
+            each.has(DECIDED)
+                ? new Answer.Decided(DecisionResultJson.read(each.get(DECIDED)))
+                : new Answer.Standing((PayoutResult.Logged) PayoutJson.read(each.get(STANDING)));
+        tell(each.count(ROW), answer, inDoubt);
+      }
+      if (part.bool(TAKEN)) {
+        openRows().forEach(replies::leave);
+      }
+    }
+
+    /** Two leaders may answer the same row. */
+    private void tell(int row, Answer answer, boolean inDoubt) {
+      synchronized (this) {
+        if (!open.get(row)) {
+          return;
+        }
+        open.clear(row);
+      }
+      replies.end(row, inDoubt ? answer.afterDoubt() : answer);
+    }
+  }
+
+  /** Sends what has gathered once a loop turn. */
+  private static final class Serving implements ResultSink<Answer> {
+    private record Told(int row, Answer answer) {}
+
+    private final Loop loop;
+    private final RpcRequest request;
+    private final List<Integer> places;
+    private final List<Told> unsent = new ArrayList<>();
+    private int missing;
+    private boolean taken;
+    private boolean due;
+    private boolean replied;
+
+    Serving(Loop loop, RpcRequest request, List<Integer> places) {
+      this.loop = loop;
+      this.request = request;
+      this.places = places;
+      missing = places.size();
+    }
+
+    @Override
+    public void put(int index, Answer answer) {
+      missing--;
+      unsent.add(new Told(places.get(index), answer));
+      sendSoon();
+    }
+
+    @Override
+    public void taken() {
+      taken = true;
+      sendSoon();
+    }
+
+    private void sendSoon() {
+      if (!due && !replied) {
+        due = true;
+        loop.execute(this::send);
+      }
+    }
+
+    private void send() {
+      byte[] part =
+          Json.object(
+              out -> {
+                out.writeBooleanField(TAKEN, taken);
+                Json.writeList(out, ListRequest.RESULTS, unsent, Serving::write);
+              });
+      unsent.clear();
+      taken = false;
+      due = false;
+      replied = missing == 0;
+      if (replied) {
+        request.reply(part);
+      } else {
+        request.replyInPart(part);
+      }
+    }
+
+    private static void write(JsonGenerator out, Told told) throws IOException {
+      out.writeStartObject();
+      out.writeNumberField(ROW, told.row());
+      switch (told.answer()) {
+        case Answer.Decided(DecisionResult result) -> {
+          out.writeFieldName(DECIDED);
+          DecisionResultJson.write(out, result);
+        }
+        case Answer.Standing(PayoutResult.Logged payout) -> {
+          out.writeFieldName(STANDING);
+          PayoutJson.write(out, payout);
+        }
+      }
+      out.writeEndObject();
+    }
+  }
+}

@@ -1,0 +1,309 @@
+package org.tallyway.log.intake;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Ask;
+import org.tallyway.log.book.Note;
+import org.tallyway.log.book.PayoutRules;
+import org.tallyway.log.book.Tracked;
+import org.tallyway.log.dispatch.OpenPayouts;
+import org.tallyway.log.dispatch.Payable;
+import org.tallyway.log.link.Gateways;
+import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.query.LaneAnswers;
+import org.tallyway.log.ref.RefVerdict;
+import org.tallyway.log.refs.RefLookUp;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.replication.Outcome;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Conveyor;
+import org.tallyway.runtime.flow.Pace;
+import org.tallyway.runtime.metrics.SlowSteps;
+
+/**
+ * Answers repeats of payouts that are not open. The book says whether each may be sent, and only
+ * the ledger says what became of it, since the book may lag and money may have come back. All that
+ * come together share one read of each. Used on the payouts' loop.
+ */
+final class RepeatedPayouts {
+  private static final int MOST_TOGETHER = 4 * Admission.ROUND;
+
+  /** A fault brings thousands of repeats, one or two to a request. */
+  private static final int BEATS_BETWEEN_READS = 4;
+
+  /** {@code asked} says that this request has had the book record that they are to be paid. */
+  private record Asking(Repeats.Lot lot, boolean asked) {}
+
+  private record Booked(List<Optional<Tracked>> rows, ResultDates dates) {}
+
+  /** {@code allowed} is how long it may be sent for, from when the book was read, if at all. */
+  private record Known(Repeats.Row row, LaneAnswers.Stored stored, Optional<Duration> allowed) {}
+
+  /** The same, with the ledger's word. */
+  private record Heard(Repeats.Row row, PayoutResult.Logged now, Optional<Duration> allowed) {}
+
+  private final PayoutWorld world;
+  private final PayoutRules rules;
+  private final Lane lane;
+  private final Loop replicaLoop;
+  private final LaneAnswers answers;
+  private final OpenPayouts open;
+  private final RefLookUp refs;
+  private final SlowSteps slow;
+  private final Conveyor<Asking> lots;
+
+  RepeatedPayouts(
+      PayoutWorld world,
+      Loop replicaLoop,
+      LaneAnswers answers,
+      OpenPayouts open,
+      RefLookUp refs,
+      SlowSteps slow) {
+    this.world = world;
+    rules = world.rules();
+    lane = refs.lane();
+    this.replicaLoop = replicaLoop;
+    this.answers = answers;
+    this.open = open;
+    this.refs = refs;
+    this.slow = slow;
+    lots =
+        new Conveyor<Asking>(
+                world.loop(),
+                each -> each.lot().rows().size(),
+                MOST_TOGETHER,
+                1,
+                (all, returned) -> {
+                  read(all);
+                  returned.run();
+                })
+            .at(new Pace(() -> BEATS_BETWEEN_READS, Admission.ROUND));
+  }
+
+  /** Any thread. */
+  void answer(Repeats.Lot lot) {
+    world.loop().execute(() -> lots.add(new Asking(lot, false)));
+  }
+
+  private void read(List<Asking> all) {
+    List<Long> slots =
+        all.stream()
+            .flatMap(each -> each.lot().rows().stream())
+            .map(row -> row.at().slot())
+            .toList();
+    long readAt = world.loop().nanoTime();
+    // An earlier request for the same payout may be in the book, and never have been answered.
+    lane.whenCurrentAndLasting()
+        .thenCompose(
+            current ->
+                current
+                    ? lane.readBook(
+                        book -> new Booked(book.get(slots), ResultDates.read(book, slots)),
+                        (_, booked) -> booked,
+                        world.readers())
+                    : CompletableFuture.completedFuture(Optional.empty()))
+        .thenCompose(booked -> lane.whenLasting().thenApply(lasts -> booked.filter(_ -> lasts)))
+        .thenAccept(
+            booked ->
+                world
+                    .loop()
+                    .execute(
+                        () ->
+                            booked.ifPresentOrElse(
+                                found -> sort(all, found, readAt),
+                                () -> all.forEach(each -> fail(each.lot(), each.asked())))));
+  }
+
+  private static void fail(Repeats.Lot lot, boolean inDoubt) {
+    lot.end(
+        row ->
+            inDoubt
+                ? NoReceiptResults.leaderChanged(row.whole().id())
+                : NoReceiptResults.noLeader(row.whole().id()));
+  }
+
+  private void sort(List<Asking> all, Booked booked, long readAt) {
+    Iterator<Optional<Tracked>> book = booked.rows().iterator();
+    List<Map.Entry<Repeats.Lot, List<Known>>> hurried = new ArrayList<>();
+    List<Map.Entry<Repeats.Lot, List<Known>>> patient = new ArrayList<>();
+    for (Asking asking : all) {
+      Repeats.Lot lot = asking.lot();
+      List<Known> known = new ArrayList<>();
+      List<Repeats.Row> unasked = new ArrayList<>();
+      for (Repeats.Row row : lot.rows()) {
+        Optional<Tracked> tracked = book.next();
+        if (asking.asked() || tracked.filter(had -> had.asked() || had.isFinished()).isPresent()) {
+          long slot = row.at().slot();
+          var stored =
+              new LaneAnswers.Stored(
+                  row.whole().id(), slot, row.whole().receipt(), tracked, booked.dates().of(slot));
+          known.add(
+              new Known(
+                  row, stored, tracked.filter(had -> mayGo(asking, had)).map(rules::timeLeft)));
+        } else {
+          unasked.add(row);
+        }
+      }
+      ask(lot.with(unasked));
+      boolean hasTime = lot.call().timeLeft().compareTo(Gateways.QUERY_PATIENCE) >= 0;
+      (hasTime ? patient : hurried).add(Map.entry(lot, known));
+    }
+    askLedger(hurried, true, readAt);
+    askLedger(patient, false, readAt);
+  }
+
+  /** An engine's repeat is no person's word, so what waits for one is only reported. */
+  private boolean mayGo(Asking asking, Tracked had) {
+    Call call = asking.lot().call();
+    boolean firstTry = asking.asked() || call.step() == Call.Step.SEND;
+    boolean worthWaitingFor =
+        had.outcome() == PaymentOutcome.AT_BANK
+            && call.urgency().instant()
+            && !rules.isOlder(had, rules.firstTry());
+    return call.origin().batch().isEmpty()
+        && !(firstTry ? rules.isBarred(had) : rules.barsRepeat(had))
+        && (!had.hasGoneOut() || worthWaitingFor);
+  }
+
+  /** Every payout that is acknowledged is in the book, so that is written before any answer. */
+  private void ask(Repeats.Lot lot) {
+    if (lot.rows().isEmpty()) {
+      return;
+    }
+    if (!lot.call().origin().batch().isEmpty()) {
+      // An id joins no batch after it was logged.
+      lot.end(row -> NoReceiptResults.outsideBatch(row.whole().id()));
+      return;
+    }
+    List<Ask> asks = lot.rows().stream().map(row -> new Ask(row.at(), row.handling())).toList();
+    byte[] command = new Command.AskToPay(rules.clock().millis(), asks).toBytes();
+    CompletableFuture.supplyAsync(() -> lane.submit(command), replicaLoop)
+        .thenCompose(outcome -> outcome)
+        .thenAcceptAsync(
+            outcome -> {
+              if (outcome instanceof Outcome.Applied) {
+                lots.add(new Asking(lot, true));
+              } else {
+                fail(lot, outcome instanceof Outcome.Unknown);
+              }
+            },
+            world.loop());
+  }
+
+  private void askLedger(
+      List<Map.Entry<Repeats.Lot, List<Known>>> all, boolean hurried, long readAt) {
+    List<LaneAnswers.Stored> stored =
+        all.stream().flatMap(each -> each.getValue().stream()).map(Known::stored).toList();
+    if (!stored.isEmpty()) {
+      answers.forRepeats(
+          stored,
+          hurried,
+          payouts -> {
+            slow.ended(SlowSteps.Stage.FINDING_REPEAT, stored.size(), world.loop(), readAt);
+            Iterator<Payout> heard = payouts.iterator();
+            all.forEach(each -> heard(each.getKey(), each.getValue(), heard, readAt));
+          });
+    }
+  }
+
+  private void heard(Repeats.Lot lot, List<Known> rows, Iterator<Payout> heard, long readAt) {
+    List<Heard> ended = new ArrayList<>();
+    List<Heard> going = new ArrayList<>();
+    List<Heard> followers = new ArrayList<>();
+    for (Known known : rows) {
+      var now = (PayoutResult.Logged) heard.next().asResult();
+      if (known.allowed().isEmpty() || !now.isPending() || now.needsPerson()) {
+        ended.add(new Heard(known.row(), now, known.allowed()));
+      } else {
+        (known.row().payable().decision().follows() ? followers : going)
+            .add(new Heard(known.row(), now, known.allowed()));
+      }
+    }
+    report(lot, ended);
+    send(lot, going, readAt);
+    if (!followers.isEmpty()) {
+      judge(lot, followers, readAt);
+    }
+  }
+
+  /** One with a ref is judged here only for its first try, and only while its caller waits. */
+  private void judge(Repeats.Lot lot, List<Heard> rows, long readAt) {
+    Duration left = lot.call().timeLeft();
+    if (lot.call().step() != Call.Step.SEND || left.isZero()) {
+      leave(lot, rows);
+      return;
+    }
+    List<Decision> decisions = rows.stream().map(each -> each.row().payable().decision()).toList();
+    refs.within(left, decisions, refs.judgeAfterNews(decisions, List.of()))
+        .thenAcceptAsync(
+            verdicts -> {
+              List<Heard> going = new ArrayList<>();
+              List<Heard> staying = new ArrayList<>();
+              for (int i = 0; i < rows.size(); i++) {
+                boolean goes =
+                    verdicts.each().get(i) instanceof RefVerdict.Go
+                        && !lot.call().timeLeft().isZero();
+                (goes ? going : staying).add(rows.get(i));
+              }
+              leave(lot, staying);
+              send(lot, going, readAt);
+            },
+            world.loop());
+  }
+
+  /** Reports them as they stand. They are sent from the book when their refs allow. */
+  private void leave(Repeats.Lot lot, List<Heard> rows) {
+    refs.notes()
+        .send(
+            lane.number(),
+            rows.stream()
+                .map(each -> new Note(each.row().at().slot(), Note.Next.AWAIT_REF))
+                .toList());
+    report(lot, rows);
+  }
+
+  private static void report(Repeats.Lot lot, List<Heard> rows) {
+    if (!rows.isEmpty()) {
+      lot.call()
+          .loop()
+          .dispatch(
+              () ->
+                  rows.forEach(
+                      each ->
+                          lot.replies().end(each.row().place(), new Answer.Standing(each.now()))));
+    }
+  }
+
+  private void send(Repeats.Lot lot, List<Heard> rows, long readAt) {
+    if (rows.isEmpty()) {
+      return;
+    }
+    var waiting =
+        new Waiting(lot.call(), lot.replies(), world.operator(), lot.began(), rows.size());
+    Duration allowed = rules.repeatsTime();
+    for (Heard each : rows) {
+      waiting.add(each.row().place(), each.row().payable(), each.now());
+      allowed = Collections.min(List.of(allowed, each.allowed().orElseThrow()));
+    }
+    List<Payable> payables = waiting.payables();
+    waiting.start(world.dispatchLoop());
+    open.adopt(
+        payables,
+        rows.stream().map(each -> each.now().outcome()).toList(),
+        lot.call().priority(),
+        // So that none is sent after its age limit.
+        readAt - rules.repeatsTime().minus(allowed).toNanos(),
+        waiting);
+  }
+}

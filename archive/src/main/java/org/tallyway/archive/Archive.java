@@ -263,7 +263,7 @@ public final class Archive implements AutoCloseable {
   public Archive keepHistoryIn(StoredObjects objects, Executor packer, long leastTileBytes) {
     windows.packed.keepIn(new PackedWindows.Home(lane, objects, whileOpen(Runnable::run)));
     packing =
-        Optional.of(new Packing(new Packer(windows, leastTileBytes), windows, whileOpen(packer)));
+        Optional.of(new Packing(new Packer(windows, leastTileBytes), windows, objects.loop(), whileOpen(packer)));
     if (keepsSpare) {
       cutChains = Optional.of(new CutChains(index, windows, byOrdinal, whileOpen(packer)));
     }
@@ -691,10 +691,10 @@ public final class Archive implements AutoCloseable {
   /** Releases the files without persisting. No seal, persist or export may be running. */
   @Override
   public void close() {
-    packing.ifPresent(Packing::stop);
     inUse.writeLock().lock();
     try {
       closed = true;
+      packing.ifPresent(Packing::close);
       repair.close();
       stored.forEach(Stored::close);
       index.close();

@@ -1,5 +1,6 @@
 package org.tallyway.archive;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +27,8 @@ public final class PackedLane {
   public final Loop loop;
   public final SimulatedStore store;
   public final TestLane lane;
-  final LocalFolder folder = LocalFolder.withoutSyncs(MemoryFolders.create());
+  final Path root = MemoryFolders.create();
+  final LocalFolder folder = LocalFolder.withoutSyncs(root);
   final StoredObjects objects;
   final WriteOffs writeOffs = new WriteOffs();
   MemoryDirectory directory = new MemoryDirectory();

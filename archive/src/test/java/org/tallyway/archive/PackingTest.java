@@ -1,5 +1,6 @@
 package org.tallyway.archive;
 
+import org.tallyway.objects.LocalFolder;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -98,6 +99,34 @@ class PackingTest {
       assertThat(packed.prove(_ -> Optional.of(lane.archive.refill().recordsFrom(slot, limit))))
           .contains(plain.refill().recordsFrom(slot, limit));
     }
+  }
+
+  @Test
+  void aLargeObjectIsPackedInStepsAndComesOutTheSameThoughTheArchiveClosesBetweenTwo() {
+    var atOnce = new PackedLane(packed.clock, 1);
+    for (TestLane each : List.of(lane, atOnce.lane)) {
+      for (int entries : List.of(40_000, 1)) {
+        each.fill(entries, 30);
+        each.seal();
+      }
+    }
+    atOnce.lane.archive.pack();
+    atOnce.pack();
+
+    packed.pack();
+    packed.clock.runFor(Duration.ofMillis(100));
+    packed.pack();
+    assertThat(PackedLane.ids(lane.archive)).isEmpty();
+    lane.archive.close();
+    assertThat(packed.root.resolve(LocalFolder.UNFINISHED)).isEmptyDirectory();
+
+    lane.archive = packed.open();
+    packed.pack();
+    packed.clock.runFor(Duration.ofMillis(400));
+    packed.pack();
+    assertThat(PackedLane.ids(lane.archive))
+        .hasSize(1)
+        .isEqualTo(PackedLane.ids(atOnce.lane.archive));
   }
 
   @ParameterizedTest

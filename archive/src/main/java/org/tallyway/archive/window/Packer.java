@@ -1,5 +1,6 @@
 package org.tallyway.archive.window;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -39,8 +40,39 @@ public final class Packer {
   /** Between those, an object is this part of the history before it. */
   private static final int GROWTH = 64;
 
+  /** An object of under 30,000 decisions is packed in one go. */
+  private static final long SMALL_TILE_BYTES = 1 << 20;
+
+  /** What one call of {@link #packSome} has come to. */
+  public enum Step {
+    /** The windows fill no object. */
+    IDLE,
+    /** The object in hand needs more. */
+    PART,
+    OBJECT
+  }
+
+  /** The object that is being written, and how far it has come. */
+  private final class InHand {
+    final PackedWindows.Draft object;
+    final TileSalvage salvage = new TileSalvage(store);
+    final long endWindow;
+    final boolean isSmall;
+    long nextSlot;
+    long entriesEnd;
+
+    InHand(PackedMark before, long endWindow) {
+      this.endWindow = endWindow;
+      isSmall = tilesEndOf(endWindow - 1) - before.tilesEnd() < SMALL_TILE_BYTES;
+      nextSlot = Windows.firstSlot(before.windows());
+      entriesEnd = before.entriesEnd();
+      object = store.packed.draft();
+    }
+  }
+
   private final WindowStore store;
   private final long leastTileBytes;
+  private @Nullable InHand inHand;
 
   /** Whether the object in hand lacks an entry that another copy may have. */
   private boolean awaitsOthers;
@@ -51,40 +83,89 @@ public final class Packer {
   }
 
   /**
-   * Adds an object, if the first few windows fill one and leave some over, and says whether it did.
-   * It gives up as soon as {@code goesOn} is false.
+   * Packs up to so many more blocks, or all of a small object. It begins an object only if the first few windows fill one and
+   * leave some over.
    *
-   * @throws DamagedException at a bad record, which is then among the flaws
+   * @throws DamagedException at a bad record, which is then among the flaws. The object in hand is
+   *     given up.
    */
-  public synchronized boolean packNext(long windows, BooleanSupplier goesOn) {
-    PackedMark before = store.packed.added();
-    Optional<Long> next = endOfNext(before, windows);
-    if (next.isEmpty()) {
-      return false;
+  public synchronized Step packSome(long windows, int blocks) {
+    InHand now = inHand;
+    if (now == null) {
+      PackedMark before = store.packed.added();
+      Optional<Long> end = endOfNext(before, windows);
+      if (end.isEmpty()) {
+        return Step.IDLE;
+      }
+      awaitsOthers = false;
+      now = new InHand(before, end.get());
     }
-    long end = next.get();
-    long entriesEnd = before.entriesEnd();
-    awaitsOthers = false;
-    var salvage = new TileSalvage(store);
-    try (PackedWindows.Draft object = store.packed.draft()) {
-      for (long window = before.windows(); window < end; window++) {
-        SealedWindow sealed = store.sealed(window);
-        Subtrees tree = salvage.tree(window);
-        for (int first = 0; first < sealed.used(); first += Block.SLOTS) {
-          if (!goesOn.getAsBoolean()) {
-            return false;
-          }
-          entriesEnd = packBlock(Windows.firstSlot(window) + first, sealed, tree, salvage, object);
+    inHand = null;
+    try {
+      if (!addBlocks(now, now.isSmall ? Integer.MAX_VALUE : blocks)) {
+        inHand = now;
+        return Step.PART;
+      }
+      // A write-off that has come meanwhile may end the object sooner on every other node.
+      if (!endOfNext(store.packed.added(), windows).equals(Optional.of(now.endWindow))) {
+        return Step.PART;
+      }
+      finish(now);
+      return Step.OBJECT;
+    } finally {
+      if (inHand == null) {
+        now.object.close();
+      }
+    }
+  }
+
+  public synchronized boolean hasObjectInHand() {
+    return inHand != null;
+  }
+
+  /** Drops the object in hand, if there is one. */
+  public synchronized void abandon() {
+    if (inHand != null) {
+      inHand.object.close();
+      inHand = null;
+    }
+  }
+
+  /** Whether the windows would fill the largest object more than twice. */
+  public boolean isFarBehind(long windows) {
+    return windows > 0
+        && store.sealed(windows - 1).tilesAt() - store.packed.added().tilesEnd()
+            > 2 * MOST_TILE_BYTES;
+  }
+
+  /** Says whether the object then has all of its blocks. */
+  private boolean addBlocks(InHand now, int most) {
+    int left = most;
+    for (long window = Windows.windowOf(now.nextSlot); window < now.endWindow; window++) {
+      SealedWindow sealed = store.sealed(window);
+      Subtrees tree = now.salvage.tree(window);
+      for (; now.nextSlot < Windows.firstSlot(window) + sealed.used(); now.nextSlot += Block.SLOTS) {
+        if (left-- == 0) {
+          return false;
         }
+        now.entriesEnd = packBlock(now.nextSlot, sealed, tree, now.salvage, now.object);
       }
-      if (awaitsOthers) {
-        throw new DamagedException(
-            "Some entries cannot be read, and are left out only once they are written off, and every peer and watch has been asked for them.");
-      }
-      SealedWindow last = store.sealed(end - 1);
-      object.finish(end, entriesEnd, last.tilesAt() + SealedWindow.tilesBytes(last.used()));
+      now.nextSlot = Windows.firstSlot(window + 1);
     }
     return true;
+  }
+
+  private void finish(InHand now) {
+    if (awaitsOthers) {
+      throw new DamagedException(
+          "Some entries cannot be read, and are left out only once they are written off, and every peer and watch has been asked for them.");
+    }
+    now.object.finish(now.endWindow, now.entriesEnd, tilesEndOf(now.endWindow - 1));
+  }
+
+  private long tilesEndOf(long window) {
+    SealedWindow sealed = store.sealed(window);
+    return sealed.tilesAt() + SealedWindow.tilesBytes(sealed.used());
   }
 
   /** Every replica stands before the same lost entry, so a write-off's end keeps them alike. */

@@ -101,6 +101,7 @@ public final class Archive implements AutoCloseable {
   private final TagLeaves byTag;
   private final ShownLeaves shown;
   private final Ordinals ordinals;
+  private final ExpectedEntries expected;
   private final WindowWriter writer;
   private final List<Stored> stored;
   private final List<SegmentedFile> history;
@@ -159,6 +160,7 @@ public final class Archive implements AutoCloseable {
     shown = new ShownLeaves(index, windows.writtenOff);
     var accounts = new OpenAccounts(counts);
     ordinals = new Ordinals(accounts, this::readCounts);
+    expected = new ExpectedEntries(ordinals, background);
     writer =
         new WindowWriter(
             windows,
@@ -263,7 +265,9 @@ public final class Archive implements AutoCloseable {
   public Archive keepHistoryIn(StoredObjects objects, Executor packer, long leastTileBytes) {
     windows.packed.keepIn(new PackedWindows.Home(lane, objects, whileOpen(Runnable::run)));
     packing =
-        Optional.of(new Packing(new Packer(windows, leastTileBytes), windows, objects.loop(), whileOpen(packer)));
+        Optional.of(
+            new Packing(
+                new Packer(windows, leastTileBytes), windows, objects.loop(), whileOpen(packer)));
     if (keepsSpare) {
       cutChains = Optional.of(new CutChains(index, windows, byOrdinal, whileOpen(packer)));
     }
@@ -361,21 +365,13 @@ public final class Archive implements AutoCloseable {
    * @return the well-formed leaves that do not carry their tag's next ordinal
    */
   public List<Misnumbered> append(List<RawEntry> entries) {
+    expected.settleUpTo(nextSlot());
     return writer.append(entries);
   }
 
   /** Has the accounts of entries that will soon be appended read in the background. Any thread. */
   public void expect(List<RawEntry> entries, long firstSlot) {
-    background.execute(
-        () -> {
-          List<Hash> tags = new ArrayList<>(entries.size());
-          for (int i = 0; i < entries.size(); i++) {
-            Leaf.wellFormed(entries.get(i).leaf(), firstSlot + i)
-                .ifPresent(leaf -> tags.add(leaf.tag()));
-          }
-          // The append meets any damage again.
-          var _ = ordinals.tryFetch(tags, Runnable::run);
-        });
+    expected.add(entries, firstSlot);
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.tallyway.archive;
 
-import org.tallyway.objects.LocalFolder;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +31,7 @@ import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.window.SealedWindow;
+import org.tallyway.objects.LocalFolder;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Entry;

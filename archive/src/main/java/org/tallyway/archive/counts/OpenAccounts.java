@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
 import org.tallyway.archive.store.Prefetch;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.store.ReadAhead;
@@ -30,6 +31,9 @@ public final class OpenAccounts {
 
   /** Unused accounts are dropped after one or two such runs of others, which take 7 MB each. */
   private static final int GENERATION_ACCOUNTS = 1 << 16;
+
+  /** In a large map, one thread would take over 10 ms for so many, and fall behind a full lane. */
+  private static final int SHARED_ACCOUNTS = 1024;
 
   /** With so many tables, nobody waits long for one that is being made larger. */
   private static final int TABLE_BITS = 8;
@@ -94,20 +98,28 @@ public final class OpenAccounts {
   public void fetch(List<Hash> tags) {
     age();
     List<Hash> absent = absent(tags);
-    if (!absent.isEmpty()) {
-      var ahead = new ReadAhead(absent.size(), i -> sealed.willFind(absent.get(i)));
-      var _ =
-          Reads.URGENT.each(
-              absent.size(),
-              1,
-              i -> {
-                if (i % Prefetch.AT_ONCE == 0) {
-                  sealed.expect(runFrom(i, absent));
-                }
-                ahead.read(i, () -> read(absent.get(i)));
-                return true;
-              });
+    if (absent.size() >= SHARED_ACCOUNTS) {
+      int inShare = Math.ceilDiv(absent.size(), Reads.halfOfTheCores());
+      Reads.URGENT.sideBySide(
+          absent.stream().gather(Gatherers.windowFixed(inShare)).toList(), this::readAll);
+    } else if (!absent.isEmpty()) {
+      readAll(absent);
     }
+  }
+
+  private void readAll(List<Hash> tags) {
+    var ahead = new ReadAhead(tags.size(), i -> sealed.willFind(tags.get(i)));
+    var _ =
+        Reads.URGENT.each(
+            tags.size(),
+            1,
+            i -> {
+              if (i % Prefetch.AT_ONCE == 0) {
+                sealed.expect(runFrom(i, tags));
+              }
+              ahead.read(i, () -> read(tags.get(i)));
+              return true;
+            });
   }
 
   /** Fetches the memory that some accounts would lie in, all at once. */

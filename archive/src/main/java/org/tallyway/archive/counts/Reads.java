@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -18,7 +19,7 @@ enum Reads {
    * Seals and the sweep, which in a large map hash and copy for long. Their buckets were mostly
    * read a moment ago, so more threads would only take the processors from payments.
    */
-  BACKGROUND(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 16));
+  BACKGROUND(halfOfTheCores());
 
   /** So many pages are worth sharing out even if none waits. */
   private static final int ALWAYS_ON_THREADS = 1 << 14;
@@ -37,6 +38,23 @@ enum Reads {
 
   Reads(int threads) {
     this.threads = new ForkJoinPool(threads);
+  }
+
+  /** The threads that work which seldom waits may take. */
+  static int halfOfTheCores() {
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 4, 16);
+  }
+
+  /** Gives each share a thread. It throws as {@link #each} does. */
+  <T> void sideBySide(List<T> shares, Consumer<T> work) {
+    var _ =
+        each(
+            shares.size(),
+            ALWAYS_ON_THREADS,
+            i -> {
+              work.accept(shares.get(i));
+              return true;
+            });
   }
 
   /**

@@ -1,13 +1,12 @@
 package org.tallyway.archive.window;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.pack.BlockWriter;
 import org.tallyway.archive.pack.PackedMark;
@@ -83,8 +82,8 @@ public final class Packer {
   }
 
   /**
-   * Packs up to so many more blocks, or all of a small object. It begins an object only if the first few windows fill one and
-   * leave some over.
+   * Packs up to so many more blocks, or all of a small object. It begins an object only if the
+   * first few windows fill one and leave some over.
    *
    * @throws DamagedException at a bad record, which is then among the flaws. The object in hand is
    *     given up.
@@ -144,7 +143,9 @@ public final class Packer {
     for (long window = Windows.windowOf(now.nextSlot); window < now.endWindow; window++) {
       SealedWindow sealed = store.sealed(window);
       Subtrees tree = now.salvage.tree(window);
-      for (; now.nextSlot < Windows.firstSlot(window) + sealed.used(); now.nextSlot += Block.SLOTS) {
+      for (;
+          now.nextSlot < Windows.firstSlot(window) + sealed.used();
+          now.nextSlot += Block.SLOTS) {
         if (left-- == 0) {
           return false;
         }

@@ -4,26 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.tallyway.archive.BucketReads;
 import org.tallyway.archive.TestLane;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
@@ -40,8 +36,7 @@ class FullBucketsTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] counts = new long[BUCKETS * ROWS];
-  private final AtomicInteger reads = new AtomicInteger();
-  private final AtomicReference<Runnable> afterNextRead = new AtomicReference<>(() -> {});
+  private final BucketReads reads = new BucketReads();
   private CountsMap map;
   private OpenAccounts accounts;
   private Tally tally;
@@ -68,24 +63,24 @@ class FullBucketsTest {
 
   @Test
   void aSealReadsOnlyTheBucketsThatChangedTwice() {
-    fill(watched(new DiskDirectory(folder)));
+    fill(reads.in(new DiskDirectory(folder)));
     number(IntStream.of(0, ROWS, 2 * ROWS, 2 * ROWS + 1, 3 * ROWS, 3 * ROWS));
-    reads.set(0);
+    reads.count.set(0);
 
     var _ = map.seal(tally.close());
 
-    assertThat(reads).hasValue(2);
+    assertThat(reads.count).hasValue(2);
     assertRootIsOfTheCounts();
   }
 
   @Test
   void aBucketThatIsSealedWhileItIsReadKeepsNoHashOfItsOldRows() {
-    fill(watched(new DiskDirectory(folder)));
+    fill(reads.in(new DiskDirectory(folder)));
     number(IntStream.of(0));
     var _ = map.seal(tally.close());
     number(IntStream.of(0));
     CountsMap.Changes early = tally.close();
-    afterNextRead.set(
+    reads.afterNext(
         () -> CompletableFuture.runAsync(() -> map.seal(early), Thread.ofPlatform()::start).join());
 
     number(IntStream.of(1));
@@ -144,34 +139,5 @@ class FullBucketsTest {
     Map<Hash, Long> all = new TreeMap<>();
     IntStream.range(0, counts.length).forEach(account -> all.put(tag(account), counts[account]));
     assertThat(map.root()).isEqualTo(TestLane.countsRootOf(new TreeMap<>(all)));
-  }
-
-  private Directory watched(Directory directory) {
-    return after(
-        Directory.class,
-        directory,
-        (_, result) -> result instanceof AppendFile file ? watched(file) : result);
-  }
-
-  private AppendFile watched(AppendFile file) {
-    return after(
-        AppendFile.class,
-        file,
-        (method, result) -> {
-          if (method.equals("readInto")) {
-            reads.incrementAndGet();
-            afterNextRead.getAndSet(() -> {}).run();
-          }
-          return result;
-        });
-  }
-
-  private static <T> T after(Class<T> type, T target, BiFunction<String, Object, Object> then) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (_, method, arguments) ->
-                then.apply(method.getName(), method.invoke(target, arguments))));
   }
 }

@@ -16,14 +16,14 @@ import org.tallyway.sandbox.cluster.Shell;
 import org.tallyway.sandbox.cluster.Throwaway;
 
 /**
- * Each scale scenario in miniature, on one preloaded cluster of two lanes whose history is only in
- * stores, of which one is down. A scenario exits 1 on any fault.
+ * Each scale scenario in miniature, on one preloaded cluster whose history is only in stores, of
+ * which one is down. A scenario exits 1 on any fault.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init") // Set before all tests.
 @Tag("long")
 class ScaleTest {
-  /** Enough to fill a volume of ids in each lane. */
+  /** Enough to fill a volume of ids. */
   private static final int LEAVES = 614_400;
 
   private static Throwaway trial;
@@ -31,13 +31,8 @@ class ScaleTest {
   @BeforeAll
   static void preloadAndStart() throws Exception {
     trial = new Throwaway(Cluster.LAUNCHER);
-    JsonValue built =
-        scale(
-            "preload --lanes 2 --subjects 819 --leaves "
-                + 2 * LEAVES
-                + " --port "
-                + Throwaway.freePorts());
-    assertThat(built.number("leaves")).isEqualTo(2 * LEAVES);
+    JsonValue built = scale("preload --leaves " + LEAVES + " --port " + Throwaway.freePorts());
+    assertThat(built.number("leaves")).isEqualTo(LEAVES);
     var _ = trial.shell().start(List.of("scale", "stores", "--only", "2"));
     trial.up();
   }
@@ -51,10 +46,10 @@ class ScaleTest {
   @Test
   @Order(0)
   void aPreloadedLogProvesItsEntriesAndGivesWholeStatements() throws Exception {
-    JsonValue report = scale("proofs --proofs 500 --node log-1-1");
+    JsonValue report = scale("proofs --proofs 500");
 
-    assertThat(report.get("long_serving_cold").number("entries")).isEqualTo(2 * 1499);
-    assertThat(report.get("ordinary").number("entries")).isEqualTo(2 * 749);
+    assertThat(report.get("long_serving_cold").number("entries")).isEqualTo(1499);
+    assertThat(report.get("ordinary").number("entries")).isEqualTo(749);
   }
 
   @Test
@@ -74,8 +69,8 @@ class ScaleTest {
   void askingForMoreThanWasKeptNamesTheOption() throws Exception {
     assertThat(trial.shell().run("scale", "proofs", "--proofs", "700000").expect(2).err())
         .contains("--proofs", "614400 or fewer", "--leaves");
-    assertThat(trial.shell().run("scale", "flood", "--demands", "1228800").expect(2).err())
-        .contains("--demands", "1228799 or fewer");
+    assertThat(trial.shell().run("scale", "flood", "--demands", "614400").expect(2).err())
+        .contains("--demands", "614399 or fewer");
   }
 
   @Test

@@ -80,6 +80,23 @@ class PayoutsTest {
   }
 
   @Test
+  void aFileMayDeclineItsReceiptsUnlessItIsForABatch() throws Exception {
+    List<String> ids = Payroll.ids("bare", 20);
+    String file =
+        Files.write(
+                cluster.file("bare.jsonl"),
+                ids.stream().map(id -> Payroll.decision(id, "pay", "A1")).toList())
+            .toString();
+
+    cluster.run("payout", file, "--no-receipts", "--batch", "week").expect(2);
+    Shell.Output paid = cluster.run("payout", file, "--no-receipts").expect(0);
+
+    assertThat(Payroll.field(paid, "status")).hasSize(20).containsOnly("executed");
+    assertThat(paid.out()).doesNotContain("\"receipt\"");
+    assertThat(cluster.paidIds()).containsOnlyOnceElementsOf(ids);
+  }
+
+  @Test
   void singleRequestsThatComeTogetherEachGetTheirOwnAnswer() throws InterruptedException {
     List<String> ids = Payroll.ids("together", 100);
     try (var loops = new EventLoops();
@@ -139,6 +156,8 @@ class PayoutsTest {
         "/v1/payouts?outcome=not_sent&bank=mistyped",
         "/v1/payouts?id=file-7&outcome=not_sent",
         "/v1/events?wait_ms=0&bank=bank-3",
+        "/v1/events?wait_ms=0&lane=31",
+        "/v1/events?wait_ms=0&limit=0",
         "/v1/events?wait_ms=0&after=99999999.99999999"
       })
   void aFilterOrCursorThatWouldBeIgnoredIsRefused(String path) throws Exception {

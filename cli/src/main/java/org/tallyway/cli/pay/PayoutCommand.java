@@ -119,6 +119,17 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
       description = "Log FILE as part of this batch, and pay none of it until that is approved.")
   @Nullable String batch;
 
+  // It spares a lane's leader 900 of the 3,700 bytes that it sends for a row. It is off because the
+  // output is then no proof, and no receipt is checked. Turn it on for a large file beside
+  // cash-outs.
+  // See journal/lanes-from-the-start.md.
+  @Option(
+      names = "--no-receipts",
+      order = 10,
+      description =
+          "Print FILE's results without receipts, which spares the log. --id still gives each.")
+  boolean noReceipts;
+
   @Mixin BankResumption byBank = new BankResumption();
 
   @Mixin ReasonOption reason = new ReasonOption();
@@ -147,6 +158,11 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
           Exit.USAGE,
           "these options do not go together",
           "Give one of FILE, --id ID, --needs-person and --unpaid SECONDS; or --resume with FILE, --id ID or --bank BANK.");
+    }
+    // Only its receipt shows whether a row waits in the batch, or was logged before it.
+    if (noReceipts && (file == null || resume || cancel || batch != null)) {
+      throw new Failure(
+          Exit.USAGE, "--no-receipts is only for paying a FILE, with no --batch", "Leave it out.");
     }
     if (file != null && !resume && !cancel) {
       return batch == null || check ? sendFile() : sendBatch(batch);
@@ -268,6 +284,9 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
   @Override
   CompletableFuture<List<Outcome<PayoutResult>>> send(
       TallywayClient client, List<Decision> decisions, Duration patience, Runnable underWay) {
+    if (noReceipts) {
+      client.declineReceipts();
+    }
     return batch == null
         ? client.payOut(decisions, Priority.BULK, patience, underWay)
         : client.addToBatch(batch, decisions, patience, underWay);

@@ -67,6 +67,7 @@ public final class TallywayClient implements AutoCloseable {
   private final AtomicInteger unfinishedItems = new AtomicInteger();
   private @Nullable HttpClient queries;
   private volatile boolean closed;
+  private volatile boolean wantsReceipts = true;
   private volatile int mostWaitingCashOuts = Integer.MAX_VALUE;
   private volatile Endpoints endpoints;
 
@@ -128,6 +129,14 @@ public final class TallywayClient implements AutoCloseable {
     }
   }
 
+  /**
+   * From now on, a payout's result has an empty receipt, so this client checks none. That spares a
+   * lane's leader a quarter of what it sends for a file. A look-up still gives the receipt.
+   */
+  public void declineReceipts() {
+    wantsReceipts = false;
+  }
+
   /** Logs one decision and has it paid, as a cash-out that someone waits for. */
   public CompletableFuture<Outcome<PayoutResult>> payOut(Decision decision) {
     return payOut(List.of(decision), DEFAULT_PATIENCE).thenApply(List::getFirst);
@@ -149,7 +158,7 @@ public final class TallywayClient implements AutoCloseable {
     return toLog(
         decisions,
         underWay,
-        (sender, sent, progress) -> sender.payOut(sent, priority, patience, progress));
+        (sender, sent, progress) -> forPayouts(sender).payOut(sent, priority, patience, progress));
   }
 
   /**
@@ -163,7 +172,16 @@ public final class TallywayClient implements AutoCloseable {
     return toLog(
         decisions,
         underWay,
-        (sender, sent, progress) -> sender.payOut(sent, name, Priority.BULK, patience, progress));
+        (sender, sent, progress) ->
+            forPayouts(sender).payOut(sent, name, Priority.BULK, patience, progress));
+  }
+
+  /** On the sender's loop. */
+  private Sender forPayouts(Sender sender) {
+    if (!wantsReceipts) {
+      sender.declineReceipts();
+    }
+    return sender;
   }
 
   /** Gets one decision's receipt. Nothing is paid until that is presented. */
@@ -424,7 +442,7 @@ public final class TallywayClient implements AutoCloseable {
     return future;
   }
 
-  private static <R> CompletableFuture<List<Outcome<R>>> verified(
+  private <R> CompletableFuture<List<Outcome<R>>> verified(
       List<Decision> sent, List<Outcome<R>> outcomes, KnownStatus known) {
     List<Outcome<R>> checked = checked(sent, outcomes, known.check());
     return checked.stream().anyMatch(outcome -> outcome instanceof Outcome.Unverified)
@@ -432,7 +450,7 @@ public final class TallywayClient implements AutoCloseable {
         : CompletableFuture.completedFuture(checked);
   }
 
-  private static <R> List<Outcome<R>> checked(
+  private <R> List<Outcome<R>> checked(
       List<Decision> sent, List<Outcome<R>> outcomes, ReceiptCheck receipts) {
     var checked = new ArrayList<>(outcomes);
     for (int i = 0; i < sent.size(); i++) {
@@ -445,7 +463,12 @@ public final class TallywayClient implements AutoCloseable {
             receipts.checkPlace(
                 decision, pending.logged(), Receipt.publicPartOf(pending.logged().receipt()));
           } else if (result instanceof PayoutResult.Logged logged) {
-            receipts.check(decision, logged);
+            if (wantsReceipts || !logged.issued().receipt().isEmpty()) {
+              receipts.check(decision, logged);
+            } else {
+              InvalidException.require(
+                  logged.issued().id().equals(decision.id()), "the result is of another id");
+            }
           }
         } catch (InvalidException wrong) {
           checked.set(i, new Outcome.Unverified<>(result, wrong.getMessage()));

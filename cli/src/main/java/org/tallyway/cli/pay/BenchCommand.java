@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -72,8 +73,16 @@ public final class BenchCommand extends Subcommand {
       names = "--concurrency",
       order = 6,
       paramLabel = "N",
-      description = "With --rate max, the requests kept out at once. Default: suits --batch")
+      description =
+          "With --rate max, the requests kept out at once. Default: suits --batch and the lanes")
   int concurrency;
+
+  @Option(
+      names = "--lane",
+      order = 6,
+      paramLabel = "N",
+      description = "Use only ids of this lane, so that no list waits for another.")
+  @Nullable Integer lane;
 
   @Option(
       names = "--timeout",
@@ -175,19 +184,22 @@ public final class BenchCommand extends Subcommand {
         "a time within 7 days");
     require(concurrency >= 0, "--concurrency", "1 or more");
     require(!sheds || !rate.equals("max"), "--rate", "a number with --shed");
+    int lanes = target.trust().lanes();
+    require(lane == null || (lane >= 0 && lane < lanes), "--lane", "0 to " + (lanes - 1));
     return new Plan(
         perSecond(),
         Duration.ofSeconds(warmupSeconds),
         Duration.ofSeconds(seconds),
         batch,
-        concurrency > 0 ? concurrency : Plan.concurrencyFor(batch),
+        concurrency > 0 ? concurrency : Plan.concurrencyFor(batch, lane == null ? lanes : 1),
         seed,
         accounts,
         twoCalls,
         twoCalls || !noReceipts,
         Duration.ofSeconds(timeoutSeconds),
         sheds ? Plan.Shedding.AT_ONCE : shedsAtEnd ? Plan.Shedding.AT_END : Plan.Shedding.NONE,
-        Optional.ofNullable(startAt).map(Instant::ofEpochSecond));
+        Optional.ofNullable(startAt).map(Instant::ofEpochSecond),
+        lane == null ? OptionalInt.empty() : OptionalInt.of(lane));
   }
 
   private Optional<Delays> delays() {

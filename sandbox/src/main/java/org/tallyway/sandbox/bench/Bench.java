@@ -19,6 +19,7 @@ import org.tallyway.client.engine.KnownStatus;
 import org.tallyway.client.engine.ReceiptCheck;
 import org.tallyway.client.engine.Sender;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.genesis.IdLanes;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Trust;
@@ -62,7 +63,17 @@ public final class Bench {
     trust = endpoints.trust().orElseThrow();
     workload =
         new Workload(
-            plan.seed(), new SecureRandom().nextLong(), plan.accounts(), trust.openBankNames());
+            plan.seed(),
+            new SecureRandom().nextLong(),
+            plan.accounts(),
+            trust.openBankNames(),
+            this::takes);
+  }
+
+  private boolean takes(String id) {
+    return plan.lane().isEmpty()
+        || IdLanes.laneOf(trust.genesis(), Decision.hashOfId(id), trust.lanes())
+            == plan.lane().getAsInt();
   }
 
   /**
@@ -174,7 +185,8 @@ public final class Bench {
         plan.receipts(),
         length,
         Plan.Shedding.NONE,
-        Optional.empty());
+        Optional.empty(),
+        plan.lane());
   }
 
   private Timings drive(

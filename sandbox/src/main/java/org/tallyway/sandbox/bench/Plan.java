@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 
 /**
  * What one run sends.
@@ -15,6 +16,7 @@ import java.util.OptionalDouble;
  * @param twoCalls whether to get each receipt and present it, rather than send a payout
  * @param receipts whether payouts are answered with their receipts, which are then checked
  * @param patience how long each step of a payment is retried
+ * @param lane the one that takes every id, if any
  * @param start when the timed part begins, if not as soon as it can
  */
 public record Plan(
@@ -29,7 +31,8 @@ public record Plan(
     boolean receipts,
     Duration patience,
     Shedding shedding,
-    Optional<Instant> start) {
+    Optional<Instant> start,
+    OptionalInt lane) {
   /** Which payments are dropped unsent. */
   public enum Shedding {
     NONE,
@@ -39,9 +42,12 @@ public record Plan(
     AT_END
   }
 
-  /** Enough to fill every stage: about 10,000 payments in lists, and fewer single ones. */
-  public static int concurrencyFor(int batch) {
+  /**
+   * Enough to fill every stage: about 10,000 payments in lists for each lane, and fewer single
+   * ones.
+   */
+  public static int concurrencyFor(int batch, int lanes) {
     int most = Math.clamp(128L * Runtime.getRuntime().availableProcessors(), 512, 4096);
-    return Math.clamp(10_000 / batch, 16, most);
+    return Math.clamp(10_000L * lanes / batch, 16, most);
   }
 }

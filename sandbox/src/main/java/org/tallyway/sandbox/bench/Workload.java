@@ -4,6 +4,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.apache.commons.validator.routines.checkdigit.CheckDigitException;
 import org.apache.commons.validator.routines.checkdigit.IBANCheckDigit;
 import org.tallyway.protocol.decision.Decision;
@@ -31,9 +32,11 @@ public final class Workload {
   private final int accounts;
   private final String runMark;
   private final List<String> banks;
+  private final Predicate<String> wantedId;
 
   /** {@code run} is random, so that no two runs share an id whatever their seeds. */
-  Workload(long seed, long run, int accounts, List<String> banks) {
+  Workload(long seed, long run, int accounts, List<String> banks, Predicate<String> wantedId) {
+    this.wantedId = wantedId;
     this.accounts = accounts;
     this.seed = new SplittableRandom(seed).nextLong();
     this.run = run;
@@ -62,10 +65,8 @@ public final class Workload {
         percent < CLAWBACK_PERCENT
             ? Kind.CLAWBACK
             : percent < CLAWBACK_PERCENT + HOLD_PERCENT ? Kind.HOLD : Kind.PAY;
-    // The noise comes first, so that ids arrive in no order.
-    String noise = HEX.toHexDigits(new SplittableRandom(run + number).nextLong(), NOISE_CHARS);
     return new Decision(
-        noise + runMark + number,
+        idOf(number),
         "w-" + account,
         kind,
         1 + random.nextInt(MAX_AMOUNT_MINOR),
@@ -75,6 +76,16 @@ public final class Workload {
         "week 1 trips",
         null,
         null);
+  }
+
+  /** The noise comes first, so that ids arrive in no order. */
+  private String idOf(long number) {
+    for (var noise = new SplittableRandom(run + number); ; ) {
+      String id = HEX.toHexDigits(noise.nextLong(), NOISE_CHARS) + runMark + number;
+      if (wantedId.test(id)) {
+        return id;
+      }
+    }
   }
 
   /** The number in one of this run's ids, or empty for anyone else's. */

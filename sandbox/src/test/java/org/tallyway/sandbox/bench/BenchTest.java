@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.engine.Endpoints;
@@ -42,7 +44,8 @@ class BenchTest {
   private final SimulatedClock clock = new SimulatedClock();
   private final SimulatedLoop loop = clock.newLoop();
   private final ReceiptPrinter log = new ReceiptPrinter(1);
-  private final Workload workload = new Workload(1, 2, 9_000_000, List.of("bank-0", "bank-1"));
+  private final Workload workload =
+      new Workload(1, 2, 9_000_000, List.of("bank-0", "bank-1"), _ -> true);
   private final List<JsonValue> transfers = new ArrayList<>();
   private UnaryOperator<Long> slotOf = UnaryOperator.identity();
   private UnaryOperator<List<JsonValue>> bankRecords = UnaryOperator.identity();
@@ -150,6 +153,18 @@ class BenchTest {
             "no bank has a payment that was reported as executed");
   }
 
+  @Test
+  void aRunForOneLaneHasOnlyItsIdsAndStillKnowsEachByItsNumber() {
+    Predicate<String> inLane = id -> (Decision.hashOfId(id).w3() & 7) == 5;
+    var oneLane = new Workload(1, 2, 9_000_000, List.of("bank-0"), inLane);
+
+    for (long number = 0; number < 100; number++) {
+      String id = oneLane.decision(number).id();
+      assertThat(id).matches(inLane);
+      assertThat(oneLane.numberOf(id)).hasValue(number);
+    }
+  }
+
   private BenchReport run(OptionalDouble rate) {
     var plan =
         new Plan(
@@ -164,7 +179,8 @@ class BenchTest {
             true,
             SECOND,
             Plan.Shedding.NONE,
-            Optional.empty());
+            Optional.empty(),
+            OptionalInt.empty());
     var http =
         new ScriptedHttp(loop, request -> Optional.of(new HttpResult.Answered(serve(request))));
     var service = new Endpoints.Service(List.of(URI.create("http://127.0.0.1:1")), "token");

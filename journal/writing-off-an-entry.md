@@ -49,6 +49,20 @@ A stopped lane applies nothing and so never saves, which packing needs. The lead
 The plan was to delete both searches in `Relinking`, for one link and for a pair. Both stay. A replica that replays a decision waits for that account's counts, and could never apply a write-off that comes later in its log.
 They run after a write-off too, so that the links do not depend on which came first. The stand-in is among their candidates, since an earlier repair may have taken it.
 
+**A late find changes no bytes.** The search for a pair can end in doubt on one replica and not on another, since each has its own key: by calculation 1 time in 200 for 4 kB of lost entries, and 1 in 10 for 20 kB.
+If it ended after the survey, one replica had the true links and another stand-ins, and their objects differed from the account's next entry on.
+
+| Option | Verdict |
+| --- | --- |
+| Have the survey wait for the search | A lender can come back, and a search begin, between the survey and the record. |
+| No search after a survey | Most surveys are followed by no write-off, and the lane would stay stopped. |
+| One key for all replicas | Their unknown links can differ too, and old sums would need a pass over every account. |
+| Store the record's link or the stand-in, whatever the replica knows | Chosen (`LostLinks`). An entry from before the write-off has the true link on every replica that applies it. |
+
+The book can be ahead of the archive, as after a crash, or a moment behind it. So each replica notes the next slot in the record as it applies the write-off, and the rule holds from exactly there. No stand-in is taken before it either.
+An entry that stores another link than the counts hold no longer shows where its account stood, so a restart reads the counts for that window. Without that, the sum of its tile would be wrong for good.
+The search for a single link can end in doubt too, in a loss of many megabytes. That account now also takes the stand-in after the write-off, where it had waited for ever.
+
 **Reservations** are encrypted under the bank's key and the slot. They also keep an outline of their decision, with its id, kind, amount and `ref`, so a review goes on past a lost payment. Keeping each taker's outline too would have grown a record of 1,000 parts several times over.
 So a lost taker is listed for a person when its source comes back, and a lost decision is listed whenever its outcome is overturned. That also covers old reservations, which change key only at their next write.
 
@@ -83,8 +97,13 @@ Each of the first four was seen in a test before its fix.
 
 - An entry whose leaf nobody has can cost one bond when its worker demands it, and a bond pays for one stretch. [The limits](../docs/limits.md) have the arguments.
 - Three or more accounts in one tile of the counts lose their newest entries, the watch goes past them, nobody writes them off, and every replica then loses its counts with a decision for that tile unapplied. The lane then cannot apply a write-off, and stays stopped, as it did before. So do two such accounts if the loss is too large for the search.
-  Applying a write-off ahead of the waiting decision would cure it. That is not built.
-- The search for a pair can end in doubt on one replica and not on another, since each has its own key. If neither had finished before the write-off's survey, one then has the true links and the other stand-ins, and their objects differ. By calculation the doubt has a chance of about 1 in 200 for 4 kB of lost entries, and 1 in 10 for 20 kB. No test forces it.
+  Three designs were weighed by reading, and none is built. A stand-in that a replica takes by itself is unsafe, since a peer that is down, or a restored backup, may have the true link.
+
+  | Design | In the way |
+  | --- | --- |
+  | Apply the write-off ahead of the waiting decision | A lane that applies nothing has no current leader to survey it, or to record the act. Each replica must also promise durably not to search after its survey. |
+  | Record the links as soon as damage is seen | It does not help if the entries and the counts go together. |
+  | Store an unknown link of the right length, and have objects hold that for every link into a write-off | No replica would wait, and both searches could go. But if the entries come back instead, each such link must be mended in place. This looks best. |
 - A person who resumes a release or claw-back of a lost decision passes over the check of its amount, and the listing says so.
 
 **Tests.** `BesideALostEntryTest`, `CountsRepairTest`, `OneBondTest`, `LostRelativeTest`, `LostHashTest`, `GivingUpTest`, `WriteOffTest` and `WriteOffGuardsTest`.

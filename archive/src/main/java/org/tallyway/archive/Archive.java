@@ -172,6 +172,7 @@ public final class Archive implements AutoCloseable {
         new CountsRepair(
             counts,
             windows,
+            writer::writtenBelow,
             Recount.owedBelow(index) > 0,
             reach::firstKept,
             fillsFrom ->

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class CountsRepair {
 
   private final CountsMap counts;
   private final WindowStore windows;
+  private final LongSupplier nextSlot;
   private final Supplier<Optional<Long>> firstKept;
   private final Function<Optional<Long>, Recount> recounts;
   private final Runnable onIndexFilled;
@@ -69,6 +71,7 @@ public final class CountsRepair {
   CountsRepair(
       CountsMap counts,
       WindowStore windows,
+      LongSupplier nextSlot,
       boolean owesIndex,
       Supplier<Optional<Long>> firstKept,
       Function<Optional<Long>, Recount> recounts,
@@ -76,6 +79,7 @@ public final class CountsRepair {
       UnaryOperator<Executor> whileOpen) {
     this.counts = counts;
     this.windows = windows;
+    this.nextSlot = nextSlot;
     this.owesIndex = owesIndex;
     owesLinkSums = !counts.hasLinkSums();
     this.firstKept = firstKept;
@@ -217,7 +221,7 @@ public final class CountsRepair {
         return CompletableFuture.completedFuture(!wasLevel);
       }
       if (running.isLevel() && (relinking || counts.doubtsLinks())) {
-        relinking = !running.relink(counts);
+        relinking = !running.relink(counts, nextSlot.getAsLong());
         if (!relinking) {
           counts.forgetDoubts();
         }

@@ -205,11 +205,15 @@ final class Recount implements Relinking.Lost, AutoCloseable {
         LongStream.range(lastLink + 1, inGap ? windows.nextLink() : 0));
   }
 
-  /** Takes a step of a {@link Relinking}, and says whether that is over. */
-  boolean relink(CountsMap borrowed) {
+  /**
+   * Takes a step of a {@link Relinking}, and says whether that is over.
+   *
+   * @param nextSlot the first that the archive has not filled
+   */
+  boolean relink(CountsMap borrowed, long nextSlot) {
     Relinking pass =
         relinking == null ? new Relinking(borrowed, counts, this, windows.writtenOff) : relinking;
-    boolean over = pass.step();
+    boolean over = pass.step(nextSlot);
     relinking = over ? null : pass;
     return over;
   }

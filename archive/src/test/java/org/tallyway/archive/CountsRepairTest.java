@@ -18,6 +18,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.counts.Loan;
+import org.tallyway.archive.loss.Loss;
+import org.tallyway.archive.loss.LostLinks;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
@@ -298,6 +301,82 @@ class CountsRepairTest {
       assertThat(log.archive.countProof(tag, window).orElseThrow().count()).isEqualTo(2);
       assertThat(log.archive.entry(tag, 2)).isPresent();
     }
+  }
+
+  /**
+   * The replica that finds the pair stands for one whose search ended after its survey. The other
+   * has a third unknown link, as if its own search had ended in doubt.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatFindsLinksAfterTheSurveyStoresWhatTheOthersDo(boolean restarts) {
+    List<Hash> neighbours = neighbours(3);
+    var doubter = new CountsRepairTest();
+    Archive past = doubter.watchPastTheLossOf(neighbours, 300);
+    assertThat(doubter.isServedAfterRepair(neighbours.getFirst(), past)).isFalse();
+    var writeOffs = new WriteOffs();
+    writeOffs.record(doubter.log.archive, Long.MAX_VALUE);
+    var _ = watchPastTheLossOf(neighbours, 300);
+    directory.open(ENTRIES).damage(firstEntries.getFirst() + 20);
+    assertThat(isServedAfterRepair(neighbours.getFirst(), past)).isTrue();
+    directory.open(ENTRIES).damage(firstEntries.getFirst() + 20);
+    log.archive.writeOff(writeOffs.lines);
+    assertThat(doubter.isServedAfterRepair(neighbours.getFirst(), past)).isTrue();
+    long end = directory.open(ENTRIES).size();
+
+    for (CountsRepairTest replica : List.of(this, doubter)) {
+      replica.log.append(neighbours.subList(1, 3));
+      replica.log.archive.persist(MARKER).join();
+      if (restarts) {
+        replica.log.archive = replica.open();
+        replica.log.archive.writeOff(writeOffs.lines);
+      }
+      replica.log.append(neighbours.subList(1, 3));
+      replica.log.seal();
+    }
+
+    assertThat(entriesFrom(end)).hasSize(4).isEqualTo(doubter.entriesFrom(end));
+    loseCounts();
+    giveUpLostEntries();
+    log.archive.writeOff(writeOffs.lines);
+    assertThat(isServedAfterRepair(neighbours.getFirst(), doubter.log.archive)).isTrue();
+    damageFirstEntries();
+    assertThat(log.archive.entry(neighbours.getFirst(), 1))
+        .as("its sum still gives a link")
+        .isPresent();
+  }
+
+  /** After a crash, the book may give the record while earlier entries are appended again. */
+  @Test
+  void anEntryFromBeforeTheWriteOffKeepsItsTrueLink() {
+    List<Hash> neighbours = neighbours(2);
+    Archive past = watchPastTheLossOf(neighbours, 300);
+    assertThat(isServedAfterRepair(neighbours.getFirst(), past)).isTrue();
+    long end = directory.open(ENTRIES).size();
+    var lost = new Loss.Slots(0, 2, 0, end);
+    log.archive.writeOff(Loss.appliedBefore(log.archive.nextSlot() + 1, List.of(lost)));
+
+    log.append(neighbours);
+
+    assertThat(entriesFrom(end).stream().map(StoredEntry::previous))
+        .containsExactly(StoredEntry.linkTo(0), LostLinks.STAND_IN);
+  }
+
+  @Test
+  void noStandInIsTakenWhileEntriesFromBeforeTheWriteOffAreStillToCome() {
+    List<Hash> neighbours = neighbours(3);
+    Archive past = watchPastTheLossOf(neighbours, 300);
+    var lost = new Loss.Slots(0, 3, 0, firstEntries.getLast() + 2);
+    log.archive.writeOff(Loss.appliedBefore(log.archive.nextSlot() + 1, List.of(lost)));
+
+    assertThat(isServedAfterRepair(neighbours.getFirst(), past)).isFalse();
+    log.append(List.of(tag(0)));
+    assertThat(isServedAfterRepair(neighbours.getFirst(), past)).isTrue();
+  }
+
+  private List<StoredEntry> entriesFrom(long position) {
+    MemoryAppendFile file = directory.open(ENTRIES);
+    return file.readAll(position, file.size()).stream().map(StoredEntry::parse).toList();
   }
 
   private static List<Hash> neighbours(int count) {

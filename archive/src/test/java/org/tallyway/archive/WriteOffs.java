@@ -25,7 +25,7 @@ final class WriteOffs {
     LossSurvey survey = archive.surveyLosses(fromWindow);
     for (int step = 0; step < MOST_STEPS; step++) {
       if (survey.step() instanceof LossSurvey.Step.Found(List<Loss> found, _)) {
-        add(archive, found);
+        add(archive, Loss.appliedBefore(archive.nextSlot(), found));
         return;
       }
     }

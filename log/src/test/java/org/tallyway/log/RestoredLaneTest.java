@@ -370,7 +370,14 @@ class RestoredLaneTest {
 
     assertThat(allAnswers()).containsExactlyElementsOf(before);
     assertThat(
-            rig.node(0).core.lane().archive().orElseThrow().writtenOff().newestLink(Hash.ZERO, 1))
+            rig.node(0)
+                .core
+                .lane()
+                .archive()
+                .orElseThrow()
+                .writtenOff()
+                .links()
+                .recorded(Hash.ZERO, 1))
         .contains(7L);
   }
 

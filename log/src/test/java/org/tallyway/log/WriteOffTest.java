@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.loss.LostLinks;
 import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.client.payout.Payout;
@@ -75,6 +76,10 @@ class WriteOffTest {
       assertThat(record.isSearching()).isFalse();
       assertThat(record.has(lost.slot())).isTrue();
       assertThat(record.bridge(tag, 1, 2)).isPresent();
+      long link = record.runs().getFirst().afterLink() + 10;
+      assertThat(record.links().storedIn(lost.slot() + 1, tag, 2, link)).isEqualTo(link);
+      assertThat(record.links().storedIn(archiveOf(node).nextSlot(), tag, 2, link))
+          .isEqualTo(LostLinks.STAND_IN);
       assertThat(archiveOf(node).entryBehindLoss(tag, 1)).isPresent();
       assertThat(archiveOf(node).flaws()).isEmpty();
     }

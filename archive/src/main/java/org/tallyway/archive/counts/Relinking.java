@@ -1,5 +1,7 @@
 package org.tallyway.archive.counts;
 
+import static org.tallyway.archive.loss.LostLinks.STAND_IN;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +11,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.tallyway.archive.loss.WrittenOff;
-import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.crypto.Hash;
 
@@ -41,9 +42,6 @@ public final class Relinking {
     boolean areWrittenOff();
   }
 
-  /** Stands for a link that no replica knew at the write-off. Every replica takes the same. */
-  private static final long STAND_IN = StoredEntry.linkTo(1);
-
   private final CountsMap map;
   private final CountsMap counted;
   private final Lost lost;
@@ -60,14 +58,17 @@ public final class Relinking {
   /**
    * Goes on for as long as both maps have the same windows, and says whether the pass is over.
    *
+   * @param nextSlot the first that is not filled. An entry from before a write-off, which is
+   *     appended again after a crash, gets no stand-in, since the peers have its true link.
    * @throws MissingPages if the recount's own files are damaged
    */
-  public boolean step() {
+  public boolean step(long nextSlot) {
+    boolean mayStandIn = lost.areWrittenOff() && writtenOff.links().areInForceAt(nextSlot);
     for (long work = 0; tile < Page.LOWEST_TILES && work < ROWS_IN_STEP; tile++) {
       Optional<Held> held = map.heldUnder(new Page(1, tile));
       if (held.isPresent()) {
         if (held.get().windows() != counted.sealedWindows()
-            || !relink(new Page(1, tile), held.get())) {
+            || !relink(new Page(1, tile), held.get(), mayStandIn)) {
           return false;
         }
         work +=
@@ -79,7 +80,7 @@ public final class Relinking {
   }
 
   /** False if a seal has changed a bucket meanwhile. */
-  private boolean relink(Page lowest, Held held) {
+  private boolean relink(Page lowest, Held held, boolean mayStandIn) {
     if (held.shortfallOf(held.buckets()) == 0) {
       return true;
     }
@@ -92,7 +93,7 @@ public final class Relinking {
     } else if (unknown.size() == 2) {
       findLinks(unknown.getFirst(), unknown.getLast(), relinked, held);
     }
-    if (unknown.size() > 1 && held.shortfallOf(relinked) != 0 && lost.areWrittenOff()) {
+    if (!unknown.isEmpty() && held.shortfallOf(relinked) != 0 && mayStandIn) {
       unknown.forEach(
           row -> relinked.getOrDefault(row.bucket(), Rows.NONE)[row.at() + Rows.LINK] = STAND_IN);
       return map.installAsTrue(lowest, relinked, held.windows());
@@ -118,7 +119,8 @@ public final class Relinking {
       if (latest.count() == rows[at + Rows.COUNT]) {
         rows[at + Rows.LINK] = latest.link();
       } else if (Links.isUnchecked(rows[at + Rows.LINK])) {
-        Optional<Long> recorded = writtenOff.newestLink(Rows.tag(rows, at), rows[at + Rows.COUNT]);
+        Optional<Long> recorded =
+            writtenOff.links().recorded(Rows.tag(rows, at), rows[at + Rows.COUNT]);
         rows[at + Rows.LINK] = recorded.orElse(0L);
         if (recorded.isEmpty()) {
           unknown.add(new Row(bucket, at));

@@ -1,6 +1,7 @@
 package org.tallyway.archive.loss;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Windows;
@@ -24,12 +25,20 @@ public sealed interface Loss extends Wire {
       case Node.KIND ->
           new Node(in.number(), in.number(Windows.BITS), in.number(), Hash.decode(in));
       case Searched.KIND -> new Searched(in.number());
+      case Applied.KIND -> new Applied(in.number());
       default -> throw new InvalidException("a line of a write-off has an unknown kind");
     };
   }
 
   static Wire all(List<Loss> lines) {
     return out -> out.list(lines);
+  }
+
+  /** A command's lines as the record keeps them, if it is applied before this slot is filled. */
+  static List<Loss> appliedBefore(long nextSlot, List<Loss> lines) {
+    return lines.stream().anyMatch(Slots.class::isInstance)
+        ? Stream.concat(lines.stream(), Stream.of(new Applied(nextSlot))).toList()
+        : lines;
   }
 
   static List<Loss> decodeAll(Decoder in) {
@@ -106,6 +115,19 @@ public sealed interface Loss extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).number(window).number(level).number(index).put(hash);
+    }
+  }
+
+  /**
+   * Where in the lane the command came whose {@link Slots} stand before it. Each replica adds it as
+   * it applies that command.
+   */
+  record Applied(long nextSlot) implements Loss {
+    private static final int KIND = 7;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).number(nextSlot);
     }
   }
 

@@ -33,7 +33,7 @@ public final class WrittenOff {
   private final NavigableSet<Long> objectEnds = new TreeSet<>();
   private final Map<Long, Bytes> leaves = new HashMap<>();
   private final Set<Place> ordinals = new HashSet<>();
-  private final Map<Place, Long> newest = new HashMap<>();
+  private final LostLinks links = new LostLinks();
   private final Map<Hash, NavigableMap<Long, Loss.Bridge>> bridges = new HashMap<>();
   private final Map<NodePlace, Hash> nodes = new HashMap<>();
   private final NavigableMap<Long, Loss.Slots> unsearchedRuns = new TreeMap<>();
@@ -46,6 +46,7 @@ public final class WrittenOff {
 
   /** Takes the record's next lines. */
   public synchronized void add(List<Loss> next) {
+    links.add(next);
     long line = lines;
     for (Loss each : next) {
       switch (each) {
@@ -61,8 +62,7 @@ public final class WrittenOff {
               .ifPresent(leaf -> ordinals.add(new Place(leaf.tag(), leaf.ordinal())));
           unsearchedWindows.put(part.window(), line);
         }
-        case Loss.Newest(Hash tag, long ordinal, long link) ->
-            newest.put(new Place(tag, ordinal), link);
+        case Loss.Newest _, Loss.Applied _ -> {}
         case Loss.Bridge bridge ->
             bridges
                 .computeIfAbsent(bridge.tag(), _ -> new TreeMap<>())
@@ -123,8 +123,8 @@ public final class WrittenOff {
     return Optional.ofNullable(nodes.get(new NodePlace(window, level, index)));
   }
 
-  public synchronized Optional<Long> newestLink(Hash tag, long ordinal) {
-    return Optional.ofNullable(newest.get(new Place(tag, ordinal)));
+  public LostLinks links() {
+    return links;
   }
 
   /** The lowest, among the ordinals from one up to but not another. */

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.Latest;
 import org.tallyway.archive.counts.Tally;
+import org.tallyway.archive.loss.LostLinks;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.store.SegmentedFile;
@@ -81,7 +82,7 @@ public final class WindowWriter {
     return open.used();
   }
 
-  /** Whether each well-formed leaf of the open window carries its tag's next ordinal. */
+  /** Whether each well-formed leaf of the open window shows where its tag stood before it. */
   public boolean isOrderly() {
     return orderly;
   }
@@ -99,12 +100,15 @@ public final class WindowWriter {
       leaves.getLast().ifPresent(leaf -> tags.add(leaf.tag()));
     }
     tally.expect(tags);
+    LostLinks lostLinks = store.writtenOff.links();
     for (RawEntry entry : entries) {
       long previous = 0;
       Optional<Leaf> leaf = leaves.get(records.size());
       if (leaf.isPresent()) {
         Latest before = counting.count(leaf.get(), position);
-        previous = before.link();
+        previous =
+            lostLinks.storedIn(leaf.get().slot(), leaf.get().tag(), before.count(), before.link());
+        orderly &= previous == before.link();
         if (leaf.get().ordinal() != before.count() + 1) {
           suspects.add(new Suspect(leaf.get(), before));
         }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.loss.Loss;
 import org.tallyway.log.book.ActKeys;
 import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Figures;
@@ -336,6 +337,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         unmarked = unmarked.after(left, nextSlot, barrings > 0);
       }
       case Command.Clear(var command) -> clearing.apply(command, schedule.inHand());
+      case Command.WriteOff(var lines) -> writeOff(Loss.appliedBefore(nextSlot, lines));
       case Command.ForBook news -> enter(news, bytes);
       case Command.Encrypted news -> enter(news.open(store.amountKeys()), bytes);
       case Command.Restore(var runs) -> runs.forEach(this::restore);
@@ -375,6 +377,13 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   private void enter(ClearingCommand.Result result) {
     var news = new Command.Clear(result);
+    enter(news, news.toBytes());
+  }
+
+  /** The next entry may be appended before the book has shown the archive these lines. */
+  private void writeOff(List<Loss> lines) {
+    store.archive().writtenOff().links().add(lines);
+    var news = new Command.WriteOff(lines);
     enter(news, news.toBytes());
   }
 

@@ -2,16 +2,21 @@ package org.tallyway.ledger;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.replication.practice.PracticeGroup;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.practice.PracticePair;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.Standby;
 import org.tallyway.runtime.http.Practice;
@@ -32,26 +37,38 @@ final class WarmUp {
   static void run(NodeContext context, Standby standby) {
     long deadline = System.nanoTime() + Practice.TIME_ALLOWED.toNanos();
     var warmUp = new WarmUp();
-    try (var group =
-        new PracticeGroup<List<Optional<byte[]>>>(
-            context,
-            (loop, files) ->
-                directory ->
-                    new LedgerMachine(
-                        new Ledger.Shard(0, 1),
-                        RocksKeyValue.open(directory.resolve(LedgerMachine.STORE)),
-                        loop,
-                        files,
-                        _ -> true))) {
+    try (var pair = new PracticePair(context)) {
+      Map<Replica<?>, Loop> replicas = new HashMap<>();
+      pair.members().forEach(member -> replicas.put(open(pair, member), member.loop()));
       long slot = 0;
       while (slot < standby.requests() && standby.isWanted() && System.nanoTime() - deadline < 0) {
-        if (group.hasLeader()) {
-          group.submit(warmUp.entry(slot++)).join();
-        } else {
+        Replica<?> leader =
+            replicas.keySet().stream().filter(Replica::leading).findAny().orElse(null);
+        if (leader == null) {
           LockSupport.parkNanos(POLL_NANOS);
+        } else {
+          byte[] entry = warmUp.entry(slot++);
+          CompletableFuture.supplyAsync(() -> leader.submit(entry), replicas.get(leader))
+              .join()
+              .join();
         }
       }
     }
+  }
+
+  private static Replica<?> open(PracticePair pair, PracticePair.Member member) {
+    Executor files = pair.newWorkers("store", 1);
+    return member
+        .replication()
+        .open(
+            directory ->
+                new LedgerMachine(
+                    new Ledger.Shard(0, 1),
+                    RocksKeyValue.open(directory.resolve(LedgerMachine.STORE)),
+                    member.loop(),
+                    files,
+                    _ -> true),
+            Replica.Listener.NONE);
   }
 
   private byte[] entry(long number) {

@@ -6,6 +6,7 @@ import java.util.function.LongSupplier;
 import java.util.logging.Filter;
 import java.util.logging.Formatter;
 import java.util.logging.Handler;
+import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 
@@ -47,6 +48,10 @@ final class LogRation implements Filter {
 
   @Override
   public synchronized boolean isLoggable(LogRecord line) {
+    if (Thread.currentThread().getName().startsWith(Standby.THREADS)
+        && !line.getLevel().equals(Level.SEVERE)) {
+      return false;
+    }
     long now = nanoTime.getAsLong();
     Source source =
         sources.computeIfAbsent(line.getLoggerName() + line.getLevel(), _ -> new Source(now));

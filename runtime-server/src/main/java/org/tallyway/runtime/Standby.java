@@ -12,6 +12,8 @@ import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.Practice;
+import org.tallyway.runtime.http.PracticePort;
+import org.tallyway.runtime.http.Routes;
 
 /**
  * A node that stands by meets much of its code only when it takes over, under full load. So it runs
@@ -20,6 +22,9 @@ import org.tallyway.runtime.http.Practice;
  */
 public final class Standby {
   private static final System.Logger LOG = System.getLogger(Standby.class.getName());
+
+  /** Begins the name of each thread of a warm-up. What they log is not about the node. */
+  public static final String THREADS = "practice-";
 
   /** The optimising compiler wants about this many calls. */
   private static final int USUAL_REQUESTS = 10_000;
@@ -72,6 +77,21 @@ public final class Standby {
                     });
               }
             });
+  }
+
+  public NodeContext context() {
+    return context;
+  }
+
+  /** A port that is served as the node's own is, with or without TLS. Call it on no loop. */
+  public PracticePort openPort(Loop loop, Consumer<Routes> routes) {
+    Node self = context.config().self();
+    return new PracticePort(
+        loop,
+        routes,
+        self.url(),
+        self.https() ? context.credentials().get() : null,
+        HttpClient.Settings.forNodes(context::trust));
   }
 
   public long requests() {

@@ -33,7 +33,6 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.ListRequest;
-import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.ResultSink;
@@ -78,14 +77,6 @@ public final class PayoutRoutes {
     this.search = search;
     this.acts = acts;
     this.payouts = payouts;
-  }
-
-  /** Made-up payouts, each paid as soon as {@code lane} has given its receipt. */
-  public static Practice practice(WarmUp lane) {
-    return new Practice(
-        PATH,
-        lane.requests(),
-        PAYOUTS.sinkHandler((decisions, done) -> done.accept(lane.pay(decisions))));
   }
 
   /** {@code amended} gives each answer to a payout its last touches. */

@@ -48,6 +48,11 @@ record Alias(Rpc shared, String node, String self, String other) implements Rpc 
     }
 
     @Override
+    public void replyInPart(byte[] body) {
+      real.replyInPart(body);
+    }
+
+    @Override
     public void decline(String why) {
       real.decline(why);
     }
@@ -57,6 +62,16 @@ record Alias(Rpc shared, String node, String self, String other) implements Rpc 
     @Override
     public void call(RpcMethod method, byte[] body, Duration timeout, Consumer<RpcResult> done) {
       real.call(of(node, method), body, timeout, done);
+    }
+
+    @Override
+    public void callInParts(
+        RpcMethod method,
+        byte[] body,
+        Duration timeout,
+        Consumer<byte[]> parts,
+        Consumer<RpcResult> done) {
+      real.callInParts(of(node, method), body, timeout, parts, done);
     }
 
     @Override

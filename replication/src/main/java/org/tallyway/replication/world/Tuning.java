@@ -37,7 +37,7 @@ public record Tuning(
           5,
           16L << 20,
           2L << 30,
-          256L << 20,
+          32L << 20,
           Duration.ofSeconds(10),
           COPY_RATE_BY_SIZE);
 

@@ -11,12 +11,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.EventLoops;
-import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Credentials;
-import org.tallyway.runtime.config.Tokens;
-import org.tallyway.runtime.metrics.Metrics;
 
 /**
  * Made-up requests that a standby sends to itself, so that Java has compiled its handshakes, HTTP
@@ -56,23 +53,24 @@ public record Practice(String path, List<byte[]> bodies, Consumer<Exchange> hand
     long began = System.nanoTime();
     long answered = 0;
     try (var loops = new EventLoops()) {
-      String token = Tokens.generate();
-      var server = new HttpServer(new Metrics(), 1, _ -> token::equals);
-      server.routes().post(path, Routes.Access.TOKEN, handler);
-      Address port = server.listenPrivately(credentials, loops.newLoop("practice-server"));
-      EventLoop loop = EventLoop.of(loops.newLoop("practice-client"));
+      var port =
+          new PracticePort(
+              loops.newLoop("practice-server"),
+              routes -> routes.post(path, Routes.Access.TOKEN, handler),
+              node,
+              credentials,
+              settings.withConnections(CONNECTIONS));
+      Loop loop = loops.newLoop("practice-client");
       List<Request> all =
           bodies.stream()
-              .map(body -> Request.post(node, path, body, TIMEOUT).withToken(token))
+              .map(body -> port.post(path, body, TIMEOUT))
               .flatMap(plain -> Stream.of(plain, ListAnswer.streamed(plain)))
               .toList();
       int round = 0;
       while (answered < requests && hasTime(began)) {
         int count = (int) Math.min(requests - answered, CONNECTIONS * REQUESTS_A_CONNECTION);
         // A new client for each round makes new connections, and so handshakes.
-        HttpClient.Settings serial = settings.withConnections(CONNECTIONS);
-        try (var client =
-            new PooledClient(loop, round++ % 2 == 0 ? serial.multiplexed() : serial, _ -> port)) {
+        try (var client = port.client(loop, round++ % 2 == 0)) {
           Optional<HttpResult> failure = firstFailure(client, all, count);
           if (failure.isPresent()) {
             // On a machine that is only slow, time simply runs out.

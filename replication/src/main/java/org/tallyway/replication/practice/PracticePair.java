@@ -1,5 +1,7 @@
 package org.tallyway.replication.practice;
 
+import static java.util.Comparator.comparing;
+
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -7,11 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Replica;
+import org.tallyway.replication.Replication;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.engine.RaftReplication;
 import org.tallyway.replication.world.Disk;
@@ -21,6 +22,7 @@ import org.tallyway.replication.world.World;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.Standby;
 import org.tallyway.runtime.Workers;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
@@ -31,11 +33,8 @@ import org.tallyway.runtime.store.FileWork;
  * A leader and a follower in this process, joined by TLS on a loopback port of their own. A node
  * thus runs both sides' code before it has to, and no other node sees any of it.
  */
-public final class PracticeGroup<R> implements AutoCloseable {
-  /** With fewer processors the compiler cannot finish in time, and the start is only delayed. */
-  public static final boolean PAYS = Runtime.getRuntime().availableProcessors() >= 4;
-
-  private static final List<String> NAMES = List.of(Seat.PRACTICE + "a", Seat.PRACTICE + "b");
+public final class PracticePair implements AutoCloseable {
+  public static final List<String> NAMES = List.of(Seat.PRACTICE + "a", Seat.PRACTICE + "b");
   private static final Tuning TUNING =
       new Tuning(
           Duration.ofMillis(600), 4 << 20, 1, 1 << 20, 0, 4 << 20, Duration.ofSeconds(1), 1 << 20);
@@ -64,66 +63,76 @@ public final class PracticeGroup<R> implements AutoCloseable {
     }
   }
 
+  /** What one of the two is handed. */
+  public record Member(String name, Path dataDir, Loop loop, Rpc rpc, Replication replication) {}
+
   private final Path root;
   private final EventLoops loops = new EventLoops();
-  private final Loop loop = loops.newLoop("practice-raft");
-  private final Workers files = new Workers("practice-files", 1);
-  private final List<Replica<R>> replicas = new ArrayList<>();
+  private final List<Workers> workers = new ArrayList<>();
+  private final List<Replica<?>> replicas = new ArrayList<>();
+  private final List<Member> members;
 
-  /**
-   * @param machines is given the group's loop, and a thread for work on files
-   */
-  public PracticeGroup(
-      NodeContext context, BiFunction<Loop, Executor, StateMachine.Factory<R>> machines) {
+  public PracticePair(NodeContext context) {
     root = context.config().dataDir().resolve("practice");
     deleteFiles();
-    Rpc rpc = context.rpcToItself(loop);
-    for (String name : NAMES) {
-      var seat = new Seat(name, context.config().role(), () -> NAMES, root.resolve(name));
-      GroupMarker.write(seat.dataDir());
-      var world =
-          new World(
-              loop,
-              loop,
-              files,
-              files,
-              files,
-              new Alias(rpc, context.config().name(), name, seat.others().getFirst()),
-              new Unsynced(),
-              new SplittableRandom(),
-              new Metrics(),
-              TUNING);
-      replicas.add(
-          new RaftReplication(seat, world, _ -> {})
-              .open(machines.apply(loop, files), Replica.Listener.NONE));
-    }
+    Rpc rpc = context.rpcToItself(newLoop("peers"));
+    members = NAMES.stream().map(name -> member(context, rpc, name)).toList();
   }
 
-  /** Completes, on the group's loop, once the command is applied or has been turned away. */
-  public CompletableFuture<?> submit(byte[] command) {
-    return CompletableFuture.supplyAsync(() -> leaderOrAny().submit(command), loop)
-        .thenCompose(outcome -> outcome);
+  public List<Member> members() {
+    return members;
   }
 
-  /** Any thread. */
-  public boolean hasLeader() {
-    return leaderOrAny().leading();
+  /** It ends with the pair. */
+  public Loop newLoop(String name) {
+    return loops.newLoop(Standby.THREADS + name);
+  }
+
+  /** They end with the pair. */
+  public Executor newWorkers(String name, int threads) {
+    workers.add(new Workers(Standby.THREADS + name, threads));
+    return workers.getLast();
+  }
+
+  private Member member(NodeContext context, Rpc shared, String name) {
+    var seat = new Seat(name, context.config().role(), () -> NAMES, root.resolve(name));
+    GroupMarker.write(seat.dataDir());
+    Loop loop = newLoop("raft");
+    Executor files = newWorkers("files", 1);
+    Rpc rpc = new Alias(shared, context.config().name(), name, seat.others().getFirst());
+    var world =
+        new World(
+            loop,
+            loop,
+            files,
+            files,
+            files,
+            rpc,
+            new Unsynced(),
+            new SplittableRandom(),
+            new Metrics(),
+            TUNING);
+    var raft = new RaftReplication(seat, world, _ -> {});
+    var replication =
+        new Replication() {
+          @Override
+          public <R> Replica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {
+            Replica<R> opened = raft.open(machines, listener);
+            replicas.add(opened);
+            return opened;
+          }
+        };
+    return new Member(name, seat.dataDir(), loop, rpc, replication);
   }
 
   /** Blocks, so not on a loop. */
   @Override
   public void close() {
     // The follower goes first, so that the leader has nobody to hand over to.
-    Replica<R> leader = leaderOrAny();
-    replicas.stream().filter(replica -> !replica.equals(leader)).forEach(r -> r.stop().join());
-    leader.stop().join();
-    files.close();
+    replicas.stream().sorted(comparing(Replica::leading)).toList().forEach(r -> r.stop().join());
+    workers.forEach(Workers::close);
     loops.close();
     deleteFiles();
-  }
-
-  private Replica<R> leaderOrAny() {
-    return replicas.getFirst().leading() ? replicas.getFirst() : replicas.getLast();
   }
 
   private void deleteFiles() {

@@ -131,6 +131,7 @@ public final class LoadRun {
         Promise.PROGRESS,
         () -> payouts.open() + " payouts never ended");
     var report = new Report(trial, payouts.all(), leaders, calmFrom, struckAt, clock.nanoTime());
+    report.lateSpells().forEach(spell -> journal.note("late", spell));
     journal.note("end", report);
     return report;
   }

@@ -1,11 +1,17 @@
 package org.tallyway.simulator.load;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.simulator.load.Payouts.Times;
@@ -18,6 +24,7 @@ public final class Report {
   /** A cash-out that waits no longer than this, beyond its bank's time, is prompt. */
   static final Duration PROMPT = Duration.ofMillis(500);
 
+  private static final long SPELL_NANOS = Duration.ofMillis(500).toNanos();
   private static final int IDLE_SPELLS = 3;
   private static final long IDLE_SPELL_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -184,6 +191,30 @@ public final class Report {
 
   private long stallNanos(Times times) {
     return Math.min(times.ended(), endedAt) - times.offered - LoadRun.BANK_TIME.toNanos();
+  }
+
+  /** A line for each half second in which a cash-out was offered that was not prompt. */
+  List<String> lateSpells() {
+    Map<Long, List<Times>> bySpell =
+        cashOuts.stream()
+            .collect(groupingBy(each -> each.offered / SPELL_NANOS, TreeMap::new, toList()));
+    bySpell.values().removeIf(some -> longestStallOf(some.stream()).compareTo(PROMPT) <= 0);
+    return bySpell.entrySet().stream()
+        .map(
+            spell ->
+                "offered from %d ms; paid at %s; answered at %s"
+                    .formatted(
+                        spell.getKey() * SPELL_NANOS / 1_000_000,
+                        quartiles(spell.getValue(), each -> each.executed),
+                        quartiles(spell.getValue(), each -> each.answered)))
+        .toList();
+  }
+
+  private static List<Long> quartiles(List<Times> some, ToLongFunction<Times> time) {
+    long[] sorted = some.stream().mapToLong(time).sorted().toArray();
+    return IntStream.rangeClosed(0, 4)
+        .mapToObj(quarter -> sorted[(sorted.length - 1) * quarter / 4] / 1_000_000)
+        .toList();
   }
 
   /** What the leader did for a payout before the fault, and for an open one. */

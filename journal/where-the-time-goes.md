@@ -6,6 +6,7 @@ One machine of 32 cores cannot offer the target's load to five replicas with a p
 
 1. At 20,000 cash-outs and a file of 35,000 a second, on 200 million accounts, which machines compute, send, use their disks or wait, and for what?
 2. In a fault, which machines come back last, and why?
+3. After each large change, what is the limit now?
 
 ## Method
 
@@ -37,7 +38,7 @@ That is 86 µs, so 8 cores could carry 93,000 a second, and the target would use
 | --- | --- | --- |
 | Offered | 3.3 million in 60 s | 13.1 million in 320 s |
 | The limit | 60.06 s | 320.06 s |
-| It took | **It never finished.** 52 cash-outs a second were paid, and none of the file. | **It never finished.** It paid about 20,000 a second until the site was cut, and then collapsed. |
+| It took | **It never finished.** 52 cash-outs a second were paid, and none of the file. | **It never finished.** It paid at most 20,000 a second until the site was cut, and then collapsed. |
 | Start: half of the nodes; 90%; the last | 49; 53; 54 s | 52; 61; 62 s |
 | Cash-outs ended or were given up: half; 90%; the last | 217; 269; 306 s | 184; 435; 566 s |
 | A cash-out's added wait: typical; slowest 1% | 197 s; 246 s | 0.25 s before the faults, when each 4 s had a worst of 0.3 to 1.9 s |
@@ -50,7 +51,7 @@ These are cores of 8, until the first fault. *Kernel* is mostly the network, and
 
 | Machine | Target: computing | kernel | idle | 6,000: computing | kernel | idle | Mbit/s sent | It waited for |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| The lane's leader | 4.3 | 1.7 | 2.0 | 3.6 | 2.1 | 2.1 | 456 | room: commits took 36 ms, and the file got 40% of its rate |
+| The lane's leader | 4.3 | 1.7 | 2.0 | 3.6 | 2.1 | 2.1 | 456 | room: commits took 36 ms, and the file got at most 40% of its rate |
 | A far follower | 2.5 | 1.2 | 4.3 | 1.4 | 0.9 | 5.6 | 150 | the leader |
 | A ledger replica that led | 0.7 | 1.0 | 6.2 | 0.5 | 0.8 | 6.7 | 45 | its one loop, and elections |
 | 50 near gateways | 5.2 | 2.1 | 0.7 | 2.9 | 1.9 | 3.1 | 75 | processors at the target; else banks |

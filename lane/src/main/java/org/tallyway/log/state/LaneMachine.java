@@ -72,7 +72,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       long appliedIndex = in.number();
       Schedule schedule = Schedule.decode(in);
       if (in.remaining() == 0) {
-        return atFirstLevel(appliedIndex, schedule, Terms.NONE);
+        return atFirstLevel(appliedIndex, schedule);
       }
       int level = in.number(Level.NEWEST);
       Tenure tenure = Tenure.decode(in);
@@ -98,7 +98,16 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           in.remaining() == 0 ? Unmarked.ALL : Unmarked.decode(in));
     }
 
-    static Marker atFirstLevel(long appliedIndex, Schedule schedule, Terms terms) {
+    static Marker atFirstLevel(long appliedIndex, Schedule schedule) {
+      return atFirstLevel(appliedIndex, schedule, Terms.NONE, Optional.empty(), Unmarked.ALL);
+    }
+
+    static Marker atFirstLevel(
+        long appliedIndex,
+        Schedule schedule,
+        Terms terms,
+        Optional<RecentIds> recent,
+        Unmarked unmarked) {
       return new Marker(
           appliedIndex,
           schedule,
@@ -108,10 +117,10 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           terms,
           0,
           0,
-          Optional.empty(),
+          recent,
           Clearing.NEW,
           0,
-          Unmarked.ALL);
+          unmarked);
     }
 
     @Override
@@ -155,7 +164,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         store
             .marker()
             .map(bytes -> Decoder.parse(bytes, Marker::decode))
-            .orElse(Marker.atFirstLevel(0, Schedule.NEW, Terms.NONE));
+            .orElse(Marker.atFirstLevel(0, Schedule.NEW));
     appliedIndex = marker.appliedIndex();
     schedule = marker.schedule();
     level = marker.level();
@@ -174,10 +183,18 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     store.requireBarrings(barrings);
   }
 
-  /** The marker under which a new group takes over an archive that has these windows sealed. */
-  public static byte[] foundingMarker(long sealedWindows, Terms terms) {
+  /**
+   * The marker under which a new group takes over an archive that has these windows sealed. None of
+   * the archive's ids may be irregular, since the lane will look for no marks in it.
+   */
+  public static byte[] foundingMarker(long sealedWindows, long nextSlot, Terms terms) {
+    var schedule = new Schedule(sealedWindows, List.of(), Grant.NONE, Pause.NONE);
     return Marker.atFirstLevel(
-            0, new Schedule(sealedWindows, List.of(), Grant.NONE, Pause.NONE), terms)
+            0,
+            schedule,
+            terms,
+            Optional.of(RecentIds.none(nextSlot)),
+            new Unmarked(0, false, false))
         .toBytes();
   }
 

@@ -250,7 +250,9 @@ public final class Preload {
         continue;
       }
       byte[] marker =
-          ids.export(state(local), LaneMachine.foundingMarker(history.windows(), terms));
+          ids.export(
+              state(local),
+              LaneMachine.foundingMarker(history.windows(), archive.nextSlot(), terms));
       export(archive, marker, state(local).resolve(LaneStore.ARCHIVE));
       NodeConfig node = cluster.config(local.node());
       made.linkInto(node.dataDir(), Set.of(Recipes.Piece.values()));

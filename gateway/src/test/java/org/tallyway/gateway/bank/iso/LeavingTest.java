@@ -285,7 +285,7 @@ class LeavingTest {
         .doesNotContain("rejected");
     try (Stream<Path> all = Files.walk(home)) {
       Path note =
-          all.filter(each -> each.getParent().endsWith("attention")).findAny().orElseThrow();
+          all.filter(each -> each.toString().contains("/attention/")).findAny().orElseThrow();
       assertThat(note).content().contains(attempt(1).reference()).doesNotContain("called both");
     }
   }

@@ -16,9 +16,9 @@ def _generators(machine: Machine, start: int) -> dict[str, str]:
     bench = f"bench --accounts={plan.accounts} --warmup={plan.warmup_s} --seconds={plan.seconds}"
     cash_outs = plan.cash_outs_per_s // len(plan.hosts["cash_outs"])
     file = plan.file_per_s // max(1, len(plan.hosts["file"]))
-    patiently = f"--batch=500 --no-receipts --timeout={plan.seconds + 300} --shed-at-end"
+    patiently = f"--batch=500 --no-receipts --timeout={plan.seconds + 5 * plan.patience_s // 2} --shed-at-end"
     commands = {
-        "cash_outs": f"{bench} --rate={cash_outs} --timeout=120 --seed={seed}",
+        "cash_outs": f"{bench} --rate={cash_outs} --timeout={plan.patience_s} --seed={seed}",
         "file": f"{bench} --rate={file} {patiently} --seed={-seed}",
         "demands": f"scale flood --statements --demands={plan.demands} --over={plan.seconds} --seed={seed}",
     }

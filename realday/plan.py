@@ -25,6 +25,7 @@ class Plan:
     demands: int = 200_000
     warmup_s: int = 90
     seconds: int = 1200
+    patience_s: int = 120
     faults: list[str] = field(default_factory=lambda: list(FAULTS))
     jvm_options: dict[str, str] = field(default_factory=dict)
     """By role, in place of what `init sandbox` writes."""

@@ -30,6 +30,7 @@ final class Machines implements Taps {
   private static final Set<Role> PAYING = Set.of(Role.LOG, Role.LEDGER, Role.GATEWAY);
   private static final Capacity AT_BANK = new Capacity(4096, Capacity.LONGEST_LIST);
 
+  private double ledgerSlowness = 1;
   private final Meter meter = new Meter();
   private final Map<String, Bill> bills = new HashMap<>();
 
@@ -55,6 +56,12 @@ final class Machines implements Taps {
     return new Bill().plus(bills.getOrDefault(host.name(), new Bill()));
   }
 
+  /** Makes the ledger's work take so many times as long, and gives what undoes that. */
+  Runnable slowLedger(double times) {
+    ledgerSlowness = times;
+    return () -> ledgerSlowness = 1;
+  }
+
   void cutPower(Host host) {
     sockets.cutPower(host.name());
     host.crash(true);
@@ -76,7 +83,7 @@ final class Machines implements Taps {
         ? new Computer(
             meter,
             role,
-            new Processors(cluster.newLoop(), 1),
+            new Processors(cluster.newLoop(), 1, () -> role == Role.LEDGER ? ledgerSlowness : 1),
             sockets.open(host.name()),
             bills.computeIfAbsent(host.name(), _ -> new Bill()))
         : Platform.FREE;

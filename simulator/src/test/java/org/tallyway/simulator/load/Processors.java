@@ -3,6 +3,7 @@ package org.tallyway.simulator.load;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.DoubleSupplier;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -14,6 +15,7 @@ final class Processors {
 
   private final Loop clock;
   private final int cores;
+  private final DoubleSupplier slowness;
   private final PriorityQueue<Debt> debts =
       new PriorityQueue<>(Comparator.comparingDouble(Debt::paidAt).thenComparingLong(Debt::order));
 
@@ -25,7 +27,8 @@ final class Processors {
   private long made;
   private Loop.Timer next = () -> {};
 
-  Processors(Loop clock, int cores) {
+  Processors(Loop clock, int cores, DoubleSupplier slowness) {
+    this.slowness = slowness;
     this.clock = clock;
     this.cores = cores;
     reckonedAt = clock.nanoTime();
@@ -34,7 +37,7 @@ final class Processors {
   /** Runs {@code paid} once a thread has had this much of a core. */
   void owe(double nanos, Runnable paid) {
     reckon();
-    debts.add(new Debt(servedNanos + nanos, made++, paid));
+    debts.add(new Debt(servedNanos + nanos * slowness.getAsDouble(), made++, paid));
     planNext();
   }
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toCollection;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,12 +24,21 @@ public enum Upset {
   POWER_CUT(3_000, 3_500),
   /** The whole lane stands still for 5 s. */
   OUTAGE(5_000, 5_000),
+  /** The ledger's leader stands still for 10 s. */
+  FROZEN_LEDGER(10_000, 400),
+  /** The whole ledger stands still for 3 s, so that every claim that is out times out. */
+  LEDGER_OUTAGE(3_000, 3_000),
+  /** For 15 s, the ledger's processors are so slow that it can take only part of the load. */
+  SLOW_LEDGER(15_000, 15_000),
+  /** The gateway that has done the most work stands still for 10 s. */
+  FROZEN_GATEWAY(10_000, 400),
   /** For 5 s, the engine sends each cash-out again while it is at its bank. */
   EARLY_REPEATS(5_000, 5_000),
   /** The same, once it has been paid. */
   LATE_REPEATS(5_000, 5_000);
 
   private static final int SITES = 3;
+  private static final double SLOWNESS = Double.parseDouble(System.getProperty("slow", "10"));
 
   final Duration length;
 
@@ -60,8 +70,19 @@ public enum Upset {
         lane.forEach(machines::cutPower);
         yield lane.stream().<Runnable>map(host -> host::start).toList();
       }
+      case FROZEN_LEDGER -> List.of(busiest(cluster, machines, Role.LEDGER).pause());
+      case LEDGER_OUTAGE -> cluster.group(Role.LEDGER, 0).stream().map(Host::pause).toList();
+      case SLOW_LEDGER -> List.of(machines.slowLedger(SLOWNESS));
+      case FROZEN_GATEWAY -> List.of(busiest(cluster, machines, Role.GATEWAY).pause());
       case OUTAGE -> lane.stream().map(Host::pause).toList();
     };
+  }
+
+  private static Host busiest(Cluster cluster, Machines machines, Role role) {
+    return cluster.hosts().stream()
+        .filter(host -> host.node().role() == role)
+        .max(Comparator.comparingLong(host -> machines.billOf(host).nanos()))
+        .orElseThrow();
   }
 
   private static List<Runnable> cut(Cluster cluster, int site) {

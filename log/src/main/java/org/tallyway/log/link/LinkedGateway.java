@@ -118,6 +118,11 @@ final class LinkedGateway {
     return ready && silentNanos < 2 * QUIET_NANOS;
   }
 
+  /** Whether it has not failed. */
+  boolean isReady() {
+    return ready;
+  }
+
   long silentNanos() {
     return silentNanos;
   }
@@ -281,6 +286,9 @@ final class LinkedGateway {
               if (timed && health instanceof HttpResult.Answered) {
                 roundTrips.add(nanos);
                 roundTripNanos = roundTrips.count() > 1 ? roundTrips.least() : 0;
+                if (roundTrips.count() == 1) {
+                  probe(true);
+                }
               }
             });
   }

@@ -27,10 +27,13 @@ final class LinkedGateways {
    */
   private static final int AT_WORK = 7;
 
+  /** Cold gateways that share a machine fall silent together, and must not draw in ever more. */
+  private static final int MOST_AT_WORK = 2 * AT_WORK;
+
   /** A gateway with this many rows to take leaves the next frame to another. */
   private static final int BUSY_ROWS = 128;
 
-  /** Among more, a cold one delays few payouts, and a start would take thousands of handshakes. */
+  /** The work is likely to be among these. With hundreds, a start would take as many handshakes. */
   private static final int MOST_KEPT_OPEN = 32;
 
   private static final Duration REVIEW = Duration.ofMillis(25);
@@ -52,7 +55,7 @@ final class LinkedGateways {
 
   private static final long SPREADING_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** A gateway is near if it is at most this much further than the nearest that keeps up. */
+  /** A gateway is near if it is at most this much further than the nearest that is fit. */
   private static final long NEAR_NANOS = Duration.ofMillis(8).toNanos();
 
   /** Work slows a gateway's answers, so one that has work stays near within this much more. */
@@ -112,7 +115,7 @@ final class LinkedGateways {
 
   private LinkedGateway link(URI url) {
     var gateway = new LinkedGateway(url, loop, clients, this::review);
-    gateway.keepOpen(() -> all.size() <= MOST_KEPT_OPEN && all.contains(gateway));
+    gateway.keepOpen(() -> all.subList(0, Math.min(all.size(), MOST_KEPT_OPEN)).contains(gateway));
     return gateway;
   }
 
@@ -127,26 +130,56 @@ final class LinkedGateways {
 
   /**
    * The first few of the allowed gateways that are up and near. Another joins them for each that is
-   * full, but not for one that is only late, since the ledger is as likely to be the cause.
+   * full or silent, but not for one that is only late, since the ledger is as likely to be the
+   * cause.
    */
   List<LinkedGateway> atWork(Predicate<LinkedGateway> allowed) {
-    long nearest = Long.MAX_VALUE - NEAR_NANOS - NEAR_WHEN_BUSY_NANOS;
+    long nearest = nearestOf(allowed);
+    List<LinkedGateway> working = new ArrayList<>();
+    int able = 0;
+    int tried = 0;
+    for (int i = 0;
+        i < all.size() && able < AT_WORK && (tried < MOST_AT_WORK || working.isEmpty());
+        i++) {
+      LinkedGateway gateway = all.get((first + i) % all.size());
+      if (gateway.isReady() && isNear(gateway, i, nearest) && allowed.test(gateway)) {
+        tried++;
+        if (gateway.isUp()) {
+          working.add(gateway);
+          able += gateway.isFull() ? 0 : 1;
+        }
+      }
+    }
+    if (working.stream().noneMatch(this::keepsUp)) {
+      // Only a frame that passes elsewhere can show that it is not the ledger.
+      all.stream()
+          .filter(its -> isFit(its) && allowed.test(its) && !working.contains(its))
+          .filter(its -> its.roundTripNanos() - nearest > NEAR_NANOS)
+          .findFirst()
+          .ifPresent(working::add);
+    }
+    return working;
+  }
+
+  private long nearestOf(Predicate<LinkedGateway> allowed) {
+    long nearest = Long.MAX_VALUE;
     for (LinkedGateway gateway : all) {
-      if (gateway.roundTripNanos() > 0 && keepsUp(gateway) && allowed.test(gateway)) {
+      if (gateway.roundTripNanos() > 0 && isFit(gateway) && allowed.test(gateway)) {
         nearest = Math.min(nearest, gateway.roundTripNanos());
       }
     }
-    List<LinkedGateway> working = new ArrayList<>();
-    int able = 0;
-    for (int i = 0; i < all.size() && able < AT_WORK && working.size() < 2 * AT_WORK; i++) {
-      LinkedGateway gateway = all.get((first + i) % all.size());
-      long farthest = nearest + NEAR_NANOS + (gateway.open > 0 ? NEAR_WHEN_BUSY_NANOS : 0);
-      if (gateway.isUp() && gateway.roundTripNanos() <= farthest && allowed.test(gateway)) {
-        working.add(gateway);
-        able += gateway.isFull() ? 0 : 1;
-      }
+    return nearest;
+  }
+
+  /** Of those that are not measured yet, only the first few may be near, or each would be tried. */
+  private static boolean isNear(LinkedGateway gateway, int place, long nearest) {
+    if (nearest == Long.MAX_VALUE) {
+      return true;
     }
-    return working;
+    long slack = NEAR_NANOS + (gateway.open > 0 ? NEAR_WHEN_BUSY_NANOS : 0);
+    return gateway.roundTripNanos() == 0
+        ? place < AT_WORK
+        : gateway.roundTripNanos() - nearest <= slack;
   }
 
   /** The first that is not busy, so that under a light load the others sleep. Else the idlest. */
@@ -186,10 +219,12 @@ final class LinkedGateways {
     return all.stream().anyMatch(other -> other.isUp() && !other.equals(gateway));
   }
 
+  private static boolean isFit(LinkedGateway gateway) {
+    return gateway.isUp() && !gateway.isShunned() && !gateway.isFull();
+  }
+
   private boolean keepsUp(LinkedGateway gateway) {
-    return gateway.isUp()
-        && !gateway.isShunned()
-        && !gateway.isFull()
+    return isFit(gateway)
         && (gateway.awaited.isEmpty()
             || loop.nanoTime() - gateway.awaited.getFirst().sentAt() < LATE_NANOS);
   }

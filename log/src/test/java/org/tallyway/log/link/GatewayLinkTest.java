@@ -308,6 +308,24 @@ class GatewayLinkTest {
   }
 
   @Test
+  void ofHundredsOfGatewaysOnThreeSitesOnlyAFewNearOnesGetWork() {
+    GatewayLink link = linkTo(300);
+    for (int i = 0; i < gateways.size(); i++) {
+      gateways.get(i).distance = Duration.ofMillis(i % 3 == 0 ? 1 : 30);
+      gateways.get(i).claiming = Duration.ofSeconds(3);
+    }
+    link.followList();
+    run(500);
+    sendFor(link, 20_000);
+
+    assertThat(gateways)
+        .filteredOn(its -> its.rows > 0)
+        .hasSize(8)
+        .filteredOn(its -> its.distance.toMillis() == 1)
+        .hasSize(7);
+  }
+
+  @Test
   void anOvertakenGatewayLosesOnlyTheRowsThatItHasNotTaken() {
     GatewayLink link = linkTo(2);
     gateways.getFirst().atBank = Duration.ofSeconds(2);
@@ -336,6 +354,20 @@ class GatewayLinkTest {
     gateways.getLast().frozen = true;
     sendFor(link, 500);
     assertThat(gateways.getFirst().rows).isGreaterThan(before);
+  }
+
+  @Test
+  void workMovesToADistantGatewayIfNoNearOneCanClaim() {
+    GatewayLink link = linkTo(10);
+    gateways.forEach(its -> its.claiming = Duration.ofSeconds(20));
+    gateways.getLast().distance = Duration.ofMillis(40);
+    gateways.getLast().claiming = Duration.ofMillis(5);
+    sendFor(link, 6000);
+    heard.clear();
+
+    sendFor(link, 1000);
+
+    assertThat(heard).filteredOn(its -> its.contains("executed")).hasSizeGreaterThan(45);
   }
 
   @Test

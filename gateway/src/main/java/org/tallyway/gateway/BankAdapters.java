@@ -58,7 +58,6 @@ import org.tallyway.gateway.doubt.AmountCheck;
 import org.tallyway.gateway.doubt.CheckedParts;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerClient;
-import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.InvalidException;
@@ -139,14 +138,14 @@ final class BankAdapters {
   BankAdapters(
       NodeContext context,
       int loops,
-      Supplier<Optional<Status>> board,
+      LedgerClient ledger,
       Supplier<OptionalLong> boardUtcMillis,
       RecentRejections rejections) {
     this.boardUtcMillis = boardUtcMillis;
     this.loops = loops;
     this.context = context;
     this.rejections = rejections;
-    ledger = LedgerClient.connect(context.rpc(), context.loop(), context::trust, board);
+    this.ledger = ledger;
   }
 
   /** Reads a bank's settings, or throws the {@link ConfigException} that says what is wrong. */

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.board.BoardClient;
@@ -78,6 +79,7 @@ public final class GatewayNode implements RunningNode {
   private final Map<Loop, Gateway> cores = new LinkedHashMap<>();
   private final List<Node> watches;
   private final BoardFollower board;
+  private final Function<Loop, LedgerClient> ledger;
 
   private GatewayNode(NodeContext context) {
     this.context = context;
@@ -102,6 +104,9 @@ public final class GatewayNode implements RunningNode {
                             atItsAddress(watch, inside),
                             counts(watch.publicKey())))
                 .toList());
+    ledger =
+        LedgerClient.forGateway(
+            context.rpc(), context.newLoop("gateway-ledger"), context::trust, board::status);
   }
 
   public static RunningNode start(NodeContext context) {
@@ -126,7 +131,9 @@ public final class GatewayNode implements RunningNode {
         .gauge("tallyway_gateway_payments_in_hand", "Payments under way.", paymentsUnderWay::size);
     context.reportCanServe(ShardReach.start(context.rpc(), context.loop(), context::trust)::count);
     var rejections = new RecentRejections();
-    var adapters = new BankAdapters(context, loops, board::status, board::utcMillis, rejections);
+    var adapters =
+        new BankAdapters(
+            context, loops, ledger.apply(context.loop()), board::utcMillis, rejections);
     var sends = new OwnSends(config.name(), NodeLock.place(config.files(), config.name()));
     var banks = new ServedBanks(context, adapters);
     for (int i = 0; i < loops; i++) {
@@ -196,7 +203,7 @@ public final class GatewayNode implements RunningNode {
             random,
             board.seenFrom(loop),
             archive,
-            LedgerClient.connect(context.rpc(), loop, context::trust, board::status),
+            ledger.apply(loop),
             banks.on(loop),
             () -> context.trust().nodes(Role.GATEWAY).stream().map(Node::name).toList())
         .tracedBy(context.metrics().slowSteps());

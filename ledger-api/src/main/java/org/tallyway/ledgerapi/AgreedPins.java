@@ -91,10 +91,15 @@ public final class AgreedPins {
                 .toList());
   }
 
-  /** Tells others this replica's list, and who votes in its shard. */
-  public void serve(Supplier<List<String>> voters) {
+  /**
+   * Tells others this replica's list, and who votes in its shard. They connect to {@code front}.
+   */
+  public void serve(Loop front, Supplier<List<String>> voters) {
     ownVoters = voters;
-    rpc.serve(LedgerMethods.PINS, loop, request -> request.reply(ownWord().toBytes()));
+    rpc.serve(
+        LedgerMethods.PINS,
+        front,
+        request -> loop.dispatch(() -> request.reply(ownWord().toBytes())));
   }
 
   /** Whether most voters of some shard have said that they do not pin a watch. On the loop. */

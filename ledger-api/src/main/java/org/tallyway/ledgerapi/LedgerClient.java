@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -39,33 +40,47 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
    */
   private static final Duration BUSY_LEADER_WAIT = Deadlines.STANDARD.grantLife();
 
-  private final PerShard<LeaderCalls> shards;
+  /** The calls, and their connections, which are used on {@code home} only. */
+  private record Shards(Loop home, PerShard<LeaderCalls> calls) {
+    Shards(Rpc rpc, Loop home, IntFunction<List<String>> replicasOf, RpcMethod leads) {
+      this(
+          home,
+          new PerShard<>(
+              shard ->
+                  new LeaderCalls(
+                      home, rpc, () -> replicasOf.apply(shard), leads, BUSY_LEADER_WAIT)));
+    }
+
+    void use(int shard, Consumer<LeaderCalls> use) {
+      home.dispatch(() -> use.accept(calls.get(shard)));
+    }
+  }
+
+  private final Shards shards;
+  private final Loop loop;
   private final Supplier<ShardMap> map;
   private final Predicate<SlotId> sure;
+  private int connected;
 
   /** A client for replicas that never move, given by name for each shard. */
   public LedgerClient(Rpc rpc, Loop loop, List<List<String>> replicasByShard) {
-    this(rpc, loop, replicasByShard::get, () -> ShardMap.of(replicasByShard.size()), _ -> true);
+    this(
+        new Shards(rpc, loop, replicasByShard::get, LedgerMethods.LEADS),
+        loop,
+        () -> ShardMap.of(replicasByShard.size()),
+        _ -> true);
   }
 
-  private LedgerClient(
-      Rpc rpc,
-      Loop loop,
-      IntFunction<List<String>> replicasOfShard,
-      Supplier<ShardMap> map,
-      Predicate<SlotId> sure) {
+  private LedgerClient(Shards shards, Loop loop, Supplier<ShardMap> map, Predicate<SlotId> sure) {
+    this.shards = shards;
+    this.loop = loop;
     this.map = map;
     this.sure = sure;
-    shards =
-        new PerShard<>(
-            shard ->
-                new LeaderCalls(
-                    loop,
-                    rpc,
-                    () -> replicasOfShard.apply(shard),
-                    LedgerMethods.LEADS,
-                    BUSY_LEADER_WAIT));
-    shards.growTo(map.get().count());
+    connectTo(map.get());
+  }
+
+  private LedgerClient(Shards shards, Loop loop, ShardGuide guide) {
+    this(shards, loop, guide::map, guide::isSure);
   }
 
   /**
@@ -75,9 +90,27 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
    */
   public static LedgerClient connect(
       Rpc rpc, Loop loop, Supplier<Trust> trust, Supplier<Optional<Status>> board) {
-    var guide = new ShardGuide(trust, board);
     return new LedgerClient(
-        rpc, loop, shard -> replicas(trust.get(), shard), guide::map, guide::isSure);
+        new Shards(rpc, loop, shard -> replicas(trust.get(), shard), LedgerMethods.LEADS),
+        loop,
+        new ShardGuide(trust, board));
+  }
+
+  /**
+   * The same for each of a gateway's loops. They share one connection to each replica, and one
+   * search for its leader, on {@code home}. Hundreds of gateways would otherwise hold thousands.
+   */
+  public static Function<Loop, LedgerClient> forGateway(
+      Rpc rpc, Loop home, Supplier<Trust> trust, Supplier<Optional<Status>> board) {
+    var shards = new Shards(rpc, home, shard -> replicas(trust.get(), shard), LedgerMethods.SERVES);
+    return loop -> new LedgerClient(shards, loop, new ShardGuide(trust, board));
+  }
+
+  private void connectTo(ShardMap now) {
+    if (now.count() > connected) {
+      connected = now.count();
+      shards.use(now.count() - 1, _ -> {});
+    }
   }
 
   static List<String> replicas(Trust trust, int shard) {
@@ -93,7 +126,7 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   public int shardOf(SlotId slot) {
     ShardMap now = map.get();
     // Connects to new shards some windows before their first slots come.
-    shards.growTo(now.count());
+    connectTo(now);
     return slot.run().shard(now);
   }
 
@@ -228,7 +261,8 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   public void attend(int shard, List<SlotId> slots) {
     for (int from = 0; from < slots.size(); from += LedgerWire.MAX_ITEMS) {
       List<SlotId> some = slots.subList(from, Math.min(slots.size(), from + LedgerWire.MAX_ITEMS));
-      shards.get(shard).tellAll(LedgerMethods.ATTEND, LedgerWire.SLOTS_IN_RUNS.encode(some));
+      byte[] body = LedgerWire.SLOTS_IN_RUNS.encode(some);
+      shards.use(shard, calls -> calls.tellAll(LedgerMethods.ATTEND, body));
     }
   }
 
@@ -380,27 +414,28 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
 
   @Override
   public void strays(int shard, Check.Begin windows, Consumer<List<PublicPart>> found) {
-    shards
-        .get(shard)
-        .askEach(
-            LedgerMethods.STRAYS,
-            LedgerWire.BEGIN_CHECK.encode(windows),
-            reply ->
-                Optional.of(LedgerWire.RECEIPTS.decode(reply))
-                    .filter(strays -> !strays.isEmpty())
-                    .ifPresent(found));
+    byte[] body = LedgerWire.BEGIN_CHECK.encode(windows);
+    Consumer<byte[]> heard =
+        reply ->
+            Optional.of(LedgerWire.RECEIPTS.decode(reply))
+                .filter(strays -> !strays.isEmpty())
+                .ifPresent(found);
+    shards.use(
+        shard,
+        calls ->
+            calls.askEach(
+                LedgerMethods.STRAYS, body, reply -> loop.dispatch(() -> heard.accept(reply))));
   }
 
   @Override
   public void straysChecked(int shard, List<PublicPart> strays) {
-    shards
-        .get(shard)
-        .askEach(LedgerMethods.STRAYS_CHECKED, LedgerWire.RECEIPTS.encode(strays), _ -> {});
+    byte[] body = LedgerWire.RECEIPTS.encode(strays);
+    shards.use(shard, calls -> calls.askEach(LedgerMethods.STRAYS_CHECKED, body, _ -> {}));
   }
 
   @Override
   public void close() {
-    shards.made().forEach(LeaderCalls::close);
+    shards.home().dispatch(() -> shards.calls().made().forEach(LeaderCalls::close));
   }
 
   private static PaymentReport believed(PaymentReport said, boolean isSureOfShard) {
@@ -424,16 +459,16 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
 
   private <T> void send(
       int shard, RpcMethod method, byte[] body, LedgerWire.Format<T> reply, Ending<T> done) {
-    shards
-        .get(shard)
-        .call(
-            method,
-            body,
-            (result, _) ->
-                done.ended(
-                    result instanceof RpcResult.Reply(byte[] bytes)
-                        ? Optional.of(reply.decode(bytes))
-                        : Optional.empty(),
-                    !(result instanceof RpcResult.NotDone)));
+    Consumer<RpcResult> ended =
+        result ->
+            done.ended(
+                result instanceof RpcResult.Reply(byte[] bytes)
+                    ? Optional.of(reply.decode(bytes))
+                    : Optional.empty(),
+                !(result instanceof RpcResult.NotDone));
+    shards.use(
+        shard,
+        calls ->
+            calls.call(method, body, (result, _) -> loop.dispatch(() -> ended.accept(result))));
   }
 }

@@ -11,6 +11,9 @@ public final class LedgerMethods {
   /** Answered, with nothing, only by the leader. */
   public static final RpcMethod LEADS = RpcMethod.of("ledger.leads", Role.GATEWAY, Role.WATCH);
 
+  /** The same for a gateway, whose connection it puts on the ledger's loop for those. */
+  public static final RpcMethod SERVES = RpcMethod.of("ledger.serves", Role.GATEWAY);
+
   /** Answered by every replica, with the keys of the watches that it pins, and its voters. */
   public static final RpcMethod PINS =
       RpcMethod.of("ledger.pinsAndVoters", Role.GATEWAY, Role.LEDGER);

@@ -100,6 +100,7 @@ class AgreedPinsTest {
   private AgreedPins replica(String name, PublicKey... pins) {
     AgreedPins replica = start(name, Role.LEDGER, pins);
     replica.serve(
+        clock.newLoop(),
         () ->
             shards.stream()
                 .filter(shard -> shard.contains(name))

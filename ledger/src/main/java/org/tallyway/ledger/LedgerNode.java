@@ -15,6 +15,7 @@ import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.Replications;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
 import org.tallyway.runtime.Standby;
@@ -42,6 +43,7 @@ public final class LedgerNode {
     Set<PublicKey> own = config.pinnedWatches();
     Path note = config.dataDir().resolve(RESTORED_BY_FORCE);
     Executor storeWorker = context.newWorker("ledger-store");
+    Loop front = context.newLoop("ledger-front");
     Supplier<List<String>> board =
         () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList();
     var ledger =
@@ -50,6 +52,7 @@ public final class LedgerNode {
             new Ledger.World(
                 config.name(),
                 context.loop(),
+                front,
                 context.rpc(),
                 Replications.checkingCopies(
                     context,
@@ -72,7 +75,7 @@ public final class LedgerNode {
             .thenRunAsync(
                 () -> FileWork.orHalt("delete " + note, () -> Files.deleteIfExists(note)),
                 storeWorker);
-    pins.serve(ledger.replica()::voters);
+    pins.serve(front, ledger.replica()::voters);
     Pinner.serve(context, pins::counts);
     Standby.warmUp(
         context, () -> !ledger.replica().leading(), standby -> WarmUp.run(context, standby));

@@ -41,6 +41,7 @@ public record MemoryShard(
     return new Ledger.World(
         name,
         loop,
+        loop,
         network.attach(name, Role.LEDGER),
         group.seat(name, Path.of(name)),
         _ -> new MemoryKeyValue(),

@@ -209,6 +209,9 @@ public final class LeaderCalls implements AutoCloseable {
       if (calls.remove(call)) {
         call.done.ended(result, otherCopy);
       }
+    } else if (result instanceof RpcResult.NotDone && call.awaited.isEmpty() && givenUp(call)) {
+      // It has waited at a leader that is overloaded, and another copy would only wait as long.
+      giveUp(call);
     } else if (calls.contains(call) && !call.failedBefore) {
       // Later failures wait for the next review, lest an overloaded leader be asked without pause.
       call.failedBefore = true;
@@ -227,16 +230,21 @@ public final class LeaderCalls implements AutoCloseable {
     reviewScheduled = false;
     for (Call call : List.copyOf(calls)) {
       if (givenUp(call)) {
-        calls.remove(call);
-        call.done.ended(
-            call.inDoubt() ? new RpcResult.Unknown(NO_LEADER) : new RpcResult.NotDone(NO_LEADER),
-            call.inDoubt());
+        giveUp(call);
       }
     }
     if (calls.stream().anyMatch(this::stuck)) {
       search();
     }
     scheduleReview();
+  }
+
+  private void giveUp(Call call) {
+    if (calls.remove(call)) {
+      call.done.ended(
+          call.inDoubt() ? new RpcResult.Unknown(NO_LEADER) : new RpcResult.NotDone(NO_LEADER),
+          call.inDoubt());
+    }
   }
 
   private void follow(int replica) {
@@ -254,8 +262,12 @@ public final class LeaderCalls implements AutoCloseable {
         || (!inGoodHands && now - call.patientSince >= PATIENCE.toNanos());
   }
 
+  /** A leader that has just answered some call is only busy, and a search would add to that. */
   private boolean stuck(Call call) {
-    return call.awaited.isEmpty() || loop.nanoTime() - call.startedAt >= OVERDUE_NANOS;
+    long now = loop.nanoTime();
+    return call.awaited.isEmpty()
+        || (now - call.startedAt >= OVERDUE_NANOS
+            && (!call.awaited.get(leader) || now - leaderHeardAt >= OVERDUE_NANOS));
   }
 
   private void followNames() {

@@ -244,6 +244,7 @@ final class Shells {
             new Ledger.World(
                 life.host.name(),
                 life.loop,
+                life.newLoop(),
                 life.rpc,
                 life.replication(),
                 life.disk::keyValue,
@@ -309,7 +310,8 @@ final class Shells {
                 life.random,
                 outlook,
                 new HttpArchive(http, deployment.genesis(), deployment::archives),
-                LedgerClient.connect(life.rpc, life.loop, life.host::heard, outlook::status),
+                LedgerClient.forGateway(life.rpc, life.newLoop(), life.host::heard, outlook::status)
+                    .apply(life.loop),
                 banks,
                 () -> life.host.heard().nodes(Role.GATEWAY).stream().map(Node::name).toList()),
             new PaymentsUnderWay(life.sizes.paymentsInHand()),

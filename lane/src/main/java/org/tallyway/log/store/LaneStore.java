@@ -43,7 +43,6 @@ import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Body;
-import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.Windows;
@@ -528,17 +527,15 @@ public final class LaneStore {
   }
 
   /**
-   * The leaves of one batch whose ids are stored, but for any that was given up. Call it inside
+   * The entries of one batch whose ids are stored, but for any that was given up. Call it inside
    * {@link #read}.
    */
-  public List<Optional<Leaf>> leaves(long firstSlot, int count) {
+  public List<Optional<RawEntry>> entries(long firstSlot, int count) {
     List<Optional<RawEntry>> entries = archive.entriesOrGaps(firstSlot, count);
     if (entries.size() != count) {
       throw new DamagedException("The archive lacks the batch at slot " + firstSlot + ".");
     }
-    return entries.stream()
-        .map(entry -> entry.map(raw -> Decoder.parse(raw.leaf().array(), Leaf::decode)))
-        .toList();
+    return entries;
   }
 
   /** The body in a used slot. Call it inside {@link #read}. */

@@ -1,6 +1,7 @@
 package org.tallyway.log.dispatch;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,7 +26,6 @@ import org.tallyway.log.book.Tracked;
 import org.tallyway.log.link.Delivered;
 import org.tallyway.log.link.Errand;
 import org.tallyway.log.link.PayoutWorld;
-import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -89,6 +89,11 @@ final class BacklogReader implements Errand {
   private boolean failed;
   private boolean bankDown;
 
+  /** Whether the bank took the last payout that ended. Those at the bank then hold no room. */
+  private boolean bankWorks;
+
+  private int atBank;
+
   /** That rests only the next round, since the payouts further on may need no audit. */
   private boolean awaitsAudit;
 
@@ -140,7 +145,7 @@ final class BacklogReader implements Errand {
       justTaken.pollFirstEntry();
     }
     Set<Long> gone = back ? new HashSet<>(justTaken.keySet()) : Set.of();
-    int room = Math.clamp(allowed - onTheWay.size(), 1, IN_READING);
+    int room = Math.clamp(room(), 1, IN_READING);
     // Most of those that wait for a ref will not go, and so need no room.
     int limit = group.stage() == Stage.AWAITING_REF ? IN_READING : room;
     return leading
@@ -201,7 +206,7 @@ final class BacklogReader implements Errand {
   }
 
   private Read read(LaneStore store, StoredBook.Found found) {
-    var stored = new StoredReceipts(store, world.operator());
+    var stored = leading.stored(store);
     List<Due> due =
         NotFetched.each(
                 leading.unsendable().without(store, found.items()),
@@ -262,8 +267,18 @@ final class BacklogReader implements Errand {
     payouts.forEach(payout -> onTheWay.add(payout.slot()));
     var waiter =
         new Waiter() {
+          private final BitSet reached = new BitSet();
+
+          @Override
+          public void reachedBank(int index) {
+            atBank += reached.get(index) ? 0 : 1;
+            reached.set(index);
+            allowed = Math.min(allowed + (bankWorks ? 1 : 0), MOST_ON_THE_WAY);
+          }
+
           @Override
           public void ended(int index, Delivered delivered) {
+            atBank -= reached.get(index) ? 1 : 0;
             delivered.ownWait().ifPresent(why -> setAside(due.get(index), why));
             BacklogReader.this.ended(payouts.get(index).slot(), delivered, back);
           }
@@ -318,7 +333,8 @@ final class BacklogReader implements Errand {
       justTaken.putLast(slot, world.loop().nanoTime());
     }
     turns.ended(slot, delivered);
-    if (delivered.isBanksWord()) {
+    bankWorks = delivered.isBanksWord();
+    if (bankWorks) {
       taken++;
     } else if (back) {
       lookedBackAt = world.loop().nanoTime();
@@ -326,8 +342,15 @@ final class BacklogReader implements Errand {
   }
 
   private void noticeRoom() {
-    if (allowed - onTheWay.size() >= LEAST_ON_THE_WAY / 2) {
+    if (room() >= LEAST_ON_THE_WAY / 2) {
       roomMade.complete(true);
     }
+  }
+
+  /** Those at the bank make room only while half of the table is left for new payouts. */
+  private int room() {
+    int spare =
+        Math.max(world.inHandLimit() / 2 - leading.open().size(), allowed - onTheWay.size());
+    return Math.min(allowed - onTheWay.size() + (bankWorks ? atBank : 0), spare);
   }
 }

@@ -323,6 +323,7 @@ final class Dispatcher {
       progressed(positions);
       for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
         row(at).sayOnItsWay();
+        row(at).sayReachedBank();
         release(row(at));
       }
     }

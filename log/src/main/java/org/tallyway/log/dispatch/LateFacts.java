@@ -14,7 +14,6 @@ import org.tallyway.log.book.Tracked;
 import org.tallyway.log.link.AwaitedFacts;
 import org.tallyway.log.link.AwaitedFacts.Awaited;
 import org.tallyway.log.link.Rounds;
-import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -126,7 +125,7 @@ record LateFacts(Leading leading, AwaitedFacts awaited) {
   /** One that names another may not be presented unjudged, so its gateway has recorded it first. */
   private List<Payable> read(LaneStore store, List<Long> slots) {
     Operator operator = leading.world().operator();
-    var stored = new StoredReceipts(store, operator);
+    var stored = leading.stored(store);
     return slots.stream()
         .filter(stored::isPlain)
         .flatMap(slot -> Payable.read(stored, operator, slot).stream())

@@ -129,6 +129,10 @@ final class OpenPayout {
     }
   }
 
+  void sayReachedBank() {
+    waits.forEach(wait -> wait.call.waiter().reachedBank(wait.index));
+  }
+
   void sayTried(boolean foundNoRoom) {
     waits.forEach(wait -> wait.call.waiter().tried(wait.index, foundNoRoom));
   }

@@ -22,6 +22,11 @@ final class Relayed implements Waiter {
   }
 
   @Override
+  public void reachedBank(int index) {
+    calls.add(() -> waiter.reachedBank(index));
+  }
+
+  @Override
   public void tried(int index, boolean foundNoRoom) {
     calls.add(() -> waiter.tried(index, foundNoRoom));
   }

@@ -11,7 +11,6 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.book.Stage;
 import org.tallyway.log.book.Tracked;
-import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -84,7 +83,7 @@ record Takeover(Leading leading, long nextSlot, long utcMs) {
   /** It leaves out any that a repeat may not join unseen, or that needs a verdict. */
   private List<Read> read(LaneStore store, List<Heard> wanted) {
     Operator operator = leading.world().operator();
-    var stored = new StoredReceipts(store, operator);
+    var stored = leading.stored(store);
     return NotFetched.each(
             wanted.stream().filter(each -> stored.wasPlainPayout(each.payout.slot())).toList(),
             each ->

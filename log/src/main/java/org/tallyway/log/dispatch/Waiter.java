@@ -20,6 +20,9 @@ public interface Waiter {
    */
   default void delayed(int index, PaymentOutcome soFar) {}
 
+  /** A gateway has done its part, and it waits only for its bank's answer. */
+  default void reachedBank(int index) {}
+
   /** It is still open after a turn to be sent: whether that is only for want of room. */
   default void tried(int index, boolean foundNoRoom) {}
 

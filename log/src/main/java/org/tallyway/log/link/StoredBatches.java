@@ -1,39 +1,62 @@
 package org.tallyway.log.link;
 
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
 
 /** Signed batches, made again from the disk. Any thread may use it. */
 public final class StoredBatches {
-  /** A file that is sent again meets its batches in order, so a few are enough. */
-  private static final int KEPT = 64;
+  /** About 16 MB. A file's repeats and its banks' backlogs meet their batches in order. */
+  private static final int ENTRIES_KEPT = 1 << 15;
 
-  private final LinkedHashMap<Long, LeafBatch> batches = new LinkedHashMap<>();
+  private record Kept(LeafBatch batch, List<Optional<RawEntry>> entries, boolean whole) {}
+
+  private final LinkedHashMap<Long, Kept> batches = new LinkedHashMap<>();
+  private int entriesKept;
 
   /** Call it inside {@link LaneStore#read}. */
   public LeafBatch holding(LaneStore store, Placement at) {
-    synchronized (batches) {
-      LeafBatch kept = batches.get(at.batchStart());
-      if (kept != null) {
-        return kept;
-      }
-    }
+    // What was lost may have been found since.
+    return kept(at).filter(its -> its.whole).orElseGet(() -> read(store, at)).batch;
+  }
+
+  /** A slot's body, if its batch was read lately. That spares a read for each row of a backlog. */
+  Optional<Body> keptBody(Placement at) {
+    return kept(at).flatMap(its -> its.entries.get(at.position())).flatMap(RawEntry::body);
+  }
+
+  private synchronized Optional<Kept> kept(Placement at) {
+    return Optional.ofNullable(batches.get(at.batchStart()));
+  }
+
+  private Kept read(LaneStore store, Placement at) {
+    List<Optional<RawEntry>> entries = store.entries(at.batchStart(), at.batchSize());
     var batch =
         LeafBatch.stored(
             store.window(Windows.windowOf(at.batchStart())),
             at.batchStart(),
-            store.leaves(at.batchStart(), at.batchSize()),
+            entries.stream()
+                .map(entry -> entry.map(raw -> Decoder.parse(raw.leaf().array(), Leaf::decode)))
+                .toList(),
             slot -> NotFetched.unlessGivenUp(() -> store.archive().leafHash(slot)));
-    synchronized (batches) {
-      batches.put(at.batchStart(), batch);
-      if (batches.size() > KEPT) {
-        batches.pollFirstEntry();
-      }
+    var kept = new Kept(batch, entries, !entries.contains(Optional.empty()));
+    keep(at.batchStart(), kept);
+    return kept;
+  }
+
+  private synchronized void keep(long firstSlot, Kept kept) {
+    entriesKept += batches.put(firstSlot, kept) == null ? kept.entries.size() : 0;
+    while (entriesKept > ENTRIES_KEPT) {
+      entriesKept -= batches.pollFirstEntry().getValue().entries.size();
     }
-    return batch;
   }
 }

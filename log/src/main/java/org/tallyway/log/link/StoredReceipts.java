@@ -28,12 +28,18 @@ import org.tallyway.runtime.store.DamagedException;
 public final class StoredReceipts {
   private final LaneStore store;
   private final Operator operator;
-  private final StoredBatches batches = new StoredBatches();
+  private final StoredBatches batches;
   private Optional<StoredHandlings.Span> lastSpan = Optional.empty();
   private List<RawEntry> ahead = List.of();
   private long aheadFrom;
 
   public StoredReceipts(LaneStore store, Operator operator) {
+    this(store, operator, new StoredBatches());
+  }
+
+  /** With batches that other readings share. */
+  public StoredReceipts(LaneStore store, Operator operator, StoredBatches batches) {
+    this.batches = batches;
     this.store = store;
     this.operator = operator;
   }
@@ -167,6 +173,7 @@ public final class StoredReceipts {
   private Optional<Body> published(long slot) {
     long at = slot - aheadFrom;
     return (at >= 0 && at < ahead.size() ? ahead.get((int) at).body() : Optional.<Body>empty())
+        .or(() -> batches.keptBody(span(slot).orElseThrow().placement(slot)))
         .or(() -> NotFetched.unlessGivenUp(() -> store.body(slot)));
   }
 

@@ -38,7 +38,7 @@ import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
- * Gives payouts that wait for a person, and were never sent, back to their lanes' reconcilers. A
+ * Gives payouts that wait for a person, and were never sent, back to their lanes' backlogs. A
  * finished one leaves the list in the same way, but only by its id. One that is over a limit needs
  * another caller than its sender. It answers once that is replicated. Any thread may ask, and a
  * future fails only with a {@link Problem}.

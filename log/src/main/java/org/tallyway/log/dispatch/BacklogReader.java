@@ -94,6 +94,8 @@ final class BacklogReader implements Errand {
 
   private int atBank;
 
+  private boolean passedSomeWhileDown;
+
   /** That rests only the next round, since the payouts further on may need no audit. */
   private boolean awaitsAudit;
 
@@ -334,8 +336,13 @@ final class BacklogReader implements Errand {
     }
     turns.ended(slot, delivered);
     bankWorks = delivered.isBanksWord();
+    passedSomeWhileDown |= bankDown;
     if (bankWorks) {
       taken++;
+      if (passedSomeWhileDown) {
+        passedSomeWhileDown = false;
+        lookedBackAt = world.loop().nanoTime() - LOOK_BACK_NANOS;
+      }
     } else if (back) {
       lookedBackAt = world.loop().nanoTime();
     }

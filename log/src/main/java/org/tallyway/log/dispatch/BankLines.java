@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.tallyway.log.link.GatewayLink;
@@ -24,7 +24,7 @@ final class BankLines {
     OptionalLong fullSince = OptionalLong.empty();
   }
 
-  private final Map<String, Line> lines = new LinkedHashMap<>();
+  private final SequencedMap<String, Line> lines = new LinkedHashMap<>();
   private final Supplier<GatewayLink> link;
   private final List<OpenPayout> arrived = new ArrayList<>();
   private int waiting;
@@ -61,20 +61,22 @@ final class BankLines {
     return had;
   }
 
-  /** Takes out those that there is room for, and tells the others' waiters once that they wait. */
-  List<OpenPayout> takeDue(long now) {
+  /** Takes out up to {@code most} that there is room for, and tells the others' waiters once. */
+  List<OpenPayout> takeDue(int most, long now) {
     List<OpenPayout> due = new ArrayList<>();
-    lines.forEach(
-        (bank, line) -> {
-          if (!line.rows.isEmpty()) {
-            int free = link.get().room(bank);
-            for (; free > 0 && !line.rows.isEmpty(); free--) {
-              due.add(line.rows.removeFirst());
-            }
-            line.fullSince =
-                free > 0 ? OptionalLong.empty() : OptionalLong.of(line.fullSince.orElse(now));
-          }
-        });
+    for (String bank : waiting == 0 ? List.<String>of() : List.copyOf(lines.keySet())) {
+      Line line = lineOf(bank);
+      if (!line.rows.isEmpty() && due.size() < most) {
+        int free = link.get().room(bank);
+        for (; free > 0 && !line.rows.isEmpty() && due.size() < most; free--) {
+          due.add(line.rows.removeFirst());
+        }
+        line.fullSince =
+            free > 0 ? OptionalLong.empty() : OptionalLong.of(line.fullSince.orElse(now));
+        // The banks take turns at being first.
+        lines.putLast(bank, line);
+      }
+    }
     waiting -= due.size();
     for (int i = 0; i < arrived.size() && waiting > 0; i++) {
       OpenPayout row = arrived.get(i);
@@ -95,9 +97,7 @@ final class BankLines {
           boolean backedUp = !line.rows.isEmpty() && isBackedUp(bank, now);
           line.rows.stream()
               .filter(
-                  row ->
-                      now - row.deadline >= 0
-                          || (backedUp && NextStep.leavesFullBank(row.asCase())))
+                  row -> !row.mayGoOn(now) || (backedUp && NextStep.leavesFullBank(row.asCase())))
               .forEach(overdue::add);
         });
     overdue.forEach(this::remove);

@@ -6,7 +6,7 @@ import org.tallyway.log.book.Movement;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.protocol.decision.PaymentOutcome;
 
-/** Keeps one bank's {@link Movement}, for all of its queues. Used on the reconciler's loop. */
+/** Keeps one bank's {@link Movement}, for all of its queues. Used on the world's loop. */
 final class BankProgress {
   private static final int SAMPLES = 64;
 

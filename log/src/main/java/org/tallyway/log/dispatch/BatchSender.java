@@ -3,19 +3,14 @@ package org.tallyway.log.dispatch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.BatchCounts.Unsent;
@@ -30,7 +25,6 @@ import org.tallyway.log.link.Delivered;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredReceipts;
-import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
 
@@ -53,8 +47,6 @@ final class BatchSender {
   /** What the lane's state was before a step read the book. */
   private record Before(long steps, long lastCancellation, long nanos) {}
 
-  private record Waiting(List<Payable> payouts, Before before) {}
-
   /** When a batch last had payouts released, and how old it was. */
   private record Move(long utcMs, long ageMs) {}
 
@@ -62,26 +54,18 @@ final class BatchSender {
   private final CurrentClearing clearing;
   private final OpenPayouts open;
   private final Notes notes;
-  private final IntSupplier room;
-  private final Queue<Waiting> queue = new ArrayDeque<>();
+
   private final Map<String, Move> moving = new HashMap<>();
-  private CompletableFuture<Boolean> queueShort = new CompletableFuture<>();
-  private int queued;
+  private CompletableFuture<Boolean> roomMade = new CompletableFuture<>();
+
   private int untaken;
   private int unfinished;
 
-  /** {@code room} is how many payouts may be between the log and their banks. */
-  BatchSender(
-      PayoutWorld world,
-      CurrentClearing clearing,
-      OpenPayouts open,
-      Notes notes,
-      IntSupplier room) {
+  BatchSender(PayoutWorld world, CurrentClearing clearing, OpenPayouts open, Notes notes) {
     this.world = world;
     this.clearing = clearing;
     this.open = open;
     this.notes = notes;
-    this.room = room;
   }
 
   void start() {
@@ -172,17 +156,7 @@ final class BatchSender {
                         book -> book.get(slots),
                         (_, after) -> cleared(rows, after),
                         world.readers()))
-        .thenComposeAsync(
-            cleared -> {
-              for (List<Payable> payouts : cleared.orElse(List.of())) {
-                queue.add(new Waiting(payouts, before));
-                queued += payouts.size();
-              }
-              queueShort = new CompletableFuture<>();
-              sendSome();
-              return queueShort;
-            },
-            world.loop());
+        .thenComposeAsync(cleared -> open(cleared.orElse(List.of()), before), world.loop());
   }
 
   /**
@@ -198,60 +172,58 @@ final class BatchSender {
     return now - ageMs;
   }
 
-  /** Only the book says which were cleared. Those of each signed batch stay together. */
-  private Collection<List<Payable>> cleared(List<Row> rows, List<Optional<Tracked>> after) {
-    Map<LeafBatch, List<Payable>> byBatch = new LinkedHashMap<>();
+  /** Only the book says which were cleared. */
+  private List<Payable> cleared(List<Row> rows, List<Optional<Tracked>> after) {
+    List<Payable> cleared = new ArrayList<>();
     for (int i = 0; i < rows.size(); i++) {
       Tracked payout = after.get(i).orElseThrow();
-      rows.get(i)
-          .payable
-          .filter(_ -> !payout.hasGoneOut() && !world.rules().barsRepeat(payout))
-          .ifPresent(its -> byBatch.computeIfAbsent(its.batch(), _ -> new ArrayList<>()).add(its));
+      if (!payout.hasGoneOut() && !world.rules().barsRepeat(payout)) {
+        rows.get(i).payable.ifPresent(cleared::add);
+      }
     }
-    return byBatch.values();
+    return cleared;
   }
 
-  private void sendSome() {
-    while (!queue.isEmpty() && untaken < room.getAsInt() && unfinished < world.inHandLimit() / 2) {
-      Waiting next = queue.remove();
-      int count = next.payouts.size();
-      queued -= count;
-      untaken += count;
-      unfinished += count;
-      // With no time, they are left to the backlog, which sends nothing of a cancelled batch.
-      boolean sure =
-          clearing
-              .ifLeading()
-              .filter(state -> state.lastCancellation() == next.before.lastCancellation)
-              .isPresent();
-      Duration timeLeft =
-          world.rules().repeatsTime().minusNanos(world.loop().nanoTime() - next.before.nanos);
-      open.resend(
-          next.payouts,
-          Source.BATCH,
-          Priority.BULK,
-          sure ? timeLeft : Duration.ZERO,
-          new Relayed(world.loop(), new Counting()));
-    }
-    if (queued < AT_ONCE) {
-      queueShort.complete(true);
-    }
+  private CompletableFuture<Boolean> open(List<Payable> payouts, Before before) {
+    untaken += payouts.size();
+    unfinished += payouts.size();
+    roomMade = new CompletableFuture<>();
+    var waiter =
+        new Waiter() {
+          @Override
+          public void taken(int index) {
+            untaken--;
+          }
+
+          @Override
+          public void ended(int index, Delivered delivered) {
+            unfinished--;
+          }
+
+          // Otherwise they are left to the backlog, which sends nothing of a cancelled batch.
+          @Override
+          public boolean isWanted() {
+            return clearing
+                .ifLeading()
+                .filter(state -> state.lastCancellation() == before.lastCancellation)
+                .isPresent();
+          }
+
+          @Override
+          public void caughtUp() {
+            noticeRoom();
+          }
+        };
+    Duration timeLeft =
+        world.rules().repeatsTime().minusNanos(world.loop().nanoTime() - before.nanos);
+    open.resend(payouts, Source.BATCH, Priority.BULK, timeLeft, new Relayed(world.loop(), waiter));
+    noticeRoom();
+    return roomMade;
   }
 
-  private final class Counting implements Waiter {
-    @Override
-    public void taken(int index) {
-      untaken--;
-    }
-
-    @Override
-    public void ended(int index, Delivered delivered) {
-      unfinished--;
-    }
-
-    @Override
-    public void caughtUp() {
-      sendSome();
+  private void noticeRoom() {
+    if (untaken < 2 * AT_ONCE && unfinished <= Math.max(0, world.inHandLimit() / 2 - AT_ONCE)) {
+      roomMade.complete(true);
     }
   }
 }

@@ -17,9 +17,9 @@ import org.tallyway.runtime.metrics.Metrics;
  *
  * @param queues also gives the size of each group in the book
  */
-public record Dispatch(OpenPayouts open, Reconciler queues) {
+public record Dispatch(OpenPayouts open, Errands queues) {
   /**
-   * @param bulkRoom how many of an approved batch's payouts may be between the log and their banks
+   * @param bulkRoom how many bulk payouts the gateways may have yet to take, beside any cash-outs
    */
   public static Dispatch start(
       PayoutWorld world,
@@ -30,7 +30,8 @@ public record Dispatch(OpenPayouts open, Reconciler queues) {
       IntSupplier bulkRoom,
       Metrics metrics) {
     Lane lane = barring.lane();
-    var open = new OpenPayouts(world, lane.number(), notes, awaited, refs, metrics.slowSteps());
+    var open =
+        new OpenPayouts(world, lane.number(), notes, awaited, refs, bulkRoom, metrics.slowSteps());
     var leading = new Leading(world, lane, notes, refs, open, new StoredBatches());
     var facts =
         new FactFollower(
@@ -41,10 +42,10 @@ public record Dispatch(OpenPayouts open, Reconciler queues) {
                 CompletableFuture.supplyAsync(
                     barring.keeper()::holdsWholeHistory, barring.replicaLoop()));
     new LateFacts(leading, awaited).start();
-    var reconciler = new Reconciler(leading, facts);
+    var errands = new Errands(leading, facts);
     var clearing = CurrentClearing.of(barring);
-    new BatchSender(world, clearing, open, notes, bulkRoom).start();
+    new BatchSender(world, clearing, open, notes).start();
     new Canceller(world, lane).start(clearing);
-    return new Dispatch(open, reconciler);
+    return new Dispatch(open, errands);
   }
 }

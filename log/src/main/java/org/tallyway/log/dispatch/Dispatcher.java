@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -62,6 +63,7 @@ final class Dispatcher {
   private final int lane;
   private final Notes notes;
   private final RefLookUp refs;
+  private final IntSupplier bulkRoom;
   private final SlowSteps slow;
   private final Map<Long, OpenPayout> table;
 
@@ -80,7 +82,13 @@ final class Dispatcher {
   private @Nullable GatewayLink link;
   private boolean turnComes;
   private boolean reviewComes;
+
+  /** The rows whose waiters have yet to hear {@link Waiter#taken}. */
   private int untaken;
+
+  /** The bulk rows that gateways have, and that are not yet at their banks. */
+  private int bulkAtGateways;
+
   private long progressAt;
   private boolean paymentSideDown;
   private volatile boolean refused;
@@ -91,12 +99,14 @@ final class Dispatcher {
       int lane,
       Notes notes,
       RefLookUp refs,
+      IntSupplier bulkRoom,
       SlowSteps slow,
       Map<Long, OpenPayout> table) {
     this.world = world;
     this.lane = lane;
     this.notes = notes;
     this.refs = refs;
+    this.bulkRoom = bulkRoom;
     this.slow = slow;
     this.table = table;
     loop = world.dispatchLoop();
@@ -157,7 +167,7 @@ final class Dispatcher {
 
   private void act(OpenPayout row, NextStep.Action action) {
     long now = loop.nanoTime();
-    switch (now - row.deadline < 0 ? action : NextStep.Action.END) {
+    switch (row.mayGoOn(now) ? action : NextStep.Action.END) {
       case SEND -> {
         if (row.priority == Priority.INSTANT) {
           cashOuts.add(row);
@@ -207,7 +217,7 @@ final class Dispatcher {
   private void turn() {
     turnComes = false;
     send(drain(cashOuts), Priority.INSTANT);
-    send(bulk.takeDue(loop.nanoTime()), Priority.BULK);
+    send(bulk.takeDue(bulkRoom.getAsInt() - bulkAtGateways, loop.nanoTime()), Priority.BULK);
     judge(drain(toJudge));
     ask(drain(toAsk), world.gateways()::follow, this::followed);
     ask(
@@ -265,10 +275,10 @@ final class Dispatcher {
     for (int from = 0, end = 1; from < rows.size(); from = end++) {
       OpenPayout first = rows.get(from);
       // The leaves of a broken batch are each signed alone.
-      int shift = first.batch.isBroken() ? first.position : 0;
+
       LeafBatch batch =
           first.batch.isBroken()
-              ? new LeafBatch(first.batch.window(), List.of(first.batch.leaf(shift)))
+              ? new LeafBatch(first.batch.window(), List.of(first.batch.leaf(first.position)))
               : first.batch;
       long firstSlot = batch.leaf(0).slot();
       while (end < rows.size() && rows.get(end).slot < firstSlot + batch.size()) {
@@ -285,7 +295,7 @@ final class Dispatcher {
     long leftNanos = Long.MAX_VALUE;
     for (OpenPayout row : rows) {
       // This process may have stood still since the row fell due.
-      if (signed.isEmpty() || sent.at - row.deadline >= 0) {
+      if (signed.isEmpty() || !row.mayGoOn(sent.at)) {
         end(row);
       } else {
         int position = (int) (row.slot - sent.firstSlot);
@@ -296,6 +306,10 @@ final class Dispatcher {
           row.sayOnItsWay();
         }
       }
+    }
+    if (priority == Priority.BULK) {
+      sent.untakenBulk.or(positions);
+      bulkAtGateways += positions.cardinality();
     }
     if (!positions.isEmpty()) {
       var frame =
@@ -310,6 +324,7 @@ final class Dispatcher {
     private final @Nullable OpenPayout[] rows;
     private final long firstSlot;
     private final long at;
+    private final BitSet untakenBulk = new BitSet(0);
     private boolean timed;
 
     Sent(LeafBatch batch, long at) {
@@ -321,6 +336,7 @@ final class Dispatcher {
     @Override
     public void taken(BitSet positions) {
       progressed(positions);
+      makeRoom(positions);
       for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
         row(at).sayOnItsWay();
         row(at).sayReachedBank();
@@ -384,6 +400,13 @@ final class Dispatcher {
         rows[at] = null;
         each.accept(row);
       }
+      makeRoom(positions);
+    }
+
+    private void makeRoom(BitSet positions) {
+      bulkAtGateways -= untakenBulk.cardinality();
+      untakenBulk.andNot(positions);
+      bulkAtGateways += untakenBulk.cardinality();
       wantTurn();
     }
 
@@ -395,7 +418,6 @@ final class Dispatcher {
         timed = true;
         slow.ended(SlowSteps.Stage.REACHING_GATEWAY, positions.cardinality(), loop, at);
       }
-      wantTurn();
     }
 
     private OpenPayout row(int position) {

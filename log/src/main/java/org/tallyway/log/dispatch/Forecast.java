@@ -13,7 +13,7 @@ import org.tallyway.log.state.Lane;
 
 /**
  * When each payout in one queue should leave, by its place and by the pace of the last minute. Used
- * on the reconciler's loop.
+ * on the world's loop.
  */
 final class Forecast implements Errand {
   private static final long PACE_OVER_MS = Duration.ofMinutes(1).toMillis();

@@ -84,6 +84,11 @@ final class OpenPayout {
     takesRepeats = source == Source.REQUEST;
   }
 
+  boolean mayGoOn(long now) {
+    return now - deadline < 0
+        && (source != Source.BATCH || waits.stream().anyMatch(wait -> wait.call.waiter.isWanted()));
+  }
+
   NextStep.Case asCase() {
     return new NextStep.Case(source, priority, follower.isPresent(), tries);
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import org.tallyway.client.Patience;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.PayoutRules;
@@ -54,11 +55,12 @@ public final class OpenPayouts {
       Notes notes,
       AwaitedFacts awaited,
       RefLookUp refs,
+      IntSupplier bulkRoom,
       SlowSteps slow) {
     this.world = world;
     this.awaited = awaited;
     loop = world.dispatchLoop();
-    dispatcher = new Dispatcher(world, lane, notes, refs, slow, rows);
+    dispatcher = new Dispatcher(world, lane, notes, refs, bulkRoom, slow, rows);
     notes.beforeCancelling(slots -> loop.execute(() -> refuseRepeats(slots)));
   }
 

@@ -36,6 +36,12 @@ final class Relayed implements Waiter {
     calls.add(() -> waiter.ended(index, delivered));
   }
 
+  /** This alone is answered on the dispatcher's loop. */
+  @Override
+  public boolean isWanted() {
+    return waiter.isWanted();
+  }
+
   @Override
   public void caughtUp() {
     List<Runnable> due = calls;

@@ -32,6 +32,11 @@ public interface Waiter {
   /** In place of all other calls, if {@link OpenPayouts#join} did not find it. */
   default void notOpen(int index) {}
 
+  /** Asked before each step for an approved batch, which may since have been cancelled. */
+  default boolean isWanted() {
+    return true;
+  }
+
   /** Follows the calls that came together. */
   default void caughtUp() {}
 }

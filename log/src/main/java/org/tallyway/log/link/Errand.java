@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Work that the {@code Reconciler} comes back to, a step at a time. Used on its loop. */
+/** Work on the book that a leader comes back to, a step at a time. Used on the world's loop. */
 public interface Errand {
   /**
    * How a step went.

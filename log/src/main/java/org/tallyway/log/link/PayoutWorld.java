@@ -9,7 +9,7 @@ import org.tallyway.runtime.Loop;
 /**
  * What a log node's payouts are handed.
  *
- * @param loop runs the reconciler and the leader's answers to questions
+ * @param loop runs the leader's errands, and its answers to questions
  * @param dispatchLoop runs the open payouts alone, so that no question delays a cash-out
  * @param readers may wait for the disk
  * @param inHandLimit how many payouts this node may have on their way at once

@@ -29,7 +29,7 @@ import org.tallyway.log.state.LaneMachine;
  * the book has errands of its own, so no bank waits for another, and an empty book has none. Used
  * on one loop.
  */
-public final class Reconciler implements Queues {
+public final class Errands implements Queues {
   private static final Duration BEAT = Duration.ofMillis(250);
 
   /** Makes the longest pause 2 s, which is how late a bank's return to work is noticed. */
@@ -63,7 +63,7 @@ public final class Reconciler implements Queues {
   /** Empty while this node follows. */
   private Optional<Takeover> takeover = Optional.empty();
 
-  Reconciler(Leading leading, FactFollower facts) {
+  Errands(Leading leading, FactFollower facts) {
     this.leading = leading;
     this.facts = facts;
     world = leading.world();

@@ -1,0 +1,163 @@
+package org.tallyway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.runtime.flow.Urgency;
+
+/** What a lane's leader sends to the gateways, and in what order. */
+class OpenPayoutsTest {
+  private final Rig rig = PlainPathTest.roomyRig(1);
+  private final RigEngine engine = new RigEngine(rig, rig.node(0));
+  private final List<PayoutResult> results = new ArrayList<>();
+
+  private void start(int node, List<Decision> decisions, Urgency urgency) {
+    RigNode at = rig.node(node);
+    at.core
+        .payouts()
+        .pay(
+            at.loop,
+            decisions,
+            urgency,
+            Duration.ofSeconds(20),
+            (_, result) -> results.add(result));
+  }
+
+  private static Optional<PaymentReply> putOff(PaymentResult.Delay why, long millis) {
+    return Optional.of(new PaymentReply(new PaymentResult.Retry(why, "", millis)));
+  }
+
+  private Stream<PaymentOutcome> outcomes() {
+    return results.stream().map(result -> ((PayoutResult.Logged) result).outcome());
+  }
+
+  @Test
+  void repeatsOfAnOpenPayoutCallNoGatewayAndShareItsEnd() {
+    List<Decision> one = List.of(Rig.decision("a"));
+    rig.gateway.script = _ -> putOff(PaymentResult.Delay.LEDGER_UNREACHABLE, 2000);
+    start(0, one, Urgency.INSTANT);
+    rig.run(0.1);
+    rig.gateway.script = _ -> Optional.empty();
+
+    for (int node = 0; node < 3; node++) {
+      start(node, one, Urgency.INSTANT);
+      rig.run(0.5);
+    }
+    assertThat(rig.gateway.presented).isOne();
+    rig.run(0.6);
+
+    assertThat(outcomes()).hasSize(4).containsOnly(PaymentOutcome.PAID);
+    assertThat(rig.gateway.presented).isEqualTo(2);
+    assertThat(rig.gateway.askedAbout).isZero();
+  }
+
+  @Test
+  void aRepeatDoesNotWaitForAnOpenPayoutThatWasCancelled() {
+    List<Decision> one = List.of(Rig.decision("a"));
+    rig.gateway.script = _ -> putOff(PaymentResult.Delay.LEDGER_UNREACHABLE, 2000);
+    start(0, one, Urgency.INSTANT);
+    rig.run(0.1);
+    var _ = rig.clock.await(engine.lookUps().cancel(rig.node(0).loop, List.of("a")));
+
+    start(0, one, Urgency.INSTANT);
+    rig.run(0.2);
+
+    assertThat(outcomes()).containsExactly(PaymentOutcome.CANCELLED);
+  }
+
+  @Test
+  void aFileForAFullBankStaysUnsentAndThenLeavesOldestFirst() {
+    List<Long> paid = new ArrayList<>();
+    rig.gateway.room = 0;
+    rig.gateway.script = _ -> putOff(PaymentResult.Delay.OVERLOADED, 100);
+    start(0, RigEngine.decisions(Rig.BANK, 4000), Urgency.BULK);
+    rig.run(0.3);
+    assertThat(outcomes()).hasSize(4000).containsOnly(PaymentOutcome.NOT_SENT);
+    assertThat(rig.gateway.presented).as("before the gateway's first report").isLessThan(1100);
+
+    rig.gateway.presented = 0;
+    rig.run(5);
+    assertThat(rig.gateway.presented).as("probes").isBetween(1, 5 * 128 + 32);
+
+    rig.gateway.room = 100;
+    rig.gateway.script =
+        receipt -> {
+          paid.add(receipt.publicPart().slot());
+          return Optional.empty();
+        };
+    rig.run(5);
+    assertThat(paid).hasSize(4000);
+    assertThat(paid.subList(100, 4000)).as("after the probes that were pausing").isSorted();
+  }
+
+  @Test
+  void whenABankIsBackItsOldestPayoutsGoFirst() {
+    rig.gateway.bankDown = true;
+    engine.send(RigEngine.decisions(Rig.BANK, 4000));
+    rig.run(3);
+    List<Long> paid = new ArrayList<>();
+    rig.gateway.script =
+        receipt -> {
+          paid.add(receipt.publicPart().slot());
+          return Optional.empty();
+        };
+
+    rig.gateway.bankDown = false;
+    rig.run(10);
+
+    assertThat(paid).hasSize(4000);
+    assertThat(paid.indexOf(Collections.min(paid))).isLessThan(200);
+  }
+
+  @Test
+  void aCashOutIsSentThoughAFileHasFilledItsBank() {
+    rig.gateway.room = 0;
+    rig.gateway.script =
+        receipt ->
+            receipt.open().id().equals("cash-out")
+                ? Optional.empty()
+                : putOff(PaymentResult.Delay.OVERLOADED, 100);
+    engine.send(RigEngine.decisions(Rig.BANK, 2000));
+
+    start(0, List.of(Rig.decision("cash-out")), Urgency.INSTANT);
+    rig.run(0.05);
+
+    assertThat(outcomes()).containsExactly(PaymentOutcome.PAID);
+  }
+
+  @Test
+  void aNewLeaderSendsWhatNeverLeftAndMakesNoEventOfWhatIsAtItsBank() {
+    rig.gateway.takesNoPayments = true;
+    start(0, List.of(Rig.decision("left"), Rig.decision("stayed")), Urgency.INSTANT);
+    rig.run(0.1);
+    long left = engine.lookUp("left").slot();
+    rig.gateway.reports.put(left, PaymentReport.of(PaymentOutcome.AT_BANK));
+
+    rig.node(0).crash();
+    rig.gateway.takesNoPayments = false;
+    rig.node(1).lead();
+    rig.run(0.5);
+    assertThat(rig.gateway.paidSlots).containsExactly(left + 1);
+    rig.run(1);
+    rig.gateway.recordExecution(left);
+    rig.run(3);
+
+    assertThat(rig.gateway.presented).isOne();
+    assertThat(new RigEngine(rig, rig.node(1)).events())
+        .extracting(PayoutEvent::outcome)
+        .containsExactly(PaymentOutcome.PAID, PaymentOutcome.PAID);
+  }
+}

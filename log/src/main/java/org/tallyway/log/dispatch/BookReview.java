@@ -85,7 +85,7 @@ final class BookReview implements Errand {
 
   /** Any other open payout may have to be stopped, listed or cancelled meanwhile. */
   private boolean isInHand(Tracked payout) {
-    return group.stage() == Stage.IN_HAND && !world.rules().isBarred(payout)
+    return (group.stage() == Stage.IN_HAND && !world.rules().isBarred(payout))
         ? leading.open().isInHand(payout.slot())
         : leading.open().isExecuted(payout.slot());
   }

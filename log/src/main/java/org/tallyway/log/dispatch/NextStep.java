@@ -76,7 +76,7 @@ record NextStep(Action action, long pauseMillis) {
     } else if (payout.follows) {
       return new NextStep(Action.JUDGE, BETWEEN_VERDICTS_MILLIS);
     }
-    long earlier = payout.tries - 1;
+    long earlier = payout.tries - 1L;
     // Refusing costs a gateway too, so a crowd that kept coming back would leave it no time.
     long backOff =
         heard.foundNoRoom()

@@ -54,7 +54,7 @@ final class ManualsTransport {
   }
 
   void letUploadFinish() throws IOException, InterruptedException {
-    long pid = Long.parseLong(Files.readString(host.resolve("out/.lock")));
+    long pid = Long.parseLong(Files.readString(host.resolve("out/.lock")).split(" ", -1)[0]);
     Files.createFile(host.resolve("go"));
     Web.until(
         "the upload has ended",

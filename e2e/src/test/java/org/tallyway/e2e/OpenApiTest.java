@@ -16,7 +16,7 @@ import org.tallyway.archive.counts.Loan;
 import org.tallyway.archive.counts.Page;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
-import org.tallyway.client.gateway.FrameAnswer;
+import org.tallyway.ledgerapi.FrameAnswer;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Passbook;

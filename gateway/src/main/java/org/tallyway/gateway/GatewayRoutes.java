@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -40,6 +39,7 @@ import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.FactPage;
+import org.tallyway.ledgerapi.FrameAnswer;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.Return;
@@ -163,11 +163,10 @@ public final class GatewayRoutes {
 
   private void pay(Exchange call) {
     if (isFromLog(call)) {
-      SameRelease.require(call.header("authorization"));
-      serveList(call, paymentForm, payments -> payments::payForLog);
-    } else {
-      serveList(call, paymentForm, payments -> payments::pay);
+      // Only an older log sends its payouts so.
+      throw SameRelease.refusal();
     }
+    serveList(call, paymentForm, payments -> payments::pay);
   }
 
   private void serveList(

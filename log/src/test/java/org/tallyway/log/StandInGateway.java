@@ -15,13 +15,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.tallyway.client.engine.Endpoints;
-import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.FactPage;
+import org.tallyway.ledgerapi.FrameAnswer;
 import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.LedgerActs;
@@ -117,9 +117,7 @@ final class StandInGateway {
               new ScriptedHttp(
                   loop,
                   request ->
-                      (takesNoPayments
-                                  && Set.of("/v1/payments", FrameAnswer.PATH)
-                                      .contains(request.path()))
+                      (takesNoPayments && request.path().equals(FrameAnswer.PATH))
                               || (takesNoCancellations
                                   && request.path().equals("/v1/cancellations"))
                           ? Optional.empty()
@@ -150,11 +148,6 @@ final class StandInGateway {
       return new LedgerActs(List.of(Optional.of(page).filter(_ -> !ledgerDown))).toBytes();
     }
     return switch (request.path()) {
-      case "/v1/payments" ->
-          Json.list(
-              "results",
-              presentedIn(request).stream().map(this::present).toList(),
-              PaymentReply::write);
       case FreezeOrder.PATH -> {
         FreezeOrder order = Decoder.parse(request.body(), FreezeOrder::decode);
         freezes = ledgerDown ? freezes : freezes.with(order.freezes());
@@ -238,10 +231,6 @@ final class StandInGateway {
     askedAbout++;
     PaymentOutcome usual = paidSlots.contains(slot) ? PaymentOutcome.PAID : PaymentOutcome.NOT_SENT;
     return ledgerDown ? PaymentReport.UNKNOWN : reports.getOrDefault(slot, PaymentReport.of(usual));
-  }
-
-  private static List<Presented> presentedIn(Request request) {
-    return Json.parse(request.body()).list("receipts", Presented::read);
   }
 
   private PaymentReply present(Presented item) {

@@ -61,20 +61,6 @@ final class Attempt<T, R> {
     server.send(ListAnswer.streamed(request), route::anyUp, reading::part, reading::ended);
   }
 
-  /** In place of sending: takes a result for each item. */
-  void wasAnswered(Server server, List<JsonValue> results) {
-    var reading = new Reading(server);
-    for (int i = 0; i < results.size(); i++) {
-      reading.result(i, new Read<>(api.read(results.get(i)), results.get(i)));
-    }
-    reading.finish();
-  }
-
-  /** In place of sending: takes the end of a request that gave no item a result. */
-  void hasFailed(Server server, HttpResult result) {
-    new Reading(server).ended(result);
-  }
-
   private final class Reading implements ListAnswer.Listener<Read<R>> {
     private final Server server;
     private final ListAnswer<Read<R>> answer;

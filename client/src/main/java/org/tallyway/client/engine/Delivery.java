@@ -136,13 +136,6 @@ final class Delivery<T, R> {
             });
   }
 
-  /** Starts from an attempt that was made some other way, and is yet to be told how it went. */
-  Attempt<T, R> alreadySent(List<T> values, Route route) {
-    var attempt = new Attempt<>(outbox, api, route, priority, Duration.ZERO);
-    attempt.add(itemsOf(values));
-    return attempt;
-  }
-
   private List<Item<T, R>> itemsOf(List<T> values) {
     var items = new ArrayList<Item<T, R>>(values.size());
     for (T value : values) {

@@ -45,11 +45,6 @@ final class Detours {
     this.servers = servers;
   }
 
-  /** Whether some gateway is known not to serve some bank. */
-  boolean anyByBank() {
-    return !byBank.isEmpty();
-  }
-
   /** Empty if any gateway will do. */
   Optional<Route> routeOf(String receipt) {
     forgetOldOutages();

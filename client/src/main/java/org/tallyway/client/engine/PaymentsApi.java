@@ -47,10 +47,6 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
     detours = plain.detours;
   }
 
-  boolean hasDetours() {
-    return detours.anyByBank();
-  }
-
   boolean hasGateways() {
     return !servers.isEmpty();
   }

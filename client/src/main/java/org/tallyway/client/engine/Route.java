@@ -1,10 +1,8 @@
 package org.tallyway.client.engine;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,25 +13,17 @@ final class Route {
   /** A node loses its turn if it has this many more requests out than the next. */
   private static final int TOLERATED_LEAD = 4;
 
-  /** A gateway with this many payments to work on leaves the next frame to another. */
-  private static final int BUSY = 128;
-
   /**
    * The nodes that share the work. Hundreds of gateways would each run cold code, and make claims
    * so small that their number buries the ledger (journal/bugs/many-gateways-bury-the-ledger.md).
    */
   private static final int AT_WORK = 7;
 
-  private static final long SPREADING_NANOS = Duration.ofSeconds(5).toNanos();
-
   private final List<Server> servers;
   private final Nearness nearness;
-  private final UntakenFrames untaken = new UntakenFrames();
   private final boolean lane;
   private final @Nullable LaneLeader leader;
-  private int first;
   private int turn;
-  private OptionalLong spreadUntil = OptionalLong.empty();
 
   Route(List<Server> servers, int firstTurn) {
     this(servers, firstTurn, false);
@@ -84,9 +74,7 @@ final class Route {
     if (servers.stream().noneMatch(this::isNearAndKeepsUp)) {
       nearness.findNearest();
     }
-    List<Server> working = working();
-    List<Server> prompt = working.stream().filter(server -> !server.isShunned()).toList();
-    List<Server> wanted = prompt.isEmpty() ? working : prompt;
+    List<Server> wanted = working();
     for (int tried = 0; tried < wanted.size(); tried++) {
       turn = turnAfter(wanted);
       Server server = servers.get(turn);
@@ -98,36 +86,6 @@ final class Route {
 
     turn = turnAfter(servers);
     return servers.get(turn);
-  }
-
-  /**
-   * The first near node, from the given one on, that is not busy. So under a light load the others
-   * sleep. A stalled node must have its turns, since nothing else shows that it has recovered.
-   */
-  Server pickSteadily(int first) {
-    long now = servers.getFirst().nanoTime();
-    untaken.review(now);
-    nearness.review(now);
-    this.first = first;
-    List<Server> working = working();
-    if (now - spreadUntil.orElse(now) >= 0 && working.stream().noneMatch(Server::isStalled)) {
-      for (Server server : working) {
-        if (server.keepsUp() && server.untaken() < BUSY) {
-          return server;
-        }
-      }
-    }
-
-    return pick();
-  }
-
-  UntakenFrames untaken() {
-    return untaken;
-  }
-
-  /** Has {@link #pickSteadily} take the nodes in turn for a while. */
-  void spread() {
-    spreadUntil = OptionalLong.of(servers.getFirst().nanoTime() + SPREADING_NANOS);
   }
 
   private boolean isNearAndKeepsUp(Server server) {
@@ -153,7 +111,7 @@ final class Route {
     List<Server> working = new ArrayList<>();
     int able = 0;
     for (int i = 0; i < servers.size() && able < AT_WORK; i++) {
-      Server server = servers.get((first + i) % servers.size());
+      Server server = servers.get(i);
       if (server.isUp() && nearness.isNear(server)) {
         boolean isAble = !server.isStalled() && !server.isFull();
         if (isAble || working.size() - able < AT_WORK) {

@@ -2,35 +2,22 @@ package org.tallyway.client.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.net.URI;
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.PaymentReport;
-import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.protocol.receipt.BatchFrame;
-import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.flow.Greeter;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
-import org.tallyway.runtime.http.Response;
 
 /**
  * Sends decisions and receipts from one loop, with retries and failover, and reports each item as
@@ -55,13 +42,9 @@ public final class Sender {
   private final HttpClient requests;
   private final Outbox outbox;
   private final List<Server> logs;
-  private final List<Server> gateways;
   private final DecisionsApi decisions;
   private final PaymentsApi payments;
-  private final HandOversApi handOvers;
   private final PaymentsApi cancellations;
-  private final PaymentsApi logsCancellations;
-  private final OutcomesApi outcomes;
   private final String logToken;
   private long logsCheckedAt;
   private boolean wantsReceipts = true;
@@ -80,19 +63,12 @@ public final class Sender {
     logs.forEach(Server::leaveWhenUnready);
     logsCheckedAt = loop.nanoTime();
     decisions = new DecisionsApi(logs, endpoints.log().token(), endpoints.trust());
-    gateways = servers(endpoints.gateways(), requests, probes, GATEWAY_PROBE_TIMEOUT);
+    List<Server> gateways = servers(endpoints.gateways(), requests, probes, GATEWAY_PROBE_TIMEOUT);
     int firstTurn = random.nextInt(Short.MAX_VALUE);
     logToken = endpoints.log().token();
-    outcomes =
-        new OutcomesApi(
-            "/v1/payments/outcomes", new Route(gateways, firstTurn), endpoints.gateways().token());
     payments = new PaymentsApi("/v1/payments", gateways, endpoints.gateways().token(), firstTurn);
-    handOvers = new HandOversApi(payments, endpoints.gateways().token());
     cancellations =
         new PaymentsApi("/v1/cancellations", gateways, endpoints.gateways().token(), firstTurn);
-    logsCancellations =
-        new PaymentsApi(
-            cancellations, request -> request.withHeader(Presented.FOR_LOG_HEADER, "1"));
   }
 
   /** A sender over real sockets. */
@@ -116,12 +92,6 @@ public final class Sender {
     outbox.stopGathering();
   }
 
-  /** Also leaves a silent gateway sooner, since "already spent" is as good an answer to the log. */
-  public void actForLog(Function<URI, Shunning> shunningOf) {
-    gateways.forEach(
-        gateway -> gateway.judgeBy(LOG_PROBE_TIMEOUT, shunningOf.apply(gateway.url())));
-  }
-
   /**
    * From now on, a cash-out that finds this many waiting for its lane ends at once, as not sent.
    * See {@link TallywayClient#limitWaitingCashOuts}.
@@ -143,14 +113,6 @@ public final class Sender {
   public void greet() {
     greet(decisions);
     greet(payments);
-  }
-
-  /** Keeps a connection to each gateway open, with empty lists, while that is wanted. */
-  public void keepGatewaysOpen(BooleanSupplier wanted) {
-    for (Server gateway : gateways) {
-      Request empty = payments.request(gateway.url(), List.of(), GREETING_TIMEOUT);
-      Greeter.OF_NODES.start(loop, wanted, answered -> gateway.greet(empty, answered));
-    }
   }
 
   private static void greet(ListApi<?, ?> api) {
@@ -207,75 +169,6 @@ public final class Sender {
     checkIdleLogs();
   }
 
-  /** Asks one gateway, once. Empty if it gives no answer that can be read. */
-  public <T> void callGateway(
-      String path,
-      Optional<byte[]> body,
-      Duration timeout,
-      Function<byte[], T> reader,
-      Consumer<Optional<T>> done) {
-    Server gateway = outcomes.gateways().pick();
-    gateway.send(
-        body.map(
-                bytes ->
-                    Request.post(gateway.url(), path, bytes, timeout)
-                        .withBody("application/octet-stream", bytes))
-            .orElse(Request.get(gateway.url(), path, timeout))
-            .withToken(outcomes.token()),
-        outcomes.gateways()::anyUp,
-        result -> done.accept(bodyOf(result, reader)));
-  }
-
-  private static <T> Optional<T> bodyOf(HttpResult result, Function<byte[], T> reader) {
-    try {
-      return result instanceof HttpResult.Answered(Response reply) && reply.status() == 200
-          ? Optional.of(reader.apply(reply.body()))
-          : Optional.empty();
-    } catch (InvalidException garbled) {
-      return Optional.empty();
-    }
-  }
-
-  /** Asks what became of payments, without paying any. */
-  public void outcomes(List<SlotId> slots, Duration patience, Progress<PaymentReport> progress) {
-    new Delivery<>(outbox, outcomes, Priority.ofList(slots.size()), patience, progress)
-        .start(slots);
-  }
-
-  /**
-   * For the log: has the ledger grant nothing more to its {@link #handOver} of these slots, or
-   * lifts that. An item ends with the slot's outcome afterwards.
-   */
-  public void park(
-      List<SlotId> slots, boolean parked, Duration patience, Progress<PaymentReport> progress) {
-    var api =
-        new OutcomesApi(
-            parked ? "/v1/payments/park" : "/v1/payments/unpark",
-            outcomes.gateways(),
-            outcomes.token());
-    new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
-  }
-
-  /** For the log: parks cancelled payouts, and takes them out of bank files that have not left. */
-  public void recall(List<SlotId> slots, Duration patience, Progress<PaymentReport> progress) {
-    var api = new OutcomesApi("/v1/payments/recall", outcomes.gateways(), outcomes.token());
-    new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
-  }
-
-  /** For the log: takes payouts out of bank files that have not left, and cancels none. */
-  public void takeBack(List<SlotId> slots, Duration patience, Progress<PaymentReport> progress) {
-    var api = new OutcomesApi("/v1/payments/take-back", outcomes.gateways(), outcomes.token());
-    new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
-  }
-
-  /**
-   * For the log: their outcomes, once the banks have been asked about claims that nobody attends.
-   */
-  public void follow(List<SlotId> slots, Duration patience, Progress<PaymentReport> progress) {
-    var api = new OutcomesApi("/v1/payments/follow", outcomes.gateways(), outcomes.token());
-    new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
-  }
-
   private void checkIdleLogs() {
     long now = loop.nanoTime();
     if (now - logsCheckedAt >= LOG_CHECK_NANOS) {
@@ -295,32 +188,6 @@ public final class Sender {
       Progress<PaymentResult> progress) {
     new Delivery<>(outbox, payments, priority, patience, progress)
         .start(receipts.stream().map(Presented::new).toList());
-  }
-
-  /** The same, except that an item ends once its bank has it. */
-  public void handOver(
-      List<String> receipts,
-      Priority priority,
-      Duration patience,
-      Progress<PaymentReply> progress) {
-    new Delivery<>(outbox, handOvers, priority, patience, progress)
-        .start(receipts.stream().map(Presented::new).toList());
-  }
-
-  /** The same for the slots of a {@link BatchFrame} that are to be paid. */
-  public void handOver(
-      int lane,
-      byte[] frame,
-      BitSet positions,
-      Priority priority,
-      Duration patience,
-      FrameProgress progress) {
-    var attempt = new FrameAttempt(outbox, handOvers, positions, priority, patience, progress);
-    if (payments.hasDetours()) {
-      attempt.sendApart();
-    } else {
-      attempt.send(lane, frame, outcomes.token());
-    }
   }
 
   public void cancel(List<String> receipts, Duration patience, Progress<PaymentResult> progress) {
@@ -345,12 +212,6 @@ public final class Sender {
         receipts,
         patience,
         progress);
-  }
-
-  /** The same for the log, which has recorded who gave the order. */
-  public void cancelForLog(
-      List<String> receipts, Duration patience, Progress<PaymentResult> progress) {
-    cancel(logsCancellations, receipts, patience, progress);
   }
 
   private void cancel(

@@ -77,15 +77,13 @@ final class Server {
   private final RecentTimes distances = new RecentTimes(DISTANCES_KEPT);
   private OptionalLong roundTrip = OptionalLong.empty();
   private OptionalLong distance = OptionalLong.empty();
-  private Duration probeTimeout;
+  private final Duration probeTimeout;
   private Doubts doubts = (_, _) -> {};
   private boolean leads;
   private boolean doubted;
   private long doubtedSince;
   private long heardAt;
-  private Shunning shunning;
   private boolean measuring;
-  private int untaken;
   private int doublings;
   private long gaveUpAt;
   private long behindUntil;
@@ -108,12 +106,6 @@ final class Server {
     this.probes = probes;
     behindUntil = loop.nanoTime();
     fullUntil = behindUntil;
-    shunning = new Shunning(behindUntil);
-  }
-
-  void judgeBy(Duration timeout, Shunning shared) {
-    shunning = shared;
-    probeTimeout = timeout;
   }
 
   void whenDoubted(Doubts listener) {
@@ -174,31 +166,13 @@ final class Server {
     return flights.size();
   }
 
-  /** The payments of frames that have yet to leave this gateway for their banks. */
-  int untaken() {
-    return untaken;
-  }
-
-  void addUntaken(int count) {
-    untaken += count;
-  }
-
   boolean isUp() {
     return up;
   }
 
   /** Whether it is up, makes progress, and has not lately turned work away. */
   boolean keepsUp() {
-    return up && !isStalled() && !isShunned() && loop.nanoTime() - behindUntil >= 0;
-  }
-
-  /** Makes a gateway that lags behind the others the last choice for a while. */
-  void shun() {
-    shunning.begin(loop.nanoTime());
-  }
-
-  boolean isShunned() {
-    return shunning.lasts(loop.nanoTime());
+    return up && !isStalled() && loop.nanoTime() - behindUntil >= 0;
   }
 
   void turnedWorkAway() {
@@ -226,18 +200,6 @@ final class Server {
   /** The shortest of the last few round trips, in nanoseconds. */
   OptionalLong roundTrip() {
     return roundTrip;
-  }
-
-  /** Opens both kinds of connection, and says whether the node answered. */
-  void greet(Request harmless, Consumer<Boolean> answered) {
-    requests.send(
-        harmless,
-        result -> {
-          if (result instanceof HttpResult.Answered) {
-            measure();
-          }
-          answered.accept(result instanceof HttpResult.Answered);
-        });
   }
 
   /** Times one more round trip. The first does not count alone, since it opens the connection. */

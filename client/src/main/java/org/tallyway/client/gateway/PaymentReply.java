@@ -52,7 +52,7 @@ public record PaymentReply(
     out.writeEndObject();
   }
 
-  void writeFields(JsonGenerator out) throws IOException {
+  private void writeFields(JsonGenerator out) throws IOException {
     PaymentJson.writeFields(out, result);
     if (attempt.isPresent()) {
       writeAttempt(out, attempt.getAsLong());

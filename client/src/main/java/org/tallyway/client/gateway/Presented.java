@@ -14,7 +14,7 @@ import org.tallyway.runtime.json.JsonValue;
  * @param attempt the attempt that an earlier answer said was this caller's own
  */
 public record Presented(String receipt, OptionalLong attempt) {
-  /** Marks a request that the log makes by itself. */
+  /** Marks a cancellation that the log makes by itself. */
   public static final String FOR_LOG_HEADER = "tallyway-for-log";
 
   private static final String RECEIPT = "receipt";

@@ -167,42 +167,8 @@ class LeavingTest {
     assertThat(route.pick()).isEqualTo(b);
   }
 
-  @Test
-  void aGatewayThatAnotherOvertakesLosesItsFramesAndIsTriedAgainLater() {
-    frameTo(a);
-    runFor(260);
-    assertThat(route.pickSteadily(0)).isEqualTo(b);
-    frameTo(b).ended(true);
-    runFor(450);
-
-    assertThat(givenUp).containsExactly(a);
-    runFor(5000);
-    assertThat(List.of(route.pickSteadily(0), route.pick(), route.pick(), route.pick()))
-        .doesNotContain(a);
-    runFor(5000);
-    assertThat(a.isShunned()).isFalse();
-  }
-
-  @Test
-  void aLedgerThatHoldsUpEveryGatewayGetsNoneShunned() {
-    UntakenFrames.Ending first = frameTo(a);
-    UntakenFrames.Ending second = frameTo(b);
-    runFor(2000);
-    second.ended(true);
-    runFor(30);
-    first.ended(true);
-    runFor(1000);
-
-    assertThat(givenUp).isEmpty();
-    assertThat(route.pickSteadily(0)).isEqualTo(a);
-  }
-
   private void follow(Server named) {
     route.follow(named, term, named);
-  }
-
-  private UntakenFrames.Ending frameTo(Server gateway) {
-    return route.untaken().add(gateway, () -> givenUp.add(gateway));
   }
 
   private void send(Server server, String path) {

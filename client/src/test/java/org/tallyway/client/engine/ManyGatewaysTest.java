@@ -26,10 +26,9 @@ class ManyGatewaysTest {
   private final Route route = new Route(gateways, 0);
 
   @Test
-  void framesAndRetriesStayOnSevenGatewaysHoweverLateTheyAre() {
+  void paymentsStayOnSevenGatewaysHoweverLateTheyAre() {
     gateways.forEach(Server::fellBehind);
 
-    assertThat(picked(() -> route.pickSteadily(0))).containsExactly(0, 1, 2, 3, 4, 5, 6);
     assertThat(picked(route::pick)).containsExactly(0, 1, 2, 3, 4, 5, 6);
   }
 

@@ -7,7 +7,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +14,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -411,7 +406,7 @@ class SenderTest {
     }
 
     assertThat(List.of(tryOnce(sender, _ -> {}), tryOnce(sender, _ -> {})))
-        .contains(new Outcome.Answered<>(new PaymentReply(PAID)));
+        .contains(new Outcome.Answered<>(PAID));
   }
 
   @Test
@@ -427,43 +422,6 @@ class SenderTest {
       serve(B, () -> results(able.equals(B) ? PAID : wrongBank));
       assertThat(pay(sender, "sound")).containsExactly(new Outcome.Answered<>(PAID));
     }
-  }
-
-  @Test
-  void whatAFrameLeavesInDoubtGoesOn() {
-    var first = new FrameAnswer.Writer();
-    first.executed(0);
-    first.result(1, new PaymentReply(new PaymentResult.InDoubt("R"), OptionalLong.of(7)));
-    var answers = new ArrayDeque<>(List.of(answer(first.drain()), results(PAID)));
-    serve(A, answers::remove);
-
-    assertThat(payFrame(sender(A))).containsExactly(new Outcome.Answered<>(new PaymentReply(PAID)));
-    assertThat(Json.parse(http.posts().getLast().body()).list("receipts", Presented::read))
-        .containsExactly(new Presented("receipt 1"));
-    assertThat(http.posts().getLast().headers()).containsKey(Presented.FOR_LOG_HEADER);
-  }
-
-  @Test
-  void aFrameAtAFrozenGatewayGoesOnAtAnotherWhichGetsTheNextToo() {
-    var answers = new ArrayDeque<>(List.of(results(PAID, PAID), bothExecuted(false)));
-    serve(B, answers::remove);
-    Sender sender = sender(A, B);
-
-    assertThat(payFrame(sender)).hasSize(2).hasOnlyElementsOfType(Outcome.Answered.class);
-    assertThat(payFrame(sender)).isEmpty();
-    assertThat(http.posts()).map(Request::server).containsExactly(A, B, B);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, 1", "true, 3"})
-  void framesKeepToOneGatewayUnlessItsBankIsCrowded(boolean crowded, int used) {
-    List.of(A, B, C).forEach(gateway -> serve(gateway, () -> bothExecuted(crowded)));
-    Sender sender = sender(A, B, C);
-    for (int i = 0; i < 6; i++) {
-      assertThat(payFrame(sender)).isEmpty();
-    }
-
-    assertThat(http.posts().stream().map(Request::server).distinct()).hasSize(used);
   }
 
   @Test
@@ -500,48 +458,6 @@ class SenderTest {
     assertThat(answered).containsExactly(false, true, true, true);
   }
 
-  private static Optional<HttpResult> bothExecuted(boolean crowded) {
-    var records = new FrameAnswer.Writer();
-    if (crowded) {
-      records.crowded();
-    }
-    records.executed(0);
-    records.executed(1);
-    return answer(records.drain());
-  }
-
-  /** Sends a frame of two slots, and gives what came within a second of those that it left over. */
-  private List<Outcome<PaymentReply>> payFrame(Sender sender) {
-    List<Outcome<PaymentReply>> outcomes = new ArrayList<>();
-    var taken = new AtomicInteger();
-    sender.handOver(
-        0,
-        new byte[1],
-        BitSet.valueOf(new long[] {3}),
-        Priority.INSTANT,
-        Duration.ofSeconds(5),
-        new FrameProgress() {
-          @Override
-          public void executed(BitSet positions) {}
-
-          @Override
-          public FrameProgress.Rest leftOver(BitSet positions) {
-            var rest = new Collector<PaymentReply>(positions.cardinality(), () -> {});
-            var _ = rest.all().thenAccept(outcomes::addAll);
-            return new FrameProgress.Rest(
-                positions.stream().mapToObj(at -> "receipt " + at).toList(), rest);
-          }
-
-          @Override
-          public void taken() {
-            taken.incrementAndGet();
-          }
-        });
-    clock.runFor(Duration.ofSeconds(1));
-    assertThat(taken).hasValue(1);
-    return outcomes;
-  }
-
   private void serve(URI gateway, Supplier<Optional<HttpResult>> payments) {
     nodes.put(gateway, request -> request.path().equals("/health") ? HEALTHY : payments.get());
   }
@@ -568,16 +484,15 @@ class SenderTest {
         loop, new Endpoints(Optional.empty(), service, service), client, client, new Random(1));
   }
 
-  /** As the log does for a doubt, or when a bank is down. */
-  private Outcome<PaymentReply> tryOnce(Sender sender, Consumer<String> reasons) {
-    var ending = new CompletableFuture<Outcome<PaymentReply>>();
-    sender.handOver(
+  private Outcome<PaymentResult> tryOnce(Sender sender, Consumer<String> reasons) {
+    var ending = new CompletableFuture<Outcome<PaymentResult>>();
+    sender.pay(
         List.of("receipt"),
         Priority.INSTANT,
         Duration.ofSeconds(5),
         new Progress<>() {
           @Override
-          public void ended(int index, Outcome<PaymentReply> outcome) {
+          public void ended(int index, Outcome<PaymentResult> outcome) {
             ending.complete(outcome);
           }
 

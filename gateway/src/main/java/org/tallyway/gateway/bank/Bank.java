@@ -15,6 +15,9 @@ import org.tallyway.runtime.Halt;
  * callback runs exactly once, on that loop, never inside the call, and within a bounded time.
  */
 public interface Bank {
+  /** How many enquiries a loop makes at once, of each sort: with a fence, and without. */
+  int ENQUIRIES_IN_FLIGHT = 4;
+
   /** A bank may take 20 s over a request. An adapter should give up after this long. */
   Duration PATIENCE = Duration.ofSeconds(25);
 

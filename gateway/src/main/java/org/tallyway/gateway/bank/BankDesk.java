@@ -30,9 +30,6 @@ import org.tallyway.spend.PayerRule;
  * no other. Used on one loop.
  */
 public final class BankDesk {
-  /** Of each sort: with a fence, and without. */
-  public static final int ENQUIRIES_IN_FLIGHT = 4;
-
   /** Of each priority. More would fill the gateway, and so delay other banks' payments. */
   private static final int WAITING_LIMIT = 10_000;
 
@@ -450,7 +447,7 @@ public final class BankDesk {
     return new Conveyor<>(
         loop,
         bank.longestEnquiry(),
-        ENQUIRIES_IN_FLIGHT,
+        Bank.ENQUIRIES_IN_FLIGHT,
         (batch, returned) -> {
           Runnable landed = bankHealth.asking(returned);
           bank.enquire(

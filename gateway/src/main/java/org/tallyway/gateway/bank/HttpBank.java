@@ -38,7 +38,7 @@ import org.tallyway.spend.PayerRule;
 /** A bank that speaks the JSON protocol of docs/banks.md, as the sandbox bank does. */
 public final class HttpBank implements Bank {
   /** The connections that enquiries and a probe need, beside those for transfers. */
-  public static final int SPARE_CONNECTIONS = 2 * BankDesk.ENQUIRIES_IN_FLIGHT + 1;
+  public static final int SPARE_CONNECTIONS = 2 * ENQUIRIES_IN_FLIGHT + 1;
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 

@@ -27,13 +27,7 @@ public final class Payments {
 
   /** Pays each receipt at most once across all gateways. */
   public void pay(List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results) {
-    start(listOf(Payment.Goal.PAY, urgency, false, receipts, results));
-  }
-
-  /** The same for the log, which keeps on its disk the bulk payouts that must wait for a bank. */
-  public void payForLog(
-      List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results) {
-    start(listOf(Payment.Goal.PAY, urgency, true, receipts, results));
+    start(listOf(Payment.Goal.PAY, urgency, receipts, results));
   }
 
   /** The same for a frame of the log's. */
@@ -58,7 +52,7 @@ public final class Payments {
 
   /** Spends each receipt without paying it, unless it is paid already. */
   public void cancel(List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results) {
-    start(listOf(Payment.Goal.CANCEL, urgency, false, receipts, results));
+    start(listOf(Payment.Goal.CANCEL, urgency, receipts, results));
   }
 
   public void cancel(List<Presented> receipts, Consumer<List<PaymentReply>> done) {
@@ -74,11 +68,7 @@ public final class Payments {
   }
 
   private Order listOf(
-      Payment.Goal goal,
-      Urgency urgency,
-      boolean forLog,
-      List<Presented> receipts,
-      ResultSink<PaymentReply> sink) {
+      Payment.Goal goal, Urgency urgency, List<Presented> receipts, ResultSink<PaymentReply> sink) {
     var indexes = new BitSet();
     indexes.set(0, receipts.size());
     // Each text is let go once it is read, since a payment may wait long.
@@ -89,7 +79,7 @@ public final class Payments {
           unread[index] = null;
           return Payment.read(order, index, goal, presented);
         };
-    boolean paces = forLog || Priority.of(urgency) == Priority.BULK;
+    boolean paces = Priority.of(urgency) == Priority.BULK;
     var results =
         new OrderResults() {
           private int untaken = unread.length;
@@ -106,7 +96,7 @@ public final class Payments {
             }
           }
         };
-    return new Order(parts, urgency, forLog, indexes, texts, results);
+    return new Order(parts, urgency, false, indexes, texts, results);
   }
 
   private void start(Order order) {

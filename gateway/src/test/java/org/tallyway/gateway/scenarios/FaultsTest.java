@@ -310,15 +310,7 @@ class FaultsTest {
   }
 
   private CompletableFuture<List<PaymentResult>> payForLog(int gateway) {
-    return side.<List<PaymentReply>>on(
-            gateway,
-            (core, done) ->
-                core.payments()
-                    .payForLog(
-                        List.of(new Presented(receipt.format())),
-                        Priority.INSTANT.urgency(),
-                        ResultSink.whole(1, done)))
-        .thenApply(replies -> List.of(replies.getFirst().result()));
+    return new SentBatch(side, gateway, List.of(receipt)).first.thenApply(List::of);
   }
 
   private PaymentOutcome park(boolean parked) {

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.Gateway;
 import org.tallyway.gateway.pay.OrderResults;
@@ -18,6 +20,7 @@ import org.tallyway.protocol.receipt.Receipt;
 /** A signed batch on its way through a gateway, as the log would send it. */
 final class SentBatch implements OrderResults {
   final Map<Integer, String> results = new TreeMap<>();
+  final CompletableFuture<PaymentResult> first = new CompletableFuture<>();
   boolean taken;
   boolean crowded;
   private final PaymentSide side;
@@ -64,6 +67,7 @@ final class SentBatch implements OrderResults {
 
   @Override
   public void put(int position, PaymentReply reply) {
+    first.complete(reply.result());
     assertThat(results.put(position, PaymentSide.describe(reply.result()))).isNull();
   }
 

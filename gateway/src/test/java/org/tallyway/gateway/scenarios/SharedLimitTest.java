@@ -7,14 +7,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
-import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.receipt.Receipt;
-import org.tallyway.runtime.flow.Urgency;
-import org.tallyway.runtime.http.ResultSink;
 
 /** The loops of one gateway share a bank's rate limit. Times are simulated. */
 class SharedLimitTest {
@@ -76,32 +74,20 @@ class SharedLimitTest {
 
   @Test
   void theLogIsToldAtOnceWhatTheLimitHasNoRoomForAndThatItMaySendOn() {
-    List<Presented> list =
-        side.issue(10 * LIMIT, KeyedSide.BANK).stream()
-            .map(Receipt::format)
-            .map(Presented::new)
+    List<Receipt> list = side.issue(10 * LIMIT, KeyedSide.BANK);
+    List<SentBatch> sent =
+        Stream.of(list.subList(0, 250), list.subList(250, list.size()))
+            .map(batch -> new SentBatch(side, 1, batch, _ -> true, Priority.BULK))
             .toList();
-    var told = new ArrayList<String>();
-    var sink =
-        new ResultSink<PaymentReply>() {
-          @Override
-          public void put(int index, PaymentReply reply) {
-            told.add(PaymentSide.describe(reply.result()));
-          }
-
-          @Override
-          public void taken() {
-            told.add("taken");
-          }
-        };
-    side.on(1, (core, _) -> core.payments().payForLog(list, Urgency.BULK, sink));
+    Supplier<List<String>> told =
+        () -> sent.stream().flatMap(batch -> batch.results.values().stream()).toList();
     side.runFor(STEP);
-    assertThat(told).contains("taken");
-    int turnedAway = Collections.frequency(told, "retry overloaded");
+    assertThat(sent).allMatch(batch -> batch.taken);
+    int turnedAway = Collections.frequency(told.get(), "retry overloaded");
     assertThat(turnedAway).isBetween(8 * LIMIT, 9 * LIMIT);
 
     side.runFor(Duration.ofSeconds(2));
-    assertThat(Collections.frequency(told, "executed")).isEqualTo(list.size() - turnedAway);
+    assertThat(Collections.frequency(told.get(), "executed")).isEqualTo(list.size() - turnedAway);
     assertThat(keyed.executions()).isEqualTo(list.size() - turnedAway);
   }
 

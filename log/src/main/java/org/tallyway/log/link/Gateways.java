@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -19,8 +18,6 @@ import java.util.function.Supplier;
 import org.tallyway.client.archive.SlotList;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
-import org.tallyway.client.engine.Sender;
-import org.tallyway.client.engine.Shunning;
 import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.FactPage;
@@ -49,14 +46,9 @@ public final class Gateways {
   private static final int MOST_ASKED = 3;
   private static final String BINARY = "application/octet-stream";
 
-  private record Opened(Endpoints.Service service, Sender sender) {}
-
   private final Supplier<Endpoints.Service> service;
   private final Function<Loop, GatewayLink.Clients> opening;
-  private final Map<Loop, GatewayLink.Clients> clients = new ConcurrentHashMap<>();
   private final Map<Loop, GatewayLink> links = new ConcurrentHashMap<>();
-  private final Map<URI, Shunning> shunnings = new ConcurrentHashMap<>();
-  private final Map<Loop, Opened> byLoop = new ConcurrentHashMap<>();
 
   /**
    * @param service gives {@link Endpoints.Service#UNUSED} while this node has no gateway token
@@ -136,26 +128,7 @@ public final class Gateways {
 
   /** Call it on that loop. */
   public GatewayLink link(Loop loop) {
-    return links.computeIfAbsent(
-        loop, _ -> new GatewayLink(loop, service, clients.computeIfAbsent(loop, opening)));
-  }
-
-  /** Call it on that loop, and only if {@link #areKnown}. */
-  public Sender from(Loop loop) {
-    Endpoints.Service now = service.get();
-    Opened opened = byLoop.get(loop);
-    if (opened == null || !opened.service().equals(now)) {
-      GatewayLink.Clients http = clients.computeIfAbsent(loop, opening);
-      var endpoints = new Endpoints(Optional.empty(), Endpoints.Service.UNUSED, now);
-      var sender =
-          new Sender(loop, endpoints, http.requests(), http.probes(), new SplittableRandom(0));
-      opened = new Opened(now, sender);
-      opened
-          .sender()
-          .actForLog(url -> shunnings.computeIfAbsent(url, _ -> new Shunning(loop.nanoTime())));
-      byLoop.put(loop, opened);
-    }
-    return opened.sender();
+    return links.computeIfAbsent(loop, _ -> new GatewayLink(loop, service, opening.apply(loop)));
   }
 
   /** The ledger's word on each slot, or {@code UNKNOWN}. It calls back on the loop. */

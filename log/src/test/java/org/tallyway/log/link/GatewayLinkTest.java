@@ -19,10 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.client.engine.Endpoints;
-import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.ledgerapi.FrameAnswer;
 import org.tallyway.log.state.SignedBatch;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
@@ -340,6 +340,28 @@ class GatewayLinkTest {
     sendFor(link, 6000);
     assertThat(heard).contains("taken executed {0}").doesNotContain("stuck executed {0}");
     assertThat(gateways.getFirst().rows).isEqualTo(before);
+  }
+
+  @Test
+  void anOvertakenGatewayIsTriedAgainLaterAndOneThatTheLedgerHeldUpAtOnce() {
+    GatewayLink link = linkTo(2);
+    gateways.getFirst().claiming = Duration.ofSeconds(3);
+    sendFor(link, 1000);
+    gateways.getFirst().claiming = Duration.ofMillis(5);
+    sendFor(link, 10_000);
+
+    gateways.getFirst().claiming = Duration.ofMillis(2290);
+    gateways.getLast().claiming = Duration.ofMillis(2000);
+    heard.clear();
+    send(link, "first", frameOf(1), Priority.INSTANT);
+    run(260);
+    send(link, "second", frameOf(1), Priority.INSTANT);
+    run(3000);
+    assertThat(heard).containsSubsequence("second executed {0}", "first executed {0}");
+
+    int before = gateways.getFirst().rows;
+    sendFor(link, 20);
+    assertThat(gateways.getFirst().rows).isEqualTo(before + 1);
   }
 
   @Test

@@ -25,8 +25,12 @@ public final class SameRelease {
   /** Throws the 503 that an older log takes as a reason to wait. */
   public static void require(@Nullable String authorization) {
     if (authorization == null || !authorization.startsWith(SCHEME)) {
-      throw Problem.unavailable(
-          "This gateway pays only for a log of its own release. Upgrade the log, the ledger and the gateways together.");
+      throw refusal();
     }
+  }
+
+  public static Problem refusal() {
+    return Problem.unavailable(
+        "This gateway pays only for a log of its own release. Upgrade the log, the ledger and the gateways together.");
   }
 }

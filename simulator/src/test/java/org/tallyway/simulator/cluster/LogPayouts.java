@@ -1,13 +1,11 @@
 package org.tallyway.simulator.cluster;
 
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.tallyway.client.engine.Endpoints;
-import org.tallyway.client.gateway.FrameAnswer;
-import org.tallyway.client.gateway.Presented;
+import org.tallyway.ledgerapi.FrameAnswer;
 import org.tallyway.log.book.Calendar;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.link.GatewayLink;
@@ -20,7 +18,6 @@ import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
-import org.tallyway.runtime.json.Json;
 
 /** A simulated log node's way to the gateways, on which the onlooker sees each receipt. */
 final class LogPayouts {
@@ -70,9 +67,6 @@ final class LogPayouts {
           for (BatchFrame frame : BatchFrame.parseAll(request.body())) {
             frame.toPay().stream().mapToObj(frame::receipt).forEach(onlooker::carried);
           }
-        } else if (request.path().equals("/v1/payments")) {
-          List<Presented> receipts = Json.parse(request.body()).list("receipts", Presented::read);
-          receipts.forEach(each -> onlooker.carried(each.parse()));
         }
       }
 

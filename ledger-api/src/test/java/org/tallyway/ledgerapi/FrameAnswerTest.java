@@ -1,4 +1,4 @@
-package org.tallyway.client.gateway;
+package org.tallyway.ledgerapi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.protocol.wire.InvalidException;
 
 class FrameAnswerTest implements FrameAnswer.Listener {

@@ -1,4 +1,4 @@
-package org.tallyway.client.gateway;
+package org.tallyway.ledgerapi;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
 
@@ -7,6 +7,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.BatchHeader;
@@ -122,7 +124,8 @@ public final class FrameAnswer {
       replied.forEach(
           (reply, rows) ->
               write(
-                  Kind.REPLIED, runs(new Encoder().bytes(Json.object(reply::writeFields)), rows)));
+                  Kind.REPLIED,
+                  runs(new Encoder().bytes(Json.write(reply, PaymentReply::write)), rows)));
       replied.clear();
       byte[] records = out.toArray();
       out = new Encoder(USUAL_BYTES);

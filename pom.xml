@@ -28,6 +28,9 @@
     <module>lane-keeper</module>
     <module>log</module>
     <module>ledger</module>
+    <module>bank-api</module>
+    <module>bank-keys</module>
+    <module>bank-files</module>
     <module>gateway</module>
     <module>watch</module>
     <module>records</module>
@@ -253,6 +256,21 @@
       <dependency>
         <groupId>org.tallyway</groupId>
         <artifactId>tallyway-ledger</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-bank-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-bank-keys</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-bank-files</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -11,19 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>org.tallyway</groupId>
-      <artifactId>tallyway-ledger-api</artifactId>
+      <artifactId>tallyway-bank-keys</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.stripe</groupId>
-      <artifactId>stripe-java</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.anyascii</groupId>
-      <artifactId>anyascii</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.ibm.icu</groupId>
-      <artifactId>icu4j</artifactId>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-bank-files</artifactId>
     </dependency>
     <dependency>
       <groupId>org.tallyway</groupId>

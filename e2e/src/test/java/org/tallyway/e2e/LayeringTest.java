@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.runtime.Halt;
 import org.tallyway.sandbox.crooked.Cheat;
 
@@ -92,6 +94,23 @@ class LayeringTest {
                 .filter(use -> room(use.getTargetClass()) > room(use.getOriginClass()))
                 .map(use -> file(use.getOriginClass()) + " -> " + file(use.getTargetClass())))
         .isEmpty();
+  }
+
+  /** Each row is the packages of one module, which lie under the gateway's own. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "keyed|stripe", "iso"})
+  void aBanksAdapterUsesNeitherAnotherModulesNorTheRestOfTheGateway(String own) {
+    String adapter = "org\\.tallyway\\.gateway\\.bank\\.?(" + own + ")";
+    assertThat(
+            PRODUCT.stream()
+                .filter(type -> type.getPackageName().matches(adapter))
+                .filter(type -> !file(type).equals("BankAdapter"))
+                .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+                .map(use -> use.getTargetClass().getPackageName())
+                .distinct())
+        .contains("org.tallyway.gateway.bank")
+        .filteredOn(name -> name.startsWith("org.tallyway.gateway"))
+        .allMatch(name -> name.matches(adapter) || name.equals("org.tallyway.gateway.bank"));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.NewsToLedger;
 import org.tallyway.gateway.bank.keyed.Provider;
+import org.tallyway.ledgerapi.LedgerOutcomes;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.World;
+import org.tallyway.ledgerapi.LedgerOutcomes;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;

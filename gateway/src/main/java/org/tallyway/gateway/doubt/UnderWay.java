@@ -13,6 +13,7 @@ import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.Settler;
 import org.tallyway.gateway.pay.World;
+import org.tallyway.ledgerapi.LedgerOutcomes;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;

@@ -15,7 +15,7 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.keyed.Word;
-import org.tallyway.gateway.doubt.LedgerOutcomes;
+import org.tallyway.ledgerapi.LedgerOutcomes;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;

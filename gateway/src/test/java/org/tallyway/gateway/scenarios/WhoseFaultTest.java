@@ -39,7 +39,7 @@ import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
 import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.gateway.bank.keyed.Word;
-import org.tallyway.gateway.doubt.LedgerOutcomes;
+import org.tallyway.ledgerapi.LedgerOutcomes;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;

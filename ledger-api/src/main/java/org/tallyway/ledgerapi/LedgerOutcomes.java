@@ -1,4 +1,4 @@
-package org.tallyway.gateway.doubt;
+package org.tallyway.ledgerapi;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,15 +9,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.tallyway.ledgerapi.LedgerApi;
-import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.flow.Countdown;
 
 /** Reads what became of many slots from their shards. It asks no bank, and changes nothing. */
 public final class LedgerOutcomes {
-  interface FirstStep {
+  public interface FirstStep {
     void take(int shard, List<SlotId> slots, Consumer<Boolean> ready);
   }
 
@@ -36,7 +34,7 @@ public final class LedgerOutcomes {
   }
 
   /** The same, once each shard has taken a first step. */
-  static void read(
+  public static void read(
       LedgerApi ledger, List<SlotId> slots, FirstStep first, Consumer<List<PaymentReport>> done) {
     var outcomes = new ArrayList<>(Collections.nCopies(slots.size(), PaymentReport.UNKNOWN));
     Map<Integer, List<Integer>> byShard =

@@ -142,6 +142,11 @@ A gap now holds for all of its bond's windows, and not from the one where it was
 
 `DirectedCheatsTest` plays these under the board's real rules, with 300 gaps and every answer at the last moment. It also has the free miss on the standing bond, which only a script on real processes had.
 
+The mixes then failed in 2 of their first 900 seeds, and `CheatingTest` runs both.
+
+- **Seed 530.** The delivered counts were not read while a loss was being learnt, and a false count can make that last for ever. The search picked the one paid gap three times running. They are now read then too, and a gap that the lost slots can account for is learnt and not demanded.
+- **Seed 759.** A count was below a leaf that the mirror held without its body, and the search for a witness took only whole entries. That fault was older.
+
 ## What remains
 
 - A watch that was down or starved for over 24 deadlines gets the counts of a later seal. It demands every gap that is still there, but windows from before may stay excluded.

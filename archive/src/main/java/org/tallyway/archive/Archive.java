@@ -500,6 +500,12 @@ public final class Archive implements AutoCloseable {
     return byOrdinal.entries(tag, ordinal, ordinal).stream().findFirst();
   }
 
+  /** That entry's leaf, which a mirror may hold without its body. */
+  public Optional<Leaf> leaf(Hash tag, long ordinal) {
+    requireAnchors();
+    return byOrdinal.leaf(tag, ordinal);
+  }
+
   /**
    * The first slot of a range that may hold a leaf of this tag with an ordinal out of turn. After a
    * crash, it may hold another.

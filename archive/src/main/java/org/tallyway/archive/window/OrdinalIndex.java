@@ -9,6 +9,7 @@ import org.tallyway.archive.counts.Latest;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.wire.Decoder;
@@ -37,6 +38,8 @@ public final class OrdinalIndex {
   /** A place to join an account's chain. */
   record Anchor(long ordinal, long link) {}
 
+  private record Held(Leaf leaf, Optional<Body> body) {}
+
   private final KeyValue anchors;
   private final WindowStore windows;
   private final CountsMap counts;
@@ -51,26 +54,37 @@ public final class OrdinalIndex {
   public List<Entry> entries(Hash tag, long first, long last) {
     Latest latest = counts.latest(tag);
     try {
-      return follow(tag, first, last, latest);
+      return withBodies(follow(tag, first, last, latest));
     } catch (NotFetched missing) {
       return NotFetched.each(
               stretches(first, Math.min(last, latest.count()), ANCHOR_EVERY),
-              stretch -> follow(tag, stretch.first(), stretch.last(), latest))
+              stretch -> withBodies(follow(tag, stretch.first(), stretch.last(), latest)))
           .stream()
           .flatMap(List::stream)
           .toList();
     }
   }
 
-  private List<Entry> follow(Hash tag, long first, long last, Latest latest) {
-    var found = new ArrayList<Entry>();
+  /** The sealed leaf with this ordinal, even if its body is lost. */
+  public Optional<Leaf> leaf(Hash tag, long ordinal) {
+    return follow(tag, ordinal, ordinal, counts.latest(tag)).stream().findFirst().map(Held::leaf);
+  }
+
+  private static List<Entry> withBodies(List<Held> held) {
+    return held.stream()
+        .flatMap(its -> its.body().stream().map(body -> new Entry(its.leaf(), body)))
+        .toList();
+  }
+
+  private List<Held> follow(Hash tag, long first, long last, Latest latest) {
+    var found = new ArrayList<Held>();
     long link =
         first > Math.min(last, latest.count()) ? 0 : anchorAtOrAfter(tag, last, latest).link();
     while (link != 0) {
       StoredEntry stored = windows.follow(link, tag, leaf -> leaf.ordinal() > first);
       Leaf leaf = stored.leaf();
       if (leaf.ordinal() >= first && leaf.ordinal() <= last) {
-        stored.raw().body().ifPresent(body -> found.add(new Entry(leaf, body)));
+        found.add(new Held(leaf, stored.raw().body()));
       }
       link = leaf.ordinal() > first ? stored.previous() : 0;
     }

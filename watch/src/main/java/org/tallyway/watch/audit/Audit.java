@@ -109,7 +109,8 @@ final class Audit {
     cases = new SuspectCases(world.prosecutor(), steps, archive, counts, findings);
     probe = new CountProbe(world, steps, counts, loss);
     restated =
-        new RestatedCounts(world, steps, archive, findings, concessions, probe::dropExplained);
+        new RestatedCounts(
+            world, steps, archive, findings, concessions, loss, probe::dropExplained);
     gapCases = new GapCases(world.prosecutor(), steps, counts, concessions, this::advance);
     mirrored =
         world
@@ -163,9 +164,7 @@ final class Audit {
 
   void reachChanged(ReachReport reach, Status status) {
     probe.searchIfWrong();
-    if (!loss.isUnderWay()) {
-      restated.review(reach, status);
-    }
+    restated.review(reach, status);
   }
 
   /**

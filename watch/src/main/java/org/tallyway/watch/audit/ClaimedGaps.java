@@ -42,15 +42,19 @@ final class ClaimedGaps {
     }
   }
 
-  /** How far the delivered counts under a window's seal have been compared with the mirror's. */
-  record Reading(long window, int nextPage) implements Wire {
+  /**
+   * How far the delivered counts under a window's seal have been compared with the mirror's.
+   *
+   * @param besideLoss whether gaps were put down to lost entries, which may yet come back
+   */
+  record Reading(long window, int nextPage, boolean besideLoss) implements Wire {
     private static Reading decode(Decoder in) {
-      return new Reading(in.number(), in.number(CountsPage.PAGES));
+      return new Reading(in.number(), in.number(CountsPage.PAGES), in.bool());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.number(window).number(nextPage);
+      out.number(window).number(nextPage).bool(besideLoss);
     }
 
     boolean isOver() {

@@ -1,8 +1,10 @@
 package org.tallyway.watch.audit;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.tallyway.archive.Archive;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.watch.mirror.LostSlots;
@@ -19,6 +21,7 @@ final class Loss {
 
   final LostSlots slots = new LostSlots();
   private final Map<Start, Long> lastOrdinals = new LinkedHashMap<>();
+  private final Set<Hash> tags = new HashSet<>();
   private long ordinals;
   private int learntSlots;
   private long learntAtWindow;
@@ -93,8 +96,14 @@ final class Loss {
       return false;
     }
     ordinals += more;
+    tags.add(tag);
     lastOrdinals.merge(gap, last, Math::max);
     return true;
+  }
+
+  /** Whether some ordinal of this tag is taken for lost. */
+  boolean concerns(Hash tag) {
+    return tags.contains(tag);
   }
 
   /** Counts the lost ordinals that are known. Call it just before each window is closed. */
@@ -130,6 +139,7 @@ final class Loss {
     }
     slots.forget();
     lastOrdinals.clear();
+    tags.clear();
     ordinals = 0;
     learntSlots = 0;
     search = Optional.empty();

@@ -26,6 +26,7 @@ final class RestatedCounts {
   private final Archive archive;
   private final Findings findings;
   private final Concessions concessions;
+  private final Loss loss;
   private final Runnable onExplained;
   private boolean fetching;
   private int tries;
@@ -37,12 +38,14 @@ final class RestatedCounts {
       Archive archive,
       Findings findings,
       Concessions concessions,
+      Loss loss,
       Runnable onExplained) {
     this.world = world;
     this.steps = steps;
     this.archive = archive;
     this.findings = findings;
     this.concessions = concessions;
+    this.loss = loss;
     this.onExplained = onExplained;
   }
 
@@ -56,7 +59,8 @@ final class RestatedCounts {
       return;
     }
     WindowRecord seal = archive.record(window).orElseThrow();
-    Optional<ClaimedGaps.Reading> reading = concessions.gapsOf(window).reading();
+    Optional<ClaimedGaps.Reading> reading =
+        concessions.gapsOf(window).reading().filter(its -> loss.isUnderWay() || !its.besideLoss());
     if (reading.filter(ClaimedGaps.Reading::isOver).isPresent()) {
       return;
     }
@@ -87,13 +91,14 @@ final class RestatedCounts {
 
   private void compare(CountsPage theirs, CountsPage own, WindowRecord seal) {
     ClaimedGaps gaps = concessions.gapsOf(seal.window());
-    for (List<Gap> inBucket : gapsByBucket(theirs, own, gaps).values()) {
+    for (List<Gap> inBucket : gapsByBucket(theirs, own, seal.window()).values()) {
       gaps.claim(
           inBucket,
           new Witness.SealedCount(
               seal.lane(), seal.window(), theirs.proof(inBucket.getFirst().tag())));
     }
-    var reading = new ClaimedGaps.Reading(seal.window(), nextThatMayDiffer(theirs, own));
+    var reading =
+        new ClaimedGaps.Reading(seal.window(), nextThatMayDiffer(theirs, own), loss.isUnderWay());
     gaps.note(reading);
     if (reading.isOver()) {
       concessions.review(seal.window(), onExplained);
@@ -102,12 +107,18 @@ final class RestatedCounts {
     }
   }
 
-  private static Map<Integer, List<Gap>> gapsByBucket(
-      CountsPage theirs, CountsPage own, ClaimedGaps known) {
+  /**
+   * An honest log counts its lost entries, so a gap that they can account for is learnt as theirs.
+   * An account that is known to have lost some is left to the probe, whose counts are newer.
+   */
+  private Map<Integer, List<Gap>> gapsByBucket(CountsPage theirs, CountsPage own, long window) {
+    ClaimedGaps known = concessions.gapsOf(window);
     Map<Hash, Long> ownCounts = own.counts();
     return theirs.counts().entrySet().stream()
         .map(row -> new Gap(row.getKey(), ownCounts.getOrDefault(row.getKey(), 0L), row.getValue()))
         .filter(gap -> gap.last() > gap.after() && gap.last() > known.countOf(gap.tag()))
+        .filter(gap -> !loss.concerns(gap.tag()))
+        .filter(gap -> !loss.explains(window, gap.tag(), gap.after(), gap.last()))
         .collect(
             Collectors.groupingBy(
                 gap -> CountsTree.bucketOf(gap.tag()), TreeMap::new, Collectors.toList()));

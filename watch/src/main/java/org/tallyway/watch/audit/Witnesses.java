@@ -35,7 +35,7 @@ final class Witnesses {
 
   /** The same for the first leaf that raised a tag's count to this ordinal. */
   static Optional<Witness.SealedLeaf> entry(Archive archive, Hash tag, long ordinal) {
-    return archive.entry(tag, ordinal).flatMap(entry -> leaf(archive, entry.leaf().slot()));
+    return archive.leaf(tag, ordinal).flatMap(held -> leaf(archive, held.slot()));
   }
 
   /** The leaf, if a demand for one entry was answered with it. */

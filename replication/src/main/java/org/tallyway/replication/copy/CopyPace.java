@@ -17,7 +17,14 @@ final class CopyPace {
   /** A gigabyte a second to a site 40 ms away. A donor hangs up on a backlog of 64 MiB. */
   static final int MOST_IN_FLIGHT = 56;
 
+  /** Linux lets one connection have under 4 MiB on its way, which is 130 MiB a second at 30 ms. */
+  private static final double CHUNKS_FOR_CONNECTION = 3.5;
+
+  /** Less than this is not worth a second handshake. */
+  private static final long SMALL_BYTES = 256 << 20;
+
   private final long bytesPerSecond;
+  private final boolean isSmall;
   private long nextChunkNanos;
   private long quickestNanos = Long.MAX_VALUE;
   private int allowed = LEAST_IN_FLIGHT;
@@ -28,7 +35,13 @@ final class CopyPace {
         setBytesPerSecond == Tuning.COPY_RATE_BY_SIZE
             ? Math.max(LEAST_BYTES_PER_SECOND, totalBytes / AIM.toSeconds())
             : setBytesPerSecond;
+    isSmall = totalBytes < SMALL_BYTES;
     nextChunkNanos = nowNanos;
+  }
+
+  /** Over how many connections to spread the chunks. */
+  int connections() {
+    return isSmall ? 1 : (int) (allowed / CHUNKS_FOR_CONNECTION);
   }
 
   boolean hasRoom() {

@@ -3,6 +3,7 @@ package org.tallyway.replication.copy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -30,6 +31,10 @@ final class Download {
   private final World world;
   private final CopyProtocol protocol;
   private final RpcPeer donor;
+
+  /** The first is {@link #donor}, and the others are this download's own. */
+  private final List<RpcPeer> connections = new ArrayList<>();
+
   private final Path target;
   private final Counter copied;
   private final Consumer<Optional<String>> done;
@@ -37,6 +42,7 @@ final class Download {
   private List<CopyProtocol.Item> items = List.of();
   private int item;
   private long offset;
+  private long chunks;
   private boolean throttled;
   private boolean finished;
 
@@ -54,6 +60,7 @@ final class Download {
     this.world = world;
     this.protocol = protocol;
     this.donor = donor;
+    connections.add(donor);
     this.target = target;
     this.done = done;
     copied = world.metrics().counter("tallyway_raft_copied_bytes_total", "State copied from peers");
@@ -61,6 +68,7 @@ final class Download {
 
   void start() {
     call(
+        donor,
         protocol.offer(),
         need,
         OFFER_TIMEOUT,
@@ -115,7 +123,11 @@ final class Download {
     offset += chunk.length();
     long askedNanos = world.bulkLoop().nanoTime();
     pace.noteAsked(chunk.length(), askedNanos);
+    while (connections.size() < pace.connections()) {
+      connections.add(world.rpc().connect(donor.node(), world.bulkLoop()));
+    }
     call(
+        connections.get((int) (chunks++ % pace.connections())),
         protocol.read(),
         chunk,
         CHUNK_TIMEOUT,
@@ -125,19 +137,27 @@ final class Download {
               || ByteBuffer.wrap(answer).getInt(chunk.length()) != chunk.checksum(answer)) {
             throw new InvalidException("a chunk failed its checksum");
           }
-          onMover(
-              () -> files.write(chunk, answer),
+          Runnable stored =
               () -> {
                 pace.noteStored(chunk.length(), world.bulkLoop().nanoTime() - askedNanos);
                 copied.add(chunk.length());
                 requestMore(files, pace);
-              });
+              };
+          onMover(
+              () ->
+                  files.write(
+                      chunk, answer, world.keeper(), () -> world.bulkLoop().execute(stored)));
         });
   }
 
   private void call(
-      RpcMethod method, Wire question, Duration timeout, int attempts, Consumer<byte[]> answered) {
-    donor.call(
+      RpcPeer over,
+      RpcMethod method,
+      Wire question,
+      Duration timeout,
+      int attempts,
+      Consumer<byte[]> answered) {
+    over.call(
         method,
         question.toBytes(),
         timeout,
@@ -150,7 +170,8 @@ final class Download {
             world
                 .bulkLoop()
                 .schedule(
-                    RETRY_PAUSE, () -> call(method, question, timeout, attempts - 1, answered));
+                    RETRY_PAUSE,
+                    () -> call(over, method, question, timeout, attempts - 1, answered));
           } else if (failure.isPresent()) {
             finish(failure);
           }
@@ -174,18 +195,21 @@ final class Download {
   }
 
   private void onMover(FileWork.Task work, Runnable then) {
-    world
-        .mover()
-        .execute(
-            () -> {
-              FileWork.orHalt("store a peer's state", work);
-              world.bulkLoop().execute(then);
-            });
+    onMover(
+        () -> {
+          work.run();
+          world.bulkLoop().execute(then);
+        });
+  }
+
+  private void onMover(FileWork.Task work) {
+    world.mover().execute(() -> FileWork.orHalt("store a peer's state", work));
   }
 
   private void finish(Optional<String> failure) {
     if (!finished) {
       finished = true;
+      connections.stream().skip(1).forEach(RpcPeer::close);
       donor.send(protocol.release(), new byte[0]);
       done.accept(failure);
     }

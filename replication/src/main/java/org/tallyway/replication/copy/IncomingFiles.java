@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.world.Disk;
 import org.tallyway.runtime.store.FileTrees;
@@ -46,16 +47,32 @@ final class IncomingFiles {
     }
   }
 
-  void write(CopyProtocol.Chunk chunk, byte[] bytes) throws IOException {
-    try (FileChannel file =
-        FileChannel.open(path(items.get(chunk.item())), StandardOpenOption.WRITE)) {
-      FileWork.writeFully(file, ByteBuffer.wrap(bytes, 0, chunk.length()), chunk.offset());
-      unsyncedBytes += chunk.length();
-      if (unsyncedBytes >= SYNC_EVERY_BYTES) {
-        unsyncedBytes = 0;
-        disk.sync(file);
-      }
+  /**
+   * Runs {@code then} once the chunk is written, and if a sync is due, once {@code syncer} has done
+   * that. So the next chunks are written while the disk takes these.
+   */
+  void write(CopyProtocol.Chunk chunk, byte[] bytes, Executor syncer, Runnable then)
+      throws IOException {
+    FileChannel file = FileChannel.open(path(items.get(chunk.item())), StandardOpenOption.WRITE);
+    FileWork.writeFully(file, ByteBuffer.wrap(bytes, 0, chunk.length()), chunk.offset());
+    unsyncedBytes += chunk.length();
+    if (unsyncedBytes < SYNC_EVERY_BYTES) {
+      file.close();
+      then.run();
+      return;
     }
+    unsyncedBytes = 0;
+    FileWork.Task sync =
+        () -> {
+          try (file) {
+            disk.sync(file);
+          }
+        };
+    syncer.execute(
+        () -> {
+          FileWork.orHalt("sync a peer's state", sync);
+          then.run();
+        });
   }
 
   void makeDurable() throws IOException {

@@ -12,7 +12,8 @@ import org.tallyway.runtime.rpc.Rpc;
  * @param loop runs Raft and the role's machine
  * @param bulkLoop carries copies of a peer's files, and the notices that {@code loop} is busy
  * @param writer writes and syncs the log, and nothing else
- * @param keeper reads old entries and prepares log files, one task at a time and in order
+ * @param keeper reads old entries, prepares log files and syncs a copy, one task at a time and in
+ *     order
  * @param mover reads, writes and deletes a machine's files, one task at a time and in order
  */
 public record World(

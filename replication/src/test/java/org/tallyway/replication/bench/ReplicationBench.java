@@ -3,6 +3,7 @@ package org.tallyway.replication.bench;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -34,6 +35,7 @@ public final class ReplicationBench implements AutoCloseable {
   private static final List<String> GROUP = List.of("log-0-a", "log-0-b", "log-0-c");
   private static final int FAILOVERS = 10;
   private static final long STATE_BYTES = 2L << 30;
+  private static final long TEN_YEARS_BYTES = 1_750_000_000_000L;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private record Line(String node, String text, long nanos) {}
@@ -58,7 +60,7 @@ public final class ReplicationBench implements AutoCloseable {
 
   /**
    * Takes an empty directory and a free port, then any of "latency", "bulk", "flood", "copy",
-   * "KILL", "STOP" and "TERM".
+   * "old-copy", "KILL", "STOP" and "TERM".
    */
   public static void main(String[] args) throws IOException, InterruptedException {
     try (var bench = new ReplicationBench(Path.of(args[0]), Integer.parseInt(args[1]))) {
@@ -95,6 +97,7 @@ public final class ReplicationBench implements AutoCloseable {
         load("1,000 MB/s in 1 MB", 1_000, 1_000_000, 5);
       }
       case "copy" -> copy();
+      case "old-copy" -> oldCopy();
       case "KILL", "STOP", "TERM" -> failover(part);
       default -> throw new IllegalArgumentException("there is no part called " + part);
     }
@@ -110,16 +113,7 @@ public final class ReplicationBench implements AutoCloseable {
 
   /** Empties a follower, and loads the group while that copies a large state. */
   private void copy() throws IOException, InterruptedException {
-    String victim = GROUP.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
-    process(victim).destroyForcibly().waitFor();
-    for (String node : GROUP) {
-      Path ballast = new StateDirectories(dataDir(node)).live().resolve(BenchNode.BALLAST);
-      try (var file =
-          FileChannel.open(ballast, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-        file.write(ByteBuffer.allocate(1), STATE_BYTES - 1);
-      }
-    }
-    FileTrees.delete(dataDir(victim));
+    String victim = emptyAFollower(STATE_BYTES);
     long started = System.nanoTime();
     start(victim);
     load("6,000/s during a copy", 6_000, 200, 9);
@@ -127,6 +121,41 @@ public final class ReplicationBench implements AutoCloseable {
         "2 GiB copied, serving after "
             + TimeUnit.NANOSECONDS.toMillis(await("serving").nanos() - started)
             + " ms");
+  }
+
+  /** Times a few seconds of the copy of ten years' state, and ends the follower. */
+  private void oldCopy() throws IOException, InterruptedException {
+    // A follower that the log can refill copies nothing.
+    load("outrunning the log", 100, 1_000_000, 6);
+    load("6,000/s before it", 6_000, 200, 5);
+    String victim = emptyAFollower(TEN_YEARS_BYTES);
+    start(victim);
+    Path copy = new StateDirectories(dataDir(victim)).incoming().resolve(BenchNode.BALLAST);
+    Thread.sleep(Duration.ofSeconds(6));
+    long before = Files.size(copy);
+    long started = System.nanoTime();
+    load("6,000/s during a copy", 6_000, 200, 4);
+    double bytesPerSecond =
+        (Files.size(copy) - before) * 1e9 / (double) (System.nanoTime() - started);
+    IO.println(
+        "%.0f MB/s, so ten years take %.0f minutes"
+            .formatted(bytesPerSecond / 1e6, TEN_YEARS_BYTES / bytesPerSecond / 60));
+    process(victim).destroyForcibly().waitFor();
+  }
+
+  /** The state is a file of holes, so the donor's disk is not read. */
+  private String emptyAFollower(long stateBytes) throws IOException, InterruptedException {
+    String victim = GROUP.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    process(victim).destroyForcibly().waitFor();
+    for (String node : GROUP) {
+      Path ballast = new StateDirectories(dataDir(node)).live().resolve(BenchNode.BALLAST);
+      try (var file =
+          FileChannel.open(ballast, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        file.write(ByteBuffer.allocate(1), stateBytes - 1);
+      }
+    }
+    FileTrees.delete(dataDir(victim));
+    return victim;
   }
 
   private Path dataDir(String node) {

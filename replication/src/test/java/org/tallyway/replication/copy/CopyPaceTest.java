@@ -9,7 +9,10 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.tallyway.replication.world.Tuning;
 
-/** The pace against a model of a link: a round trip, and a rate at which chunks queue. */
+/**
+ * The pace against a model of a link: a round trip, a rate at which chunks queue, and 4 MiB in
+ * flight on each connection.
+ */
 class CopyPaceTest {
   private static final long MIB = 1 << 20;
   private static final long TEN_YEARS_BYTES = 1_750_000_000_000L;
@@ -43,13 +46,17 @@ class CopyPaceTest {
     Queue<Flight> flights = new ArrayDeque<>();
     long now = 0;
     long linkFreeAt = 0;
+    long[] connectionFreeAt = new long[CopyPace.MOST_IN_FLIGHT];
     for (long left = bytes; left > 0 || !flights.isEmpty(); ) {
       long askAt = now + Math.max(0, pace.waitNanos(now));
       if (left > 0 && pace.hasRoom() && (flights.isEmpty() || askAt < flights.peek().storedNanos)) {
         now = askAt;
         pace.noteAsked(CHUNK_BYTES, now);
         left -= CHUNK_BYTES;
-        linkFreeAt = Math.max(linkFreeAt, now) + 1_000_000_000 / linkMibPerSecond;
+        int connection = Math.floorMod(left / CHUNK_BYTES, pace.connections());
+        long leaves = Math.max(now, connectionFreeAt[connection]);
+        connectionFreeAt[connection] = leaves + roundTripMs * 1_000_000 / 4;
+        linkFreeAt = Math.max(linkFreeAt, leaves) + 1_000_000_000 / linkMibPerSecond;
         flights.add(new Flight(now, linkFreeAt + roundTripMs * 1_000_000));
       } else {
         Flight first = flights.remove();

@@ -24,7 +24,7 @@ class ExpectedEntriesTest {
   void aWriterThatCatchesUpReadsNoAccountAgain(int accounts) throws InterruptedException {
     List<Hash> tags =
         IntStream.range(0, accounts)
-            .mapToObj(i -> new Hash(500L * i << (Long.SIZE - CountsTree.DEPTH), 0, 0, 0))
+            .mapToObj(i -> new Hash((500L * i) << (Long.SIZE - CountsTree.DEPTH), 0, 0, 0))
             .toList();
     var directory = new MemoryDirectory();
     var index = new MemoryKeyValue();

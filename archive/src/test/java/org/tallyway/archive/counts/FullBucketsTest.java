@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -41,6 +42,26 @@ class FullBucketsTest {
   private OpenAccounts accounts;
   private Tally tally;
 
+  @BeforeEach
+  void fill() {
+    Directory directory = reads.in(new DiskDirectory(folder));
+    map =
+        new CountsMap(
+            new CountsMap.Files(directory, "counts", CountsMap.SEGMENT_BYTES / SCALE),
+            CountsMark.EMPTY,
+            CountsTree.EMPTY_ROOT,
+            0,
+            UndoLog.none(new MemoryKeyValue()),
+            (_, _, _) -> false);
+    long[] rows = new long[counts.length * Rows.LONGS];
+    for (int account = 0; account < counts.length; account++) {
+      Rows.put(rows, account * Rows.LONGS, tag(account), new Latest(++counts[account], 1));
+    }
+    map.fill(rows);
+    accounts = new OpenAccounts(map);
+    tally = new Tally(accounts, 0);
+  }
+
   @AfterEach
   void close() {
     map.close();
@@ -48,7 +69,6 @@ class FullBucketsTest {
 
   @Test
   void aDecisionAllocatesLessThanOneCopyOfItsBucket() {
-    fill(new DiskDirectory(folder));
     decideAtRandom(200);
     assertThat(map.save(true).patchesSize()).as("patches").isGreaterThan(BUCKETS * 8 * Rows.BYTES);
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -63,7 +83,6 @@ class FullBucketsTest {
 
   @Test
   void aSealReadsOnlyTheBucketsThatChangedTwice() {
-    fill(reads.in(new DiskDirectory(folder)));
     number(IntStream.of(0, ROWS, 2 * ROWS, 2 * ROWS + 1, 3 * ROWS, 3 * ROWS));
     reads.count.set(0);
 
@@ -75,7 +94,6 @@ class FullBucketsTest {
 
   @Test
   void aBucketThatIsSealedWhileItIsReadKeepsNoHashOfItsOldRows() {
-    fill(reads.in(new DiskDirectory(folder)));
     number(IntStream.of(0));
     var _ = map.seal(tally.close());
     number(IntStream.of(0));
@@ -94,24 +112,6 @@ class FullBucketsTest {
     long bucket = account / ROWS;
     long spread = bucket / Tile.WIDTH * SCALE * Tile.WIDTH + bucket % Tile.WIDTH;
     return new Hash(spread << (Long.SIZE - CountsTree.DEPTH) | account, 1, 2, 3);
-  }
-
-  private void fill(Directory directory) {
-    map =
-        new CountsMap(
-            new CountsMap.Files(directory, "counts", CountsMap.SEGMENT_BYTES / SCALE),
-            CountsMark.EMPTY,
-            CountsTree.EMPTY_ROOT,
-            0,
-            UndoLog.none(new MemoryKeyValue()),
-            (_, _, _) -> false);
-    long[] rows = new long[counts.length * Rows.LONGS];
-    for (int account = 0; account < counts.length; account++) {
-      Rows.put(rows, account * Rows.LONGS, tag(account), new Latest(++counts[account], 1));
-    }
-    map.fill(rows);
-    accounts = new OpenAccounts(map);
-    tally = new Tally(accounts, 0);
   }
 
   private void decideAtRandom(int windows) {

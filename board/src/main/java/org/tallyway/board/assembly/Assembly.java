@@ -84,6 +84,7 @@ public final class Assembly implements Ordering {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private @Nullable Chair chair;
   private @Nullable CompletableFuture<Void> handOver;
+  private Loop.@Nullable Timer ripening;
   private Mark decided;
   private Status applied;
   private boolean termRestsOnLeaver;
@@ -379,8 +380,8 @@ public final class Assembly implements Ordering {
 
   private void sent(Stance own) {
     roll.hear(assemblyWorld.party(), own);
-    if (voting.shown(own, loop.nanoTime())) {
-      loop.schedule(Voting.RIPENING, this::changed);
+    if (voting.shown(own, loop.nanoTime()) && awaitsDecision()) {
+      ripening = loop.schedule(Voting.RIPENING, this::changed);
     }
     changed();
   }
@@ -429,10 +430,14 @@ public final class Assembly implements Ordering {
     return serving
         && voting.leader() != assemblyWorld.party()
         && ticksSinceBlock <= StanceSender.CALM_TICKS
-        && voting.highestBacked() <= decided.height()
+        && !awaitsDecision()
         && examiner.wanted(decided).isEmpty()
         && termEndVote.allAreContent()
         && !votesToEndTerm();
+  }
+
+  private boolean awaitsDecision() {
+    return voting.highestBacked() > decided.height();
   }
 
   private void reviewSeats() {
@@ -495,6 +500,9 @@ public final class Assembly implements Ordering {
           termEndVote.watchdog().advanced(head.status().timeMs() - beforeMs);
           blocksUnderGrievance = member.grievance().isPresent() ? blocksUnderGrievance + 1 : 0;
           ticksSinceBlock = 0;
+          if (ripening != null && !awaitsDecision()) {
+            ripening.cancel();
+          }
           member.applied(head, block);
           changed();
         });

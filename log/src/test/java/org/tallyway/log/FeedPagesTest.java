@@ -10,6 +10,7 @@ import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.payout.EventPage;
 import org.tallyway.client.payout.PayoutEvent;
@@ -98,6 +99,24 @@ class FeedPagesTest {
         .filteredOn(event -> event.outcome() == PaymentOutcome.CANCELLED)
         .extracting(event -> event.particulars().decision().orElseThrow())
         .containsExactlyInAnyOrderElementsOf(ids.stream().limit(100).map(Rig::decision).toList());
+  }
+
+  @Test
+  void theNextPageIsReadAheadForAReaderThatIsBehindAndNothingIsSkipped() {
+    pay("early", 1500);
+    OptionalInt lane = OptionalInt.of(0);
+    List<PayoutEvent> early = read(Optional.empty(), lane, 100);
+    EventPage first = page(Optional.empty(), lane, 600);
+    rig.run(0.5);
+    pay("late", 100);
+
+    EventPage second = page(Optional.of(first.next()), lane, 600);
+    List<PayoutEvent> rest = read(Optional.of(second.next()), lane, 600);
+
+    assertThat(second.events()).isNotEmpty().isEqualTo(early.subList(600, early.size()));
+    assertThat(rest).isNotEmpty().allMatch(event -> event.id().startsWith("late"));
+    assertThat(read(Optional.of(first.next()), lane, 600))
+        .isEqualTo(Stream.concat(second.events().stream(), rest.stream()).toList());
   }
 
   private List<String> pay(String prefix, int count) {

@@ -141,7 +141,7 @@ public final class LaneAnswers {
     leaders.serve(LOOK_UP, BoundedReads.ofList(loop, ids -> find(ids, LOOK_UP)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
     leaders.serve(LIST, new BoundedReads(loop, _ -> IN_PAGE, this::list));
-    new LaneFeed(this, lane, world.operator(), world.readers()).serveOn(leaders);
+    new LaneFeed(this, lane, world.operator(), world.readers(), leaders).serve();
   }
 
   /** Looks ids up. For {@link #BAR}, it first bars those that are free and this lane's. */

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.pack.ColdRead;
@@ -53,6 +54,9 @@ final class LaneFeed {
   /** About 20 ms of one reader's time. */
   private static final int IN_SHARE = 2500;
 
+  /** After a page this long, and half full, its caller is behind and will ask again. */
+  private static final int LEAST_AHEAD = 500;
+
   private static final Bytes NO_EVENTS = Bytes.wrap(new byte[0]);
 
   private record Page(FeedPlace from, List<DatedChange> changes) {
@@ -76,15 +80,19 @@ final class LaneFeed {
   private final Lane lane;
   private final Operator operator;
   private final Executor readers;
+  private final Leaders leaders;
+  private final PagesAhead ahead;
 
-  LaneFeed(LaneAnswers answers, Lane lane, Operator operator, Executor readers) {
+  LaneFeed(LaneAnswers answers, Lane lane, Operator operator, Executor readers, Leaders leaders) {
     this.readers = readers;
     this.answers = answers;
     this.lane = lane;
     this.operator = operator;
+    this.leaders = leaders;
+    ahead = new PagesAhead(lane, leaders.loop());
   }
 
-  void serveOn(Leaders leaders) {
+  void serve() {
     leaders.serve(EVENTS, new BoundedReads(leaders.loop(), _ -> WEIGHT, this::answer));
   }
 
@@ -95,11 +103,23 @@ final class LaneFeed {
           request,
           FeedPlace::endOf,
           (_, end) -> part(FeedPart.Verdict.SOUND, NO_EVENTS, end),
-          part -> answers.replyOnceLasting(request, () -> part));
+          part -> send(request, part));
       return;
     }
     FeedPlace place = question.after().get();
     int limit = question.limit();
+    Consumer<Optional<FeedPart>> reply =
+        read ->
+            read.ifPresentOrElse(
+                part -> {
+                  if (part.next().seen() - place.seen() >= Math.max(LEAST_AHEAD, limit / 2)) {
+                    ahead.begin(
+                        new FeedPart.Question(Optional.of(part.next()), limit),
+                        () -> read(part.next(), limit));
+                  }
+                  send(request, part);
+                },
+                () -> request.decline(LaneAnswers.UNREADABLE));
     // Only a leader that is current can say that the feed lacks a cursor's place.
     Runnable askAgain =
         () ->
@@ -108,30 +128,42 @@ final class LaneFeed {
                 book -> place.inOrBefore(book).map(from -> Page.of(book, from, limit)),
                 (store, page) -> page.map(found -> open(store, found, limit)),
                 part ->
-                    reply(
-                        request,
-                        part.orElseGet(
-                            () ->
-                                completedFuture(
-                                    Optional.of(refusal(FeedPart.Verdict.BEYOND_END))))));
-    answers.consult(
-        request,
-        book -> place.in(book).map(from -> Page.of(book, from, limit)),
-        (store, page) -> page.map(found -> open(store, found, limit)),
-        part -> part.ifPresentOrElse(some -> reply(request, some), askAgain));
+                    part.ifPresentOrElse(
+                        some -> some.thenAccept(reply),
+                        () -> send(request, refusal(FeedPart.Verdict.BEYOND_END))));
+    Runnable ask =
+        () ->
+            answers.consult(
+                request,
+                book -> place.in(book).map(from -> Page.of(book, from, limit)),
+                (store, page) -> page.map(found -> open(store, found, limit)),
+                part -> part.ifPresentOrElse(some -> some.thenAccept(reply), askAgain));
+    var _ =
+        ahead
+            .take(question)
+            .thenAccept(ready -> ready.ifPresentOrElse(_ -> reply.accept(ready), ask));
   }
 
-  private void reply(RpcRequest request, CompletableFuture<Optional<byte[]>> part) {
-    var _ =
-        part.thenAccept(
-            read ->
-                read.ifPresentOrElse(
-                    bytes -> answers.replyOnceLasting(request, () -> bytes),
-                    () -> request.decline(LaneAnswers.UNREADABLE)));
+  /** Empty if the book lacks the place, or the store cannot be read. */
+  private CompletableFuture<Optional<FeedPart>> read(FeedPlace place, int limit) {
+    return lane.readBook(
+            book -> place.in(book).map(from -> Page.of(book, from, limit)),
+            (store, page) -> page.map(found -> open(store, found, limit)),
+            readers)
+        .thenCompose(
+            part -> part.flatMap(inner -> inner).orElse(completedFuture(Optional.empty())));
+  }
+
+  private void send(RpcRequest request, FeedPart part) {
+    answers.replyOnceLasting(
+        request,
+        () ->
+            new FeedPart(part.verdict(), part.events(), part.next(), lane.cession().below())
+                .toBytes());
   }
 
   /** Shares a long page among the readers. The result is empty if the store cannot be read. */
-  private CompletableFuture<Optional<byte[]>> open(LaneStore store, Page page, int limit) {
+  private CompletableFuture<Optional<FeedPart>> open(LaneStore store, Page page, int limit) {
     List<DatedChange> changes = page.changes();
     List<Wanted> bySlot =
         IntStream.range(0, changes.size())
@@ -162,7 +194,7 @@ final class LaneFeed {
                     : Optional.of(joined(page, inOrder, limit)));
   }
 
-  private byte[] joined(Page page, Written[] inOrder, int limit) {
+  private FeedPart joined(Page page, Written[] inOrder, int limit) {
     var events = new Encoder(inOrder.length * BYTES_FOR_EACH / 2);
     int taken = 0;
     for (; taken < inOrder.length && events.size() < limit * BYTES_FOR_EACH; taken++) {
@@ -232,11 +264,11 @@ final class LaneFeed {
     return event.change().slot();
   }
 
-  private byte[] refusal(FeedPart.Verdict why) {
+  private FeedPart refusal(FeedPart.Verdict why) {
     return part(why, NO_EVENTS, FeedPlace.START);
   }
 
-  private byte[] part(FeedPart.Verdict verdict, Bytes events, FeedPlace next) {
-    return new FeedPart(verdict, events, next, lane.cession().below()).toBytes();
+  private FeedPart part(FeedPart.Verdict verdict, Bytes events, FeedPlace next) {
+    return new FeedPart(verdict, events, next, lane.cession().below());
   }
 }

@@ -66,6 +66,7 @@ final class RigNode {
   List<Borrowing.Lender> lenders = List.of();
   SimulatedLoop loop;
   SimulatedLoop writers;
+  SimulatedLoop queries;
   LogCore core;
   private final Rig rig;
   final MemoryGroup group;
@@ -99,6 +100,7 @@ final class RigNode {
     this.operator = operator;
     loop = rig.clock.newLoop();
     writers = rig.clock.newLoop();
+    queries = rig.clock.newLoop();
     core = boot();
   }
 
@@ -111,6 +113,7 @@ final class RigNode {
     ids = ids.afterCrash(rig.random);
     loop.crash();
     writers.crash();
+    queries.crash();
     network.detach(name);
     core.close();
   }
@@ -123,6 +126,7 @@ final class RigNode {
   void restart() {
     loop = rig.clock.newLoop();
     writers = rig.clock.newLoop();
+    queries = rig.clock.newLoop();
     core = boot();
   }
 
@@ -286,6 +290,7 @@ final class RigNode {
                 loop,
                 loop,
                 loop,
+                queries,
                 10_000),
             metrics));
   }

@@ -88,6 +88,7 @@ final class StandInGateway {
 
   int presented;
   int askedAbout;
+  int questions;
   final StandInFacts facts = new StandInFacts();
 
   /** Changes what came back of a payment in the first lane. */
@@ -201,6 +202,7 @@ final class StandInGateway {
   }
 
   private byte[] reportsOn(Request request, Consumer<Long> first) {
+    questions++;
     boolean refused =
         ledgerDown || (takesNoParking && request.path().matches(".*(park|recall|take-back)"));
     return Json.list(

@@ -92,6 +92,7 @@ public final class LaneStore {
   private final Bytes openingMarker;
   private final Bookkeeper bookkeeper;
   private final AmountKeys amountKeys = new AmountKeys();
+  private final RecentBatches recent = new RecentBatches();
   private final Pipeline pipeline;
   private final Executor fetchers;
   private final StoredIds ids;
@@ -314,6 +315,10 @@ public final class LaneStore {
     return inherited;
   }
 
+  public RecentBatches recent() {
+    return recent;
+  }
+
   public StoredHandlings handlings() {
     return handlings;
   }
@@ -338,6 +343,7 @@ public final class LaneStore {
 
   public void add(Run run) {
     lot.add(run);
+    recent.placed(run);
     nextSlot = run.firstSlot() + run.size();
     lotSize += run.size();
     if (lotSize >= LOT) {
@@ -396,6 +402,7 @@ public final class LaneStore {
 
   public void closeWindow() {
     nextSlot = Windows.firstSlot(++openWindow);
+    recent.opened(openWindow);
     writeLot();
     pipeline.add(
         () -> journalling.add(new Event.Closed()),

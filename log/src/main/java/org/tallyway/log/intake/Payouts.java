@@ -85,7 +85,10 @@ public final class Payouts {
     var answers =
         new LaneAnswers(world, lane, parts.earlier(), barring, awaited, dispatch.queues());
     answers.serveOn(leaders);
-    pages = new LanePages(world, lane, leaders, barring, notes);
+    PayoutWorld queries = world.forQueries();
+    new LaneAnswers(queries, lane, parts.earlier(), barring, awaited, dispatch.queues())
+        .serveQueriesOn(leaders);
+    pages = new LanePages(queries, lane, leaders, barring, notes);
     new ReservationDesk(world, barring, notes, answers, leaders.loop()).serveOn(leaders);
     new TurnDesk(world, lane, notes, answers).serveOn(leaders);
     EarlierFollowers.serveOn(leaders, answers, world.operator());
@@ -96,7 +99,7 @@ public final class Payouts {
             new HeldNames(questions, working, genesis),
             new UnmarkedEntries(questions),
             world.readers());
-    new MarkingPass(world, lane, replicaLoop).start(metrics);
+    new MarkingPass(queries, lane, replicaLoop).start(metrics);
     new ListingDesk(world, notes, answers).serveOn(leaders);
     var firstReceipts = new FirstReceipts(world, questions, notes);
     firstReceipts.serveOn(leaders, answers);

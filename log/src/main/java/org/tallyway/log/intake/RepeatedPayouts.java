@@ -13,6 +13,7 @@ import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.book.Ask;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.PayoutRules;
+import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.dispatch.OpenPayouts;
 import org.tallyway.log.dispatch.Payable;
@@ -38,6 +39,9 @@ import org.tallyway.runtime.metrics.SlowSteps;
  */
 final class RepeatedPayouts {
   private static final int MOST_TOGETHER = 4 * Admission.ROUND;
+
+  /** The slower the disk, the more repeats share a read. */
+  private static final int READS_AT_ONCE = 2;
 
   /** A fault brings thousands of repeats, one or two to a request. */
   private static final int BEATS_BETWEEN_READS = 4;
@@ -83,11 +87,8 @@ final class RepeatedPayouts {
                 world.loop(),
                 each -> each.lot().rows().size(),
                 MOST_TOGETHER,
-                1,
-                (all, returned) -> {
-                  read(all);
-                  returned.run();
-                })
+                READS_AT_ONCE,
+                this::read)
             .at(new Pace(() -> BEATS_BETWEEN_READS, Admission.ROUND));
   }
 
@@ -96,24 +97,26 @@ final class RepeatedPayouts {
     world.loop().execute(() -> lots.add(new Asking(lot, false)));
   }
 
-  private void read(List<Asking> all) {
+  private void read(List<Asking> all, Runnable returned) {
     List<Long> slots =
         all.stream()
             .flatMap(each -> each.lot().rows().stream())
             .map(row -> row.at().slot())
             .toList();
     long readAt = world.loop().nanoTime();
-    // An earlier request for the same payout may be in the book, and never have been answered.
-    lane.whenCurrentAndLasting()
+    CompletableFuture.supplyAsync(lane.replica()::awaitCurrent, replicaLoop)
+        .thenCompose(current -> current)
         .thenCompose(
             current ->
                 current
-                    ? lane.readBook(
-                        book -> new Booked(book.get(slots), ResultDates.read(book, slots)),
-                        (_, booked) -> booked,
-                        world.readers())
+                    ? lane.readBook(book -> read(book, slots), (_, read) -> read, world.readers())
                     : CompletableFuture.completedFuture(Optional.empty()))
-        .thenCompose(booked -> lane.whenLasting().thenApply(lasts -> booked.filter(_ -> lasts)))
+        .thenCompose(
+            booked -> {
+              world.loop().execute(returned);
+              // An earlier request for the same payout may be in the book, and be unanswered.
+              return lane.whenLasting().thenApply(lasts -> booked.filter(_ -> lasts));
+            })
         .thenAccept(
             booked ->
                 world
@@ -123,6 +126,11 @@ final class RepeatedPayouts {
                             booked.ifPresentOrElse(
                                 found -> sort(all, found, readAt),
                                 () -> all.forEach(each -> fail(each.lot(), each.asked())))));
+  }
+
+  private Booked read(StoredBook book, List<Long> slots) {
+    List<Optional<Tracked>> rows = book.get(slots);
+    return new Booked(rows, ResultDates.read(book, rows, rules));
   }
 
   private static void fail(Repeats.Lot lot, boolean inDoubt) {

@@ -72,7 +72,9 @@ final class Repeats {
     var left = new AtomicInteger(wanted.size());
     for (Placement at : wanted.values()) {
       ColdRead.RECEIPTS.run(
-          () -> open.batchOf(at.slot()).or(() -> store.read(() -> stored.holding(store, at))),
+          () ->
+              open.batchOf(at.slot())
+                  .or(() -> store.read(() -> stored.holding(store, at, world.operator()))),
           world.readers(),
           batch -> {
             batch.ifPresent(its -> found.put(at.batchStart(), its));

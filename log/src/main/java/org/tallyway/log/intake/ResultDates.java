@@ -5,7 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.tallyway.client.payout.Particulars;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.book.Tracked;
+import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
  * The {@code outcome_at_ms} of the results of repeats. A first result is given before its event, so
@@ -13,7 +17,22 @@ import org.tallyway.log.book.StoredBook;
  * (journal/answers-and-the-feed.md).
  */
 record ResultDates(Map<Long, Long> bySlot) {
-  static ResultDates read(StoredBook book, List<Long> slots) {
+  /**
+   * Finding a slot's events reads all those of its neighbours. A fault repeats only payouts of the
+   * last seconds, which have hardly ever had two, and 0 is never wrong. So it skips the young ones
+   * that are unfinished or simply paid.
+   */
+  static ResultDates read(StoredBook book, List<Optional<Tracked>> rows, PayoutRules rules) {
+    List<Long> slots =
+        rows.stream()
+            .flatMap(Optional::stream)
+            .filter(
+                had ->
+                    rules.isOlder(had, rules.firstTry())
+                        || !had.remarks().equals(Remarks.NONE)
+                        || (had.isFinished() && had.outcome() != PaymentOutcome.PAID))
+            .map(Tracked::slot)
+            .toList();
     Map<Long, Long> dates = new HashMap<>();
     book.changesOf(slots)
         .forEach(

@@ -264,7 +264,7 @@ final class Sequencer {
   }
 
   private final class Commands implements Batcher.Codec<Submission, List<Fate>> {
-    private final Map<Submission, LaneStore> stale = new IdentityHashMap<>();
+    private final IdentityHashMap<Submission, LaneStore> stale = new IdentityHashMap<>();
 
     @Override
     public int size(Submission submission) {

@@ -12,6 +12,8 @@ import org.tallyway.runtime.Loop;
  * @param loop runs the leader's errands, and its answers to questions
  * @param dispatchLoop runs the open payouts alone, so that no question delays a cash-out
  * @param readers may wait for the disk
+ * @param queries the same, for look-ups, lists and feeds, which no payment or cancellation waits
+ *     for
  * @param inHandLimit how many payouts this node may have on their way at once
  */
 public record PayoutWorld(
@@ -21,11 +23,19 @@ public record PayoutWorld(
     Loop loop,
     Loop dispatchLoop,
     Executor readers,
+    Executor queries,
     int inHandLimit) {
 
   /** The same world, with ages counted by another calendar. */
   public PayoutWorld datedBy(Calendar calendar) {
     var dated = new PayoutRules(calendar, rules.firstTry(), rules.maxAge());
-    return new PayoutWorld(operator, dated, gateways, loop, dispatchLoop, readers, inHandLimit);
+    return new PayoutWorld(
+        operator, dated, gateways, loop, dispatchLoop, readers, queries, inHandLimit);
+  }
+
+  /** The same world, for work that must not take the readers' time. */
+  public PayoutWorld forQueries() {
+    return new PayoutWorld(
+        operator, rules, gateways, loop, dispatchLoop, queries, queries, inHandLimit);
   }
 }

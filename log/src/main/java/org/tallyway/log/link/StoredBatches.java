@@ -1,5 +1,6 @@
 package org.tallyway.log.link;
 
+import org.tallyway.log.state.Operator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -24,9 +25,14 @@ public final class StoredBatches {
   private int entriesKept;
 
   /** Call it inside {@link LaneStore#read}. */
-  public LeafBatch holding(LaneStore store, Placement at) {
-    // What was lost may have been found since.
-    return kept(at).filter(its -> its.whole).orElseGet(() -> read(store, at)).batch;
+  public LeafBatch holding(LaneStore store, Placement at, Operator operator) {
+    return kept(at)
+        // What was lost may have been found since.
+        .filter(its -> its.whole)
+        .map(Kept::batch)
+        // A signature in memory must not hide that this node has lost the key.
+        .or(() -> store.recent().find(at.batchStart()).filter(its -> operator.holds(its.window().signingKey())))
+        .orElseGet(() -> read(store, at).batch);
   }
 
   /** A slot's body, if its batch was read lately. That spares a read for each row of a backlog. */

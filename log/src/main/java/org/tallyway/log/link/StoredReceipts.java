@@ -82,7 +82,7 @@ public final class StoredReceipts {
   }
 
   private Optional<LeafBatch> holding(Placement at) {
-    return NotFetched.unlessGivenUp(() -> batches.holding(store, at));
+    return NotFetched.unlessGivenUp(() -> batches.holding(store, at, operator));
   }
 
   public boolean isGivenUp(long slot) {

@@ -73,6 +73,8 @@ final class PayoutWiring {
         context.newLoop("log-payouts"),
         context.newLoop("log-dispatch"),
         readers,
+        context.newWorkers(
+            "log-query", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8)),
         Math.toIntExact(
             config.limit(
                 Limit.PAYMENTS_IN_HAND, Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_PAYOUT)));

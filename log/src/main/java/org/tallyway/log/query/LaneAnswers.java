@@ -138,8 +138,15 @@ public final class LaneAnswers {
     leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, FIND)));
     leaders.serve(FIND_AS_TOLD, BoundedReads.ofList(loop, ids -> find(ids, FIND_AS_TOLD)));
     leaders.serve(FIND_BRIEFLY, BoundedReads.ofList(loop, ids -> find(ids, FIND_BRIEFLY)));
-    leaders.serve(LOOK_UP, BoundedReads.ofList(loop, ids -> find(ids, LOOK_UP)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
+  }
+
+  /**
+   * Serves what only a caller waits for. Its world should be one {@link PayoutWorld#forQueries}.
+   */
+  public void serveQueriesOn(Leaders leaders) {
+    Loop loop = leaders.loop();
+    leaders.serve(LOOK_UP, BoundedReads.ofList(loop, ids -> find(ids, LOOK_UP)));
     leaders.serve(LIST, new BoundedReads(loop, _ -> IN_PAGE, this::list));
     new LaneFeed(this, lane, world.operator(), world.readers(), leaders).serve();
   }

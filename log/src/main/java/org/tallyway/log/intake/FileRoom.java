@@ -19,8 +19,11 @@ final class FileRoom {
   /** A file moves on however slow cash-outs are. */
   private static final int LEAST = 512;
 
-  /** Those on their way to a distant quorum delay nobody. This is 40,000 a second more. */
-  private static final int IN_MILLISECOND_OF_DISTANCE = 40;
+  /**
+   * Those on their way between sites delay nobody. This is 40,000 a second more, over the round
+   * trips to the lane's quorum, the ledger's and a witness.
+   */
+  private static final int IN_MILLISECOND_OF_DISTANCE = 3 * 40;
 
   /** With these two, one round of cash-outs in about twenty is late. */
   private static final int GAIN = 16;
@@ -39,7 +42,8 @@ final class FileRoom {
    */
   private static final long LONGEST_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final int ROUND_TRIPS = 2;
+  /** Those three, and one to the ledger's leader. */
+  private static final int ROUND_TRIPS = 4;
 
   /** Cash-outs that are this many times as late have a backlog, and want all of the lane. */
   private static final int LATENESS_OF_BACKLOG = 3;
@@ -83,21 +87,25 @@ final class FileRoom {
 
   int rows() {
     if (!isBesideCashOuts()) {
-      return ALONE;
+      return most();
     }
-    return Math.clamp(besideInstant + onTheWay(), LEAST, ALONE);
+    return Math.clamp(besideInstant + onTheWay(), LEAST, most());
   }
 
   /** The same for new rows, which come one round at a time while cash-outs have a backlog. */
   int newRows() {
-    return Boolean.getBoolean("noRamp") ? rows() : Math.min(rows(), recovered);
+    return Math.min(rows(), recovered);
   }
 
   /** These rows of a file have left the door. */
   synchronized void noteLeft(int rows) {
     if (!backlog || !isBesideCashOuts()) {
-      recovered = Math.min(recovered + rows, ALONE);
+      recovered = Math.min(recovered + rows, most());
     }
+  }
+
+  private int most() {
+    return (int) (ALONE + Math.min(onTheWay(), ALONE));
   }
 
   private long onTheWay() {

@@ -63,10 +63,10 @@ class AdmissionTest {
   void aFileGetsMoreRoomWhereTheQuorumIsFarAway() {
     distance = Duration.ofMillis(30);
     offer(Priority.INSTANT, 1);
-    offer(Priority.BULK, 10_000);
-    finish(20);
+    offer(Priority.BULK, 15_000);
+    finish(30);
 
-    assertThat(rowsInside()).isBetween(2200, 2500);
+    assertThat(rowsInside()).isBetween(4600, 4900);
   }
 
   @Test

@@ -42,13 +42,13 @@ class FileRoomTest {
   void longWaitsAlsoTakeTheRoomForDistance() {
     distance = Duration.ofMillis(30);
     int alone = room.rows();
-    roundsOfCashOuts(1000, 150);
+    roundsOfCashOuts(1000, 210);
     assertThat(room.rows()).isEqualTo(alone);
 
-    roundsOfCashOuts(200, 200);
+    roundsOfCashOuts(200, 260);
     assertThat(room.rows()).isEqualTo(2 * Admission.ROUND);
 
-    roundsOfCashOuts(1000, 70);
+    roundsOfCashOuts(1000, 130);
     assertThat(room.rows()).isEqualTo(alone);
   }
 }

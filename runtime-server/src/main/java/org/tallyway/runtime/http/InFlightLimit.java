@@ -7,11 +7,10 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * How many bytes of one priority's requests a server takes in before it has {@linkplain
  * Exchange#passedOn passed them on}. No fixed number suits both a cold node and a warm one, so it
- * follows how long they stay. Any thread may use it. See journal/pushing-back.md.
+ * follows how long they stay. Any thread may use it. See journal/pushing-back.md and
+ * journal/one-door.md.
  */
 final class InFlightLimit {
-  static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
-
   /** A lasting queue would hide that the node has warmed, or that its disks are quick again. */
   private static final long SOONEST_RELEARNING_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -23,6 +22,12 @@ final class InFlightLimit {
   private static final double MOST_SHRINKING = 0.5;
   private static final double MOST_GROWTH = 2;
 
+  /**
+   * How long requests may wait for each other. It is longer than a payout's way to its claim across
+   * sites, so a new leader has nothing to learn, and its backlog makes large, cheap rounds.
+   */
+  static final long QUEUE_NANOS = Duration.ofMillis(400).toNanos();
+
   /** However many connections there are, each can send something. */
   private static final int LEAST_SHARE_BYTES = 4 << 10;
 
@@ -30,7 +35,6 @@ final class InFlightLimit {
 
   private final long leastBytes;
   private final long mostBytes;
-  private final long queueNanos;
   private final AtomicInteger connections = new AtomicInteger();
   private final LongAdder heldBytes = new LongAdder();
   private final LongAdder passedBytes = new LongAdder();
@@ -55,25 +59,22 @@ final class InFlightLimit {
   /** It doubles while the same is learned, since each time costs some throughput. */
   private long relearnAfterNanos = SOONEST_RELEARNING_NANOS;
 
-  /**
-   * @param queue how long requests may wait for each other
-   */
-  InFlightLimit(long leastBytes, long mostBytes, Duration queue, long now) {
+  private InFlightLimit(long leastBytes, long firstBytes, long mostBytes, long now) {
     this.leastBytes = leastBytes;
     this.mostBytes = mostBytes;
-    queueNanos = queue.toNanos();
-    limitBytes = 4 * leastBytes;
-    targetNanos = queueNanos;
+    limitBytes = firstBytes;
+    targetNanos = QUEUE_NANOS;
     reviewedAt = now;
     unqueuedAt = now;
   }
 
+  /** The most is about 20,000 payouts, which is what a lane's door holds. */
   static InFlightLimit forInstant(long now) {
-    return new InFlightLimit(32 << 10, 8 << 20, Duration.ofMillis(80), now);
+    return new InFlightLimit(32 << 10, 128 << 10, 4 << 20, now);
   }
 
   static InFlightLimit forBulk(long now) {
-    return new InFlightLimit(1 << 20, 32 << 20, Duration.ofMillis(250), now);
+    return new InFlightLimit(1 << 20, 4 << 20, 8 << 20, now);
   }
 
   void countConnections(int more) {
@@ -118,7 +119,7 @@ final class InFlightLimit {
 
   /** A change shows only in requests that entered after it. */
   private boolean isReviewDue(long now) {
-    return now - reviewedAt >= Math.max(PERIOD_NANOS, targetNanos / 2);
+    return now - reviewedAt >= targetNanos / 2;
   }
 
   private synchronized void review(long now) {
@@ -126,19 +127,22 @@ final class InFlightLimit {
       return;
     }
     long byteMicros = passedByteMicros.sumThenReset();
-    long stayNanos = 1000 * (1 + byteMicros / Math.max(1, passedBytes.sumThenReset()));
+    long passed = passedBytes.sumThenReset();
+    long stayNanos = 1000 * (1 + byteMicros / Math.max(1, passed));
+    // The first to leave a queue that is building have hardly stayed.
+    boolean queueBuilds = heldBytes.sum() > (double) passed * targetNanos / (now - reviewedAt);
     long meanBytes = byteMicros / ((now - reviewedAt) / 1000);
     reviewedAt = now;
 
     learnUnavoidable(stayNanos, now);
-    targetNanos = unavoidableNanos + Math.max(queueNanos, unavoidableNanos);
+    targetNanos = unavoidableNanos + Math.max(QUEUE_NANOS, unavoidableNanos);
     late = stayNanos > targetNanos;
 
     double ratio = (double) targetNanos / stayNanos;
     double wanted = limitBytes * Math.clamp(Math.sqrt(ratio), MOST_SHRINKING, MOST_GROWTH);
     if (!late) {
       // This much has just been shown to pass within the target.
-      wanted = Math.max(wanted, meanBytes * ratio);
+      wanted = Math.max(queueBuilds ? limitBytes : wanted, meanBytes * ratio);
     }
     // A window that was given cannot be taken back, so the limit does not grow far beyond its use.
     double useful = Math.max((double) limitBytes, 2 * Math.max(meanBytes, heldBytes.sum()) * ratio);
@@ -152,10 +156,10 @@ final class InFlightLimit {
   private void learnUnavoidable(long stayNanos, long now) {
     long unqueuedStay = unqueuedNanos.sumThenReset() / Math.max(1, unqueued.sumThenReset());
     unavoidableNanos = unqueuedStay > 0 ? unqueuedStay : Math.min(unavoidableNanos, stayNanos);
-    if (stayNanos < queueNanos) {
+    if (stayNanos < QUEUE_NANOS) {
       relearnAfterNanos = SOONEST_RELEARNING_NANOS;
     }
-    if (unavoidableNanos <= queueNanos / 4 || stayNanos < unavoidableNanos * 3 / 2) {
+    if (unavoidableNanos <= QUEUE_NANOS / 4 || stayNanos < unavoidableNanos * 3 / 2) {
       unqueuedAt = now;
     } else if (now - unqueuedAt > Math.max(relearnAfterNanos, 2 * targetNanos)) {
       unavoidableNanos = 0;

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InFlightLimitTest {
   private static final int BYTES = 200;
   private static final long NANOS_IN_MILLI = 1_000_000;
+  private static final long LONGEST_STAY_MS = 5 * InFlightLimit.QUEUE_NANOS / 2 / NANOS_IN_MILLI;
 
   private record Payout(long enteredMs, long dueMs) {}
 
@@ -31,7 +32,7 @@ class InFlightLimitTest {
     Span flooded = run(3 * capacity, capacity, pathMs, 120);
 
     assertThat(flooded.perSecond()).isGreaterThan(0.95 * capacity);
-    assertThat(flooded.longestStayMs()).isLessThan(200);
+    assertThat(flooded.longestStayMs()).isLessThan(LONGEST_STAY_MS);
   }
 
   /** A cold lane is a slow one that grows quick. */
@@ -45,7 +46,7 @@ class InFlightLimitTest {
     Span warm = run(300_000, 100_000, 10, 5);
 
     assertThat(warm.perSecond()).isGreaterThan(95_000);
-    assertThat(warm.longestStayMs()).isLessThan(200);
+    assertThat(warm.longestStayMs()).isLessThan(LONGEST_STAY_MS);
   }
 
   @Test
@@ -55,14 +56,27 @@ class InFlightLimitTest {
     }
     run(300_000, 3000, 10, 4);
 
-    assertThat(run(300_000, 3000, 10, 5).longestStayMs()).isLessThan(250);
+    assertThat(run(300_000, 3000, 10, 5).longestStayMs()).isLessThan(LONGEST_STAY_MS);
+  }
+
+  @Test
+  void aNewLeaderFarFromItsLedgerTakesTheDesignLoadAtOnce() {
+    assertThat(run(60_000, 30_000, 130, 2).perSecond()).isGreaterThan(20_000);
+  }
+
+  @Test
+  void aPauseDoesNotShutIt() {
+    run(20_000, 40_000, 130, 10);
+    run(20_000, 0, 130, 5);
+
+    assertThat(run(60_000, 40_000, 130, 2).perSecond()).isGreaterThan(30_000);
   }
 
   @Test
   void aLongCalmEarnsNoRoomForALongQueue() {
     run(6000, 20_000, 10, 60);
 
-    assertThat(run(60_000, 20_000, 10, 5).longestStayMs()).isLessThan(250);
+    assertThat(run(60_000, 20_000, 10, 5).longestStayMs()).isLessThan(LONGEST_STAY_MS);
   }
 
   @ParameterizedTest
@@ -79,7 +93,7 @@ class InFlightLimitTest {
     run(60_000, 20_000, 1000, 30);
     run(60_000, 20_000, 10, 40);
 
-    assertThat(run(60_000, 20_000, 10, 10).longestStayMs()).isLessThan(250);
+    assertThat(run(60_000, 20_000, 10, 10).longestStayMs()).isLessThan(LONGEST_STAY_MS);
   }
 
   /** What the limit does not let in is shed by its sender. */

@@ -1,12 +1,12 @@
 package org.tallyway.log.link;
 
-import org.tallyway.log.state.Operator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.state.LeafBatch;
+import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.decision.Body;
@@ -31,7 +31,12 @@ public final class StoredBatches {
         .filter(its -> its.whole)
         .map(Kept::batch)
         // A signature in memory must not hide that this node has lost the key.
-        .or(() -> store.recent().find(at.batchStart()).filter(its -> operator.holds(its.window().signingKey())))
+        .or(
+            () ->
+                store
+                    .recent()
+                    .find(at.batchStart())
+                    .filter(its -> operator.holds(its.window().signingKey())))
         .orElseGet(() -> read(store, at).batch);
   }
 

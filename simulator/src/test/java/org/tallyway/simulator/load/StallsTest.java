@@ -53,7 +53,6 @@ class StallsTest {
     assertThat(otherCount).isEmpty();
   }
 
-  /** Expected to fail: once its queue is 2 s old, the client sends its newest request first. */
   @Test
   void noCashOutIsOvertakenByOneThatIsASecondYounger() {
     Optional<Upset> overtaking =
@@ -61,7 +60,7 @@ class StallsTest {
             .filter(upset -> atHighLoad(upset).worstOvertaking().toMillis() >= 1000)
             .findFirst();
 
-    stillFails(() -> assertThat(overtaking).isEmpty());
+    assertThat(overtaking).isEmpty();
   }
 
   /** Expected to fail: the oldest cash-out waits out the whole backlog, which runs on cold code. */

@@ -25,8 +25,11 @@ final class Bundler {
   /** Bounds the time spent on items that became invalid or repeated while they waited. */
   private static final int MAX_TRIED_ITEMS = 4 * Block.MAX_ITEMS;
 
-  /** Payments may wait for marks, so these stand back only for a whole block of other work. */
-  private static final int MARKS_GAP_BESIDE_A_BACKLOG_MS = 1000;
+  /**
+   * Beside a stopped watch a payment waits for two marks. So these stand back only for a whole
+   * block of other work, and then take one block in five.
+   */
+  private static final int MARKS_GAP_BESIDE_A_BACKLOG_MS = 250;
 
   /** Marks stand back for seals and evidence, but no flood of those may use up a shard's lease. */
   static final int MARKS_GAP_BESIDE_DEADLINES_MS = 3000;

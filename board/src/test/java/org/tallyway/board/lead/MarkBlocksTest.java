@@ -1,7 +1,6 @@
 package org.tallyway.board.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +64,7 @@ class MarkBlocksTest {
   }
 
   @Test
-  void inAFloodOfDemandsMarksGetOneWriteASecond() {
+  void inAFloodOfDemandsMarksGetOneWriteInFive() {
     Cast.Filled window = chain.sealedWindow(12_000);
     chain.admit(WriteKind.DEMANDS, IntStream.range(0, 12_000).mapToObj(window::demand).toList());
     var kinds = new ArrayList<WriteKind>();
@@ -75,7 +74,7 @@ class MarkBlocksTest {
     }
 
     assertThat(kinds).containsOnly(WriteKind.DEMANDS, WriteKind.MARKS);
-    assertThat(Collections.frequency(kinds, WriteKind.MARKS)).isEqualTo(2);
+    assertThat(Collections.frequency(kinds, WriteKind.MARKS)).isEqualTo(8);
   }
 
   /** Beside a stopped watch, a payment waits for the mark that is under way and then its own. */
@@ -102,7 +101,7 @@ class MarkBlocksTest {
     }
   }
 
-  /** Expected to fail: beside a stopped watch a payment waits for two marks, and has a second. */
+  /** Beside a stopped watch a payment waits for two marks, and has a second. */
   @Test
   void aBurstOfDemandsLeavesRoomForTwoMarksInASecond() {
     Cast.Filled window = chain.sealedWindow(6000);
@@ -113,9 +112,7 @@ class MarkBlocksTest {
       kinds.add(chain.step(Block.MIN_GAP_MS).kind());
     }
 
-    int marks = Collections.frequency(kinds, WriteKind.MARKS);
-    assertThatThrownBy(() -> assertThat(marks).isGreaterThanOrEqualTo(2))
-        .isInstanceOf(AssertionError.class);
+    assertThat(Collections.frequency(kinds, WriteKind.MARKS)).isGreaterThanOrEqualTo(2);
   }
 
   @Test

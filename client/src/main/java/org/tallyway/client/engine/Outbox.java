@@ -14,7 +14,7 @@ final class Outbox {
   private final Loop loop;
   private final Map<Key, RouteQueue> queues = new HashMap<>();
   private final List<RouteQueue> ofLanes = new ArrayList<>();
-  private boolean gathering = true;
+  private int mostGathered = Integer.MAX_VALUE;
   private int mostWaitingCashOuts = Integer.MAX_VALUE;
   private long lastPlace;
 
@@ -26,12 +26,12 @@ final class Outbox {
     return loop;
   }
 
-  void stopGathering() {
-    gathering = false;
+  void gatherAtMost(int items) {
+    mostGathered = items;
   }
 
-  boolean isGathering() {
-    return gathering;
+  int mostGathered() {
+    return mostGathered;
   }
 
   void limitWaitingCashOuts(int most) {

@@ -165,7 +165,8 @@ final class RouteQueue {
 
   /** Gathered cash-outs stay a short list, so that none waits long for the others. */
   private List<Attempt<?, ?>> takeOldest() {
-    int room = priority == Priority.INSTANT ? Priority.LONGEST_INSTANT_LIST : MAX_REQUEST_ITEMS;
+    int most = priority == Priority.INSTANT ? Priority.LONGEST_INSTANT_LIST : MAX_REQUEST_ITEMS;
+    int room = Math.min(most, outbox.mostGathered());
     Map<Company, Attempt<?, ?>> byCompany = new HashMap<>();
     List<Attempt<?, ?>> attempts = new ArrayList<>(1);
     long now = loop.nanoTime();
@@ -180,7 +181,7 @@ final class RouteQueue {
         room -= part.items().size();
         board(part, byCompany, attempts);
       }
-    } while (outbox.isGathering() && !parts.isEmpty() && parts.element().items().size() <= room);
+    } while (!parts.isEmpty() && parts.element().items().size() <= room);
     return attempts;
   }
 

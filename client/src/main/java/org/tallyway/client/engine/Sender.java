@@ -87,9 +87,12 @@ public final class Sender {
     wantsReceipts = false;
   }
 
-  /** From now on, no two lists share a request, as with a plain HTTP client. For measuring. */
-  public void sendEachAlone() {
-    outbox.stopGathering();
+  /**
+   * From now on, calls share a request only up to this many items. With 1, none do, as with a plain
+   * HTTP client. For measuring.
+   */
+  public void gatherAtMost(int items) {
+    outbox.gatherAtMost(items);
   }
 
   /**

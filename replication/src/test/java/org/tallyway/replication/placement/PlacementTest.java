@@ -186,7 +186,8 @@ class PlacementTest {
     var sites = new ThreeSites(seed).settledIn(1);
     Life frozen = sites.rig.awaitLeader();
     sites.run(seed * 0.01);
-    sites.rig.lives.remove(frozen.name).loop.pause();
+    sites.rig.lives.remove(frozen.name);
+    frozen.loop.pause();
     sites.run(5);
 
     assertThat(sites.leaders).hasSize(2).allMatch(name -> siteOf(name) == 1);

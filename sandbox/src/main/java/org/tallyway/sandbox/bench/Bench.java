@@ -198,7 +198,7 @@ public final class Bench {
           .loop()
           .execute(
               () -> {
-                sender.sendEachAlone();
+                sender.gatherAtMost(1);
                 if (!load.receipts()) {
                   sender.declineReceipts();
                 }

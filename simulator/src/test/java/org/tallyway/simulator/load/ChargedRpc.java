@@ -3,6 +3,8 @@ package org.tallyway.simulator.load;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.tallyway.replication.wire.Message;
+import org.tallyway.replication.wire.MessageCodec;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
@@ -13,7 +15,7 @@ import org.tallyway.sandbox.crooked.party.ForwardingPeer;
 import org.tallyway.sandbox.crooked.party.ForwardingRequest;
 
 /** Charges a node for each message that it sends or receives. */
-record ChargedRpc(Meter meter, Rpc real, List<String> board) implements Rpc {
+final class ChargedRpc implements Rpc {
   private enum Leg {
     ASKS,
     IS_ASKED,
@@ -23,15 +25,37 @@ record ChargedRpc(Meter meter, Rpc real, List<String> board) implements Rpc {
 
   private record Place(String method, Leg leg) {}
 
+  /**
+   * The first copy of an entry that a leader sends pays for all that the leader does to its rows.
+   */
+  private static final double FIRST_COPY = 1.8;
+
+  private final Meter meter;
+  private final Rpc real;
+  private final List<String> board;
+  private long sentThrough;
+
+  ChargedRpc(Meter meter, Rpc real, List<String> board) {
+    this.meter = meter;
+    this.real = real;
+    this.board = board;
+  }
+
   /** What passes to and from the board holds no rows, and does not grow with the load. */
   private void charge(String peer, RpcMethod method, Leg leg, byte[] body) {
     Work eachByte = method.name().startsWith("raft.") ? Work.REPLICATED_BYTE : Work.BYTE;
-    meter.charge(
-        Work.MESSAGE,
-        new Place(method.name(), leg),
-        1,
-        eachByte,
-        board.contains(peer) ? 0 : body.length);
+    int bytes = board.contains(peer) ? 0 : body.length;
+    if (bytes > 0
+        && leg == Leg.ASKS
+        && method.name().equals("raft.message")
+        && MessageCodec.decode(body) instanceof Message.Append append
+        && !append.entries().isEmpty()) {
+      long last = append.entries().getLast().index();
+      eachByte = last > sentThrough ? Work.REPLICATED_BYTE : Work.BYTE;
+      bytes = last > sentThrough ? (int) (bytes * FIRST_COPY) : bytes;
+      sentThrough = Math.max(sentThrough, last);
+    }
+    meter.charge(Work.MESSAGE, new Place(method.name(), leg), 1, eachByte, bytes);
   }
 
   @Override

@@ -36,6 +36,15 @@ final class Computer implements Platform, ChargedLoop.Cores {
     this.bill = bill;
   }
 
+  /**
+   * Stands for the time in which a log node warms up as a follower, which no simulated one does.
+   */
+  void endWarmUp() {
+    if (role == Role.LOG) {
+      warmth.practise();
+    }
+  }
+
   @Override
   public void run(Runnable task, Runnable paid) {
     processors.owe(meter.run(task, bill, warmth), paid);

@@ -26,6 +26,7 @@ final class LibraryPayer implements Payer {
     sender =
         new Sender(
             engine.loop(), Endpoints.of(trust, ""), engine.multiplexed(), engine.serial(), random);
+    sender.gatherAtMost(Priority.LONGEST_INSTANT_LIST / Work.SCALE);
   }
 
   LibraryPayer bounded(int mostWaiting) {

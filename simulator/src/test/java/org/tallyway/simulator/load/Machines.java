@@ -1,6 +1,8 @@
 package org.tallyway.simulator.load;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.tallyway.gateway.bank.Bank;
@@ -32,6 +34,7 @@ final class Machines implements Taps {
 
   private double ledgerSlowness = 1;
   private final Meter meter = new Meter();
+  private final List<Computer> computers = new ArrayList<>();
   private final Map<String, Bill> bills = new HashMap<>();
 
   @SuppressWarnings("NullAway.Init") // A cluster needs its taps first.
@@ -49,6 +52,7 @@ final class Machines implements Taps {
 
   void endWarmUp() {
     meter.endWarmUp();
+    computers.forEach(Computer::endWarmUp);
   }
 
   /** All that a host's processes have done so far. */
@@ -79,14 +83,17 @@ final class Machines implements Taps {
   @Override
   public Platform platform(Host host) {
     Role role = host.node().role();
-    return PAYING.contains(role)
-        ? new Computer(
+    if (!PAYING.contains(role)) {
+      return Platform.FREE;
+    }
+    computers.add(
+        new Computer(
             meter,
             role,
             new Processors(cluster.newLoop(), 1, () -> role == Role.LEDGER ? ledgerSlowness : 1),
             sockets.open(host.name()),
-            bills.computeIfAbsent(host.name(), _ -> new Bill()))
-        : Platform.FREE;
+            bills.computeIfAbsent(host.name(), _ -> new Bill())));
+    return computers.getLast();
   }
 
   @Override

@@ -7,7 +7,8 @@ final class Meter {
   /** A warm-up of seconds leaves a process as warm as a long run of the same work would. */
   private static final int HASTE_IN_WARM_UP = 1000;
 
-  private static final double ROW_BYTES = 200;
+  /** What a row comes to at a leader, in its copies for two followers. */
+  private static final double ROW_BYTES = 550;
 
   private record Payer(Bill bill, Warmth warmth, Class<?> task) {}
 

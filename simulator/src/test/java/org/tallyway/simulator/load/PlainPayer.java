@@ -23,6 +23,8 @@ record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) 
   /** It is the least stall that this engine sees when a node falls silent. */
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  static final Duration LONGEST_PAUSE = Duration.ofMillis(300);
+
   private static final long WAIT_MS = 2000;
 
   @Override
@@ -48,7 +50,10 @@ record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) 
             taken.run();
           } else {
             Node next = logs.get((logs.indexOf(node) + 1) % logs.size());
-            http.loop().schedule(dice.millis(100, 300), () -> sendTo(next, again, taken));
+            http.loop()
+                .schedule(
+                    dice.millis(100, (int) LONGEST_PAUSE.toMillis()),
+                    () -> sendTo(next, again, taken));
           }
         });
   }

@@ -21,7 +21,7 @@ class StallsTest {
 
   private static final double HIGH_SHARE = 0.8;
 
-  /** One seed of the last two may do well by chance. Today the first never does. */
+  /** One seed of any of them may do well by chance. */
   private static final List<Upset> UPSETS =
       List.of(Upset.OUTAGE, Upset.FROZEN_LEADER, Upset.SITE_CUT);
 
@@ -63,7 +63,6 @@ class StallsTest {
     assertThat(overtaking).isEmpty();
   }
 
-  /** Expected to fail: the oldest cash-out waits out the whole backlog, which runs on cold code. */
   @Test
   void aCashOutWaitsLittleLongerThanTheFaultLasts() {
     Optional<Upset> stalling =
@@ -72,7 +71,29 @@ class StallsTest {
                 upset -> atHighLoad(upset).longestStall().compareTo(limit(upset, HIGH_SHARE)) > 0)
             .findFirst();
 
-    stillFails(() -> assertThat(stalling).isEmpty());
+    assertThat(stalling).isEmpty();
+  }
+
+  @Test
+  void anEngineWithoutTheLibraryWaitsLittleLongerThanItsOwnTimeLimit() {
+    assertPlainEngineIsPrompt(Upset.FROZEN_LEADER);
+  }
+
+  /** Expected to fail: its requests run out of time in its own queue, and each is sent again. */
+  @Test
+  void anEngineWithoutTheLibraryWaitsLittleLongerThanAnOutageLasts() {
+    stillFails(() -> assertPlainEngineIsPrompt(Upset.OUTAGE));
+  }
+
+  /** It cannot know of a fault before its own time limit, and then pauses. */
+  private static void assertPlainEngineIsPrompt(Upset upset) {
+    double share = 0.6;
+    Report report =
+        Runs.of(Trial.of(share * CAPACITY, upset, Duration.ofSeconds(8)).withPlainEngine());
+
+    Duration blind = PlainPayer.TIMEOUT.plus(PlainPayer.LONGEST_PAUSE).minus(upset.floor);
+    assertThat(report.longestStall())
+        .isLessThan(limit(upset, share).plus(blind.isNegative() ? Duration.ZERO : blind));
   }
 
   private static Report atHighLoad(Upset upset) {

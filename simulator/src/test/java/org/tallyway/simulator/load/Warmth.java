@@ -9,17 +9,28 @@ import java.util.Map;
  */
 final class Warmth {
   private static final double COLDEST = 5;
-  private static final double USES_TO_WARM = 50_000;
+
+  /** What is left of that in a log replica that has practised on a lane of its own. */
+  private static final double COLDEST_AFTER_PRACTICE = 1.5;
+
+  /** Compilers that share the core with a backlog bring no gain for the first third of these. */
+  private static final double USES_TO_WARM = 75_000;
 
   private record Path(Work work, Object place) {}
 
   private final Map<Path, double[]> uses = new HashMap<>();
 
+  private double coldest = COLDEST;
+
+  void practise() {
+    coldest = COLDEST_AFTER_PRACTICE;
+  }
+
   /** Counts uses of a path, and gives what its price is multiplied by. */
   double use(Work work, Object place, double realUses) {
     double[] before = uses.computeIfAbsent(new Path(work, place), _ -> new double[1]);
-    double cold = Math.max(0, 1 - before[0] / USES_TO_WARM);
+    double cold = Math.clamp(1.5 * (1 - before[0] / USES_TO_WARM), 0, 1);
     before[0] += realUses;
-    return 1 + (COLDEST - 1) * cold;
+    return 1 + (coldest - 1) * cold;
   }
 }

@@ -38,7 +38,7 @@ public enum Upset {
   LATE_REPEATS(5_000, 5_000);
 
   private static final int SITES = 3;
-  private static final double SLOWNESS = 5;
+  private static final double SLOWNESS = 10;
 
   final Duration length;
 

@@ -3,11 +3,16 @@ package org.tallyway.gateway;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.pay.OrderResults;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.ledgerapi.FrameAnswer;
@@ -25,10 +30,20 @@ final class BatchAnswers {
    */
   private static final Duration GATHERING = Duration.ofMillis(2);
 
+  /** Nobody waits for one row of a file, and each part of an answer costs both ends a wake-up. */
+  private static final Duration BULK_GATHERING = Duration.ofMillis(25);
+
   private final Loop loop;
   private final ResultCounts counts;
   private final Runnable onCrowding;
   private final List<Answer> unsent = new ArrayList<>();
+
+  /** Those that have only bulk results to send, and more to come. */
+  private final Set<Answer> lingering = new LinkedHashSet<>();
+
+  /** As of this turn's answers. */
+  private final Map<ServedBank, Integer> rooms = new IdentityHashMap<>();
+
   private Loop.@Nullable Timer timer;
   private boolean leaving;
   private boolean hasResults;
@@ -45,8 +60,8 @@ final class BatchAnswers {
   }
 
   /** Gives what takes the results of each of a request's frames. */
-  List<OrderResults> open(Exchange call, List<BatchFrame> frames) {
-    var answer = new Answer(call);
+  List<OrderResults> open(Exchange call, Priority priority, List<BatchFrame> frames) {
+    var answer = new Answer(call, priority);
     List<OrderResults> parts = new ArrayList<>(frames.size());
     for (BatchFrame frame : frames) {
       answer.expect(FrameAnswer.row(parts.size(), 0), frame.toPay());
@@ -73,6 +88,19 @@ final class BatchAnswers {
     }
   }
 
+  private void linger(Answer answer) {
+    if (lingering.isEmpty()) {
+      loop.schedule(BULK_GATHERING, this::sendLingering);
+    }
+    lingering.add(answer);
+  }
+
+  private void sendLingering() {
+    lingering.stream().filter(answer -> answer.lingers).forEach(Answer::list);
+    lingering.clear();
+    send();
+  }
+
   private void send() {
     if (timer != null) {
       timer.cancel();
@@ -89,17 +117,22 @@ final class BatchAnswers {
     ended = 0;
     unsent.forEach(answer -> answer.call.guard(answer::send));
     unsent.clear();
+    rooms.clear();
   }
 
   private final class Answer {
     private final Exchange call;
+    private final Priority priority;
     private final FrameAnswer.Writer records = new FrameAnswer.Writer();
     private final BitSet missing = new BitSet();
     private final List<ServedBank> banks = new ArrayList<>(0);
     private boolean crowded;
     private boolean listed;
 
-    Answer(Exchange call) {
+    private boolean lingers;
+
+    Answer(Exchange call, Priority priority) {
+      this.priority = priority;
       this.call = call;
     }
 
@@ -122,14 +155,15 @@ final class BatchAnswers {
         } else {
           counts.count(reply.result());
         }
-        writer().result(firstRow + position, reply);
+        records.result(firstRow + position, reply);
         wroteResult(firstRow + position);
       }
 
       @Override
       public void taken(int position) {
         if (missing.get(firstRow + position)) {
-          writer().taken(firstRow + position);
+          records.taken(firstRow + position);
+          list();
           sendSoon();
         }
       }
@@ -146,23 +180,31 @@ final class BatchAnswers {
         if (!crowded) {
           crowded = true;
           onCrowding.run();
-          writer().crowded();
+          records.crowded();
+          list();
           sendSoon();
         }
       }
     }
 
-    private FrameAnswer.Writer writer() {
+    private void list() {
       if (!listed) {
         listed = true;
         unsent.add(this);
       }
-      return records;
     }
 
     private void wroteResult(int row) {
       missing.clear(row);
       ended++;
+      if (priority == Priority.BULK && !missing.isEmpty()) {
+        if (!lingers) {
+          lingers = true;
+          linger(this);
+        }
+        return;
+      }
+      list();
       if (missing.isEmpty()
           || (!hasResults && loop.nanoTime() - resultsLeftAt >= GATHERING.toNanos())) {
         sendAfterTurn();
@@ -173,8 +215,9 @@ final class BatchAnswers {
 
     private void send() {
       listed = false;
+      lingers = false;
       for (ServedBank bank : banks) {
-        records.room(bank.name(), bank.desk().roomForBulk());
+        records.room(bank.name(), rooms.computeIfAbsent(bank, its -> its.desk().roomForBulk()));
       }
       if (missing.isEmpty()) {
         call.respond(records.drain());

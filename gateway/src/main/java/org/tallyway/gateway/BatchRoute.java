@@ -59,7 +59,9 @@ final class BatchRoute {
           List<BatchFrame> frames = read(call.body());
           warmUp.pay(
               frames.getFirst(),
-              new BatchAnswers(call.loop(), counts, () -> {}).open(call, frames).getFirst());
+              new BatchAnswers(call.loop(), counts, () -> {})
+                  .open(call, Priority.INSTANT, frames)
+                  .getFirst());
         });
   }
 
@@ -118,7 +120,7 @@ final class BatchRoute {
 
   private void pay(Loop loop, Exchange call, Priority priority, List<BatchFrame> frames) {
     call.forgetBody();
-    List<OrderResults> results = answersOn(loop).open(call, frames);
+    List<OrderResults> results = answersOn(loop).open(call, priority, frames);
     Payments payments = Objects.requireNonNull(cores.get(loop)).payments();
     for (int i = 0; i < frames.size(); i++) {
       payments.payBatch(frames.get(i), priority.urgencyOf(call), results.get(i));

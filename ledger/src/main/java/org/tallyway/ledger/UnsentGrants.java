@@ -1,14 +1,16 @@
 package org.tallyway.ledger;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.SlotState;
 
@@ -17,17 +19,25 @@ import org.tallyway.spend.SlotState;
  * Most leave too soon for that, so a call is only read when its slots are asked for.
  */
 final class UnsentGrants {
-  private final Set<Supplier<List<SlotId>>> calls = new LinkedHashSet<>();
+  /** A claim counts as attended for twice as long after its grant. */
+  private static final long YOUNG_NANOS =
+      Duration.ofMillis(OpenClaim.UNATTENDED_MILLIS / 4).toNanos();
+
+  private final Map<Supplier<List<SlotId>>, Long> grantedAt = new LinkedHashMap<>();
 
   /** Adds one call's grants, and gives what removes them. */
-  Runnable add(byte[] bundles, List<SlotState> states) {
+  Runnable add(byte[] bundles, List<SlotState> states, long now) {
     Supplier<List<SlotId>> call = () -> granted(bundles, states.iterator());
-    calls.add(call);
-    return () -> calls.remove(call);
+    grantedAt.put(call, now);
+    return () -> grantedAt.remove(call);
   }
 
-  List<SlotId> slots() {
-    return calls.stream().flatMap(call -> call.get().stream()).toList();
+  /** Those that have waited long enough to need it. */
+  List<SlotId> slots(long now) {
+    return grantedAt.entrySet().stream()
+        .takeWhile(call -> now - call.getValue() >= YOUNG_NANOS)
+        .flatMap(call -> call.getKey().get().stream())
+        .toList();
   }
 
   private static List<SlotId> granted(byte[] bundles, Iterator<SlotState> states) {

@@ -714,7 +714,7 @@ paths:
     post:
       operationId: postPaymentsBatch
       tags: [gateway]
-      summary: Pay a batch that the log has just signed
+      summary: Pay some rows of batches that the log has signed
       description: The log makes this call by itself, and its formats may change with any release. It gives its token under the scheme `Tallyway-N`, where N is its `peer_version`, and any other is refused. A payment may be answered for before the ledger has recorded it.
       security: [gateway: []]
       requestBody:

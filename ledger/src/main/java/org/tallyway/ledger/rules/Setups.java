@@ -1,5 +1,6 @@
 package org.tallyway.ledger.rules;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,16 +22,26 @@ public final class Setups {
 
   private final Map<String, Heard> gateways = new TreeMap<>();
 
+  /** Until anything changes. Hundreds of gateways ask the same, and each answer reads them all. */
+  private final Map<Enrolment, Enrolment.Running> answers = new HashMap<>();
+
   public void hear(String gateway, List<Enrolment> banks, long now) {
-    gateways.values().removeIf(heard -> now - heard.at() > REMEMBERED_NANOS);
+    boolean anyGone = gateways.values().removeIf(heard -> now - heard.at() > REMEMBERED_NANOS);
     Map<String, Enrolment> byBank =
         banks.stream()
             .filter(bank -> bank.setup() != Enrolment.ANY_SETUP)
             .collect(Collectors.toMap(Enrolment::bank, bank -> bank, (first, _) -> first));
-    gateways.put(gateway, new Heard(banks, byBank, now));
+    Heard before = gateways.put(gateway, new Heard(banks, byBank, now));
+    if (anyGone || before == null || !before.banks().equals(banks)) {
+      answers.clear();
+    }
   }
 
   public Enrolment.Running beside(Enrolment own) {
+    return answers.computeIfAbsent(own, this::findBeside);
+  }
+
+  private Enrolment.Running findBeside(Enrolment own) {
     long files = AttemptNumber.railOf(Enrolment.FILE_RAIL);
     return new Enrolment.Running(
         differingFrom(own),

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.tallyway.client.control.Freeze;
 import org.tallyway.ledger.store.ClaimSources;
@@ -41,6 +42,9 @@ public final class OpenClaims {
   private final Attendance attendance = new Attendance();
   private final Grace grace = new Grace(attendance);
   private final Map<String, Pending> pendingByBank = new HashMap<>();
+
+  /** For runs whose claims were all attended or young, when one of them can first be overdue. */
+  private final Map<Run, Long> quietUntil = new HashMap<>();
 
   public OpenClaims(ClaimStore store, LongSupplier nanoTime) {
     this.store = store;
@@ -123,8 +127,10 @@ public final class OpenClaims {
         .map(pendingByBank::get)
         .filter(Objects::nonNull)
         .forEach(pending -> pending.swept(now));
+    quietUntil.values().removeIf(until -> now - until >= 0);
     return held(
             query,
+            run -> !isQuiet(run, now),
             (slot, claim) ->
                 (claim.isOrphan() || isOverdue(slot, claim)) && takeTurnToAsk(slot, claim.bank()))
         .stream()
@@ -264,11 +270,47 @@ public final class OpenClaims {
     pendingByBank.values().removeIf(pending -> pending.isUnswept(now));
   }
 
+  /**
+   * Whether none of a run's claims can be overdue. Sweeps come ten times a second, and all that is
+   * at the banks is held, so each claim is looked at only about once in its grace.
+   */
+  private boolean isQuiet(Run run, long now) {
+    if (quietUntil.containsKey(run)) {
+      return true;
+    }
+    long graceNanos = TimeUnit.MILLISECONDS.toNanos(OpenClaim.GRACE_MILLIS);
+    boolean[] quiet = {true};
+    long[] longestSilence = {0};
+    store
+        .page(run)
+        .forEachHeld(
+            (offset, claim) -> {
+              if (quiet[0]) {
+                long silence = attendance.silenceNanos(run.slot(offset), claim.grantedAt(), now);
+                longestSilence[0] = Math.max(longestSilence[0], silence);
+                quiet[0] = silence < graceNanos && !claim.isOrphan();
+              }
+            });
+    if (quiet[0] && store.earmarks().isEmpty()) {
+      quietUntil.put(run, now + graceNanos - longestSilence[0]);
+    }
+    return quiet[0];
+  }
+
   private List<OpenClaim> held(DoubtQuery query, BiPredicate<SlotId, WholeClaim> wanted) {
+    return held(query, _ -> true, wanted);
+  }
+
+  private List<OpenClaim> held(
+      DoubtQuery query, Predicate<Run> mayHaveAny, BiPredicate<SlotId, WholeClaim> wanted) {
     var found = new ArrayList<OpenClaim>();
     Optional<Run> next = store.nextWithHeld(query.from().run(), query::wants);
     while (next.isPresent() && found.size() < query.limit()) {
       Run run = next.get();
+      next = store.nextWithHeld(new Run(run.lane(), run.number() + 1), query::wants);
+      if (!mayHaveAny.test(run)) {
+        continue;
+      }
       store
           .page(run)
           .forEachHeld(
@@ -281,7 +323,6 @@ public final class OpenClaims {
                   found.add(describe(slot, claim));
                 }
               });
-      next = store.nextWithHeld(new Run(run.lane(), run.number() + 1), query::wants);
     }
     return found;
   }

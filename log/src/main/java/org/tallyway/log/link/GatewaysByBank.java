@@ -32,16 +32,22 @@ final class GatewaysByBank {
   /** Rows that are out bring reports by themselves, unless their bank holds them long. */
   private static final long PROBE_PAUSE_WITH_ROWS_OUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final long STANDING_LASTS_NANOS = Duration.ofMillis(1).toNanos();
   private static final int MOST_REFUSED_ROWS = 100_000;
 
   /** The rows of a frame that go to one gateway. {@code banks} is by position. */
   record Share(LinkedGateway gateway, BitSet positions, @Nullable BankRoom[] banks) {}
+
+  private record Standing(int room, boolean isFull, long at) {}
 
   private final Loop loop;
   private final LinkedGateways gateways;
 
   /** The gateways that have refused a row as {@code wrong_bank}. */
   private final LinkedHashMap<SlotId, Set<LinkedGateway>> refusals = new LinkedHashMap<>();
+
+  /** By bank, until rows leave or are taken. The dispatcher asks for each row. */
+  private final Map<String, Standing> standings = new HashMap<>();
 
   private final List<Runnable> listeners = new ArrayList<>();
   private boolean telling;
@@ -54,6 +60,9 @@ final class GatewaysByBank {
 
   /** Counts the rows as being at their gateways. */
   List<Share> divide(Frame frame, Priority priority) {
+    if (priority == Priority.BULK) {
+      standings.clear();
+    }
     gateways.beginAt(frame.batch().header().message().lane());
     LinkedGateway usual = gateways.forFrame(gateways.atWork(_ -> true));
     long now = loop.nanoTime();
@@ -139,17 +148,27 @@ final class GatewaysByBank {
     return room;
   }
 
-  int room(String bank) {
+  private Standing standingOf(String bank) {
+    long now = loop.nanoTime();
+    Standing known = standings.get(bank);
+    if (known != null && now - known.at() < STANDING_LASTS_NANOS) {
+      return known;
+    }
     long room = 0;
+    boolean full = true;
     for (LinkedGateway gateway : serving(bank, _ -> true)) {
       room += roomAt(gateway, bank).room();
+      full &= roomAt(gateway, bank).isFull();
     }
-    if (room > 0) {
-      return (int) Math.min(room, Integer.MAX_VALUE);
-    } else if (isProbeDue(bank)) {
-      return PROBE_ROWS;
-    }
-    if (!awaitingProbe) {
+    room = room == 0 && isProbeDue(bank, now) ? PROBE_ROWS : room;
+    var standing = new Standing(Math.clamp(room, 0, Integer.MAX_VALUE), full, now);
+    standings.put(bank, standing);
+    return standing;
+  }
+
+  int room(String bank) {
+    int room = standingOf(bank).room();
+    if (room == 0 && !awaitingProbe) {
       awaitingProbe = true;
       loop.schedule(
           PROBE_PAUSE,
@@ -158,14 +177,17 @@ final class GatewaysByBank {
             roomMayHaveGrown();
           });
     }
-    return 0;
+    return room;
   }
 
-  private boolean isProbeDue(String bank) {
+  private boolean isProbeDue(String bank, long now) {
     for (LinkedGateway gateway : gateways.all()) {
-      BankRoom room = roomAt(gateway, bank);
+      BankRoom room = gateway.banks.get(bank);
+      if (room == null) {
+        continue;
+      }
       long pause = room.open == 0 ? PROBE_PAUSE.toNanos() : PROBE_PAUSE_WITH_ROWS_OUT_NANOS;
-      if ((room.untaken > 0 && gateway.isUp()) || loop.nanoTime() - room.activeAt < pause) {
+      if ((room.untaken > 0 && gateway.isUp()) || now - room.activeAt < pause) {
         return false;
       }
     }
@@ -173,7 +195,7 @@ final class GatewaysByBank {
   }
 
   boolean isFull(String bank) {
-    return serving(bank, _ -> true).stream().allMatch(its -> roomAt(its, bank).isFull());
+    return standingOf(bank).isFull();
   }
 
   void whenRoomGrows(Runnable listener) {
@@ -181,6 +203,7 @@ final class GatewaysByBank {
   }
 
   void roomMayHaveGrown() {
+    standings.clear();
     if (!telling && !listeners.isEmpty()) {
       telling = true;
       loop.execute(

@@ -61,7 +61,7 @@ final class LinkedGateways {
   /** Work slows a gateway's answers, so one that has work stays near within this much more. */
   private static final long NEAR_WHEN_BUSY_NANOS = Duration.ofMillis(12).toNanos();
 
-  private static final long MEASURING_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MEASURING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MEASURED_AT_ONCE = 10;
 
   /** The latest sent of the frames of cash-outs that a gateway has taken. */
@@ -153,8 +153,8 @@ final class LinkedGateways {
     if (working.stream().noneMatch(this::keepsUp)) {
       // Only a frame that passes elsewhere can show that it is not the ledger.
       all.stream()
-          .filter(its -> isFit(its) && allowed.test(its) && !working.contains(its))
           .filter(its -> its.roundTripNanos() - nearest > NEAR_NANOS)
+          .filter(its -> isFit(its) && allowed.test(its) && !working.contains(its))
           .findFirst()
           .ifPresent(working::add);
     }
@@ -164,8 +164,9 @@ final class LinkedGateways {
   private long nearestOf(Predicate<LinkedGateway> allowed) {
     long nearest = Long.MAX_VALUE;
     for (LinkedGateway gateway : all) {
-      if (gateway.roundTripNanos() > 0 && isFit(gateway) && allowed.test(gateway)) {
-        nearest = Math.min(nearest, gateway.roundTripNanos());
+      long nanos = gateway.roundTripNanos();
+      if (nanos > 0 && nanos < nearest && isFit(gateway) && allowed.test(gateway)) {
+        nearest = nanos;
       }
     }
     return nearest;

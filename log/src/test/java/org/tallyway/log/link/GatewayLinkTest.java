@@ -351,7 +351,7 @@ class GatewayLinkTest {
     sendFor(link, 10_000);
 
     gateways.getFirst().claiming = Duration.ofMillis(2290);
-    gateways.getLast().claiming = Duration.ofMillis(2000);
+    gateways.getLast().claiming = Duration.ofSeconds(2);
     heard.clear();
     send(link, "first", frameOf(1), Priority.INSTANT);
     run(260);

@@ -15,6 +15,7 @@ import org.tallyway.log.link.AwaitedFacts;
 import org.tallyway.log.link.Delivered;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.link.StoredBatches;
 import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -44,6 +45,7 @@ public final class OpenPayouts {
   /** Changed only on the loop. */
   private final Map<Long, OpenPayout> rows = new ConcurrentHashMap<>();
 
+  private final StoredBatches batches = new StoredBatches();
   private final PayoutWorld world;
   private final Loop loop;
   private final AwaitedFacts awaited;
@@ -124,6 +126,11 @@ public final class OpenPayouts {
   /** The signed batch of a slot that is open. */
   public Optional<LeafBatch> batchOf(long slot) {
     return Optional.ofNullable(rows.get(slot)).map(row -> row.batch);
+  }
+
+  /** Those that were lately read from the disk, by a repeat, a takeover or any bank's backlog. */
+  public StoredBatches storedBatches() {
+    return batches;
   }
 
   /** Whether a gateway has called it executed, and the book may still lack the ledger's fact. */

@@ -11,15 +11,16 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.book.Stage;
 import org.tallyway.log.book.Tracked;
-import org.tallyway.log.state.Operator;
+import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.spend.OutcomeRule;
 
 /**
- * Opens the payouts that the last leader had in hand, so that those which never left go at once,
- * and an engine's repeats find the others. It enters nothing in the book. Used on the world's loop.
+ * Sees to the payouts that the last leader had in hand, with no entry in the book. Those that never
+ * left are opened at once. Those at their banks are left to their facts, since a repeat opens any
+ * that somebody waits for (journal/open-payouts.md). Used on the world's loop.
  *
  * @param nextSlot the first slot that this leader gave
  * @param utcMs when it began
@@ -28,14 +29,7 @@ record Takeover(Leading leading, long nextSlot, long utcMs) {
   /** Two leaders' calendars may differ by this much. */
   private static final long SLACK_MS = 5_000;
 
-  private record Heard(Tracked payout, PaymentOutcome outcome) {
-    /** Its fact will end it, and nobody is likely to wait for that. */
-    boolean needsNothing() {
-      return outcome == PaymentOutcome.AT_BANK && !payout.urgent();
-    }
-  }
-
-  private record Read(Heard heard, Optional<Payable> payable) {}
+  private record Heard(Tracked payout, PaymentOutcome outcome, Optional<Payable> toOpen) {}
 
   /** An old slot that was taken in hand later, as from a batch, is not the last leader's. */
   boolean inherits(long slot, long sinceUtcMs) {
@@ -51,7 +45,7 @@ record Takeover(Leading leading, long nextSlot, long utcMs) {
   CompletableFuture<Set<Long>> open(List<Tracked> had, List<PaymentReport> words, long readAt) {
     List<Heard> wanted =
         IntStream.range(0, had.size())
-            .mapToObj(i -> new Heard(had.get(i), words.get(i).outcome()))
+            .mapToObj(i -> new Heard(had.get(i), words.get(i).outcome(), Optional.empty()))
             .filter(this::mayGoOn)
             .toList();
     if (wanted.isEmpty()) {
@@ -62,12 +56,10 @@ record Takeover(Leading leading, long nextSlot, long utcMs) {
         .consult(_ -> wanted, this::read, leading.world().readers())
         .thenApply(
             found -> {
-              List<Read> read = found.orElse(List.of());
+              List<Heard> read = found.orElse(List.of());
               adopt(read, Priority.INSTANT, readAt);
               adopt(read, Priority.BULK, readAt);
-              return read.stream()
-                  .map(each -> each.heard.payout.slot())
-                  .collect(Collectors.toSet());
+              return read.stream().map(each -> each.payout.slot()).collect(Collectors.toSet());
             });
   }
 
@@ -80,42 +72,34 @@ record Takeover(Leading leading, long nextSlot, long utcMs) {
         && !rules.clock().isFrozen(heard.payout.bank());
   }
 
-  /** It leaves out any that a repeat may not join unseen, or that needs a verdict. */
-  private List<Read> read(LaneStore store, List<Heard> wanted) {
-    Operator operator = leading.world().operator();
-    var stored = leading.stored(store);
-    return NotFetched.each(
-            wanted.stream().filter(each -> stored.wasPlainPayout(each.payout.slot())).toList(),
-            each ->
-                new Read(
-                    each,
-                    each.needsNothing() || leading.open().isInHand(each.payout.slot())
-                        ? Optional.empty()
-                        : Payable.read(stored, operator, each.payout.slot())))
-        .stream()
-        .filter(
-            each ->
-                each.payable.isPresent()
-                    || each.heard.needsNothing()
-                    || leading.open().isInHand(each.heard.payout.slot()))
+  private List<Heard> read(LaneStore store, List<Heard> wanted) {
+    StoredReceipts stored = leading.stored(store);
+    return NotFetched.each(wanted, each -> read(stored, each)).stream()
+        .flatMap(Optional::stream)
         .toList();
   }
 
-  private void adopt(List<Read> read, Priority priority, long readAt) {
-    List<Read> own =
-        read.stream()
-            .filter(each -> each.payable.isPresent())
-            .filter(each -> each.heard.payout.urgent() == (priority == Priority.INSTANT))
-            .toList();
-    if (!own.isEmpty()) {
-      leading
-          .open()
-          .adopt(
-              own.stream().map(each -> each.payable.orElseThrow()).toList(),
-              own.stream().map(each -> each.heard.outcome).toList(),
-              priority,
-              readAt,
-              (_, _) -> {});
+  /** Empty for any that needs a verdict, or that a repeat may not join without the book. */
+  private Optional<Heard> read(StoredReceipts stored, Heard heard) {
+    long slot = heard.payout.slot();
+    if (!stored.wasPlainPayout(slot)) {
+      return Optional.empty();
+    } else if (heard.outcome == PaymentOutcome.AT_BANK || leading.open().isInHand(slot)) {
+      return Optional.of(heard);
     }
+    return Payable.read(stored, leading.world().operator(), slot)
+        .map(payable -> new Heard(heard.payout, heard.outcome, Optional.of(payable)));
+  }
+
+  private void adopt(List<Heard> read, Priority priority, long readAt) {
+    List<Heard> own =
+        read.stream()
+            .filter(each -> each.toOpen.isPresent())
+            .filter(each -> each.payout.urgent() == (priority == Priority.INSTANT))
+            .toList();
+    List<Payable> payouts = own.stream().map(each -> each.toOpen.orElseThrow()).toList();
+    leading
+        .open()
+        .adopt(payouts, own.stream().map(Heard::outcome).toList(), priority, readAt, (_, _) -> {});
   }
 }

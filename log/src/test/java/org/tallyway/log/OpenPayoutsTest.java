@@ -14,6 +14,7 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.runtime.flow.Urgency;
@@ -120,6 +121,36 @@ class OpenPayoutsTest {
 
     assertThat(paid).hasSize(4000);
     assertThat(paid.indexOf(Collections.min(paid))).isLessThan(200);
+  }
+
+  @Test
+  void aClawBackDoesNotLeaveOnAVerdictFromBeforeItsBankHadRoom() {
+    var refs = new RefRig(1, 1);
+    assertThat(refs.pay("wage", Kind.PAY, 100, null)).isEqualTo("paid");
+    // The file's frames keep the bank's room until they time out.
+    refs.rig.gateway.takesNoPayments = true;
+    RigNode leader = refs.rig.node(0);
+    leader
+        .core
+        .payouts()
+        .pay(
+            leader.loop,
+            RigEngine.decisions(Rig.BANK, 600),
+            Urgency.BULK,
+            Duration.ZERO,
+            (_, _) -> {});
+    refs.rig.run(3);
+    refs.rig.gateway.takesNoPayments = false;
+    refs.turnedAway.add("claw-back");
+    assertThat(refs.pay("claw-back", Kind.CLAWBACK, 100, "wage")).isEqualTo("not_sent");
+    refs.rig.run(5);
+
+    refs.giveBack("wage");
+    refs.rig.run(1);
+    refs.turnedAway.clear();
+    refs.rig.run(30);
+
+    assertThat(refs.executed).hasSize(601).doesNotContain("claw-back");
   }
 
   @Test

@@ -7,6 +7,7 @@ import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.link.AwaitedFacts;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.link.StoredBatches;
 import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.log.state.Lane;
 import org.tallyway.runtime.metrics.Metrics;
@@ -31,7 +32,7 @@ public record Dispatch(OpenPayouts open, Errands queues) {
     Lane lane = barring.lane();
     var open =
         new OpenPayouts(world, lane.number(), notes, awaited, refs, bulkRoom, metrics.slowSteps());
-    var leading = new Leading(world, lane, notes, refs, open);
+    var leading = new Leading(world, lane, notes, refs, open, new StoredBatches());
     var facts =
         new FactFollower(
             world,

@@ -69,6 +69,10 @@ final class Dispatcher {
 
   private final List<OpenPayout> cashOuts = new ArrayList<>();
   private final BankLines bulk = new BankLines(this::link);
+
+  /** Bulk rows that name another. They wait for no room, since their verdicts would grow old. */
+  private final List<OpenPayout> judged = new ArrayList<>();
+
   private final List<OpenPayout> toJudge = new ArrayList<>();
   private final List<OpenPayout> toAsk = new ArrayList<>();
 
@@ -171,6 +175,8 @@ final class Dispatcher {
       case SEND -> {
         if (row.priority == Priority.INSTANT) {
           cashOuts.add(row);
+        } else if (row.follower.isPresent()) {
+          judged.add(row);
         } else if (!bulk.add(row, now)) {
           end(row);
         }
@@ -217,6 +223,7 @@ final class Dispatcher {
   private void turn() {
     turnComes = false;
     send(drain(cashOuts), Priority.INSTANT);
+    send(drain(judged), Priority.BULK);
     send(bulk.takeDue(bulkRoom.getAsInt() - bulkAtGateways, loop.nanoTime()), Priority.BULK);
     judge(drain(toJudge));
     ask(drain(toAsk), world.gateways()::follow, this::followed);

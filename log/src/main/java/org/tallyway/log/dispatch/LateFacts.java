@@ -129,6 +129,7 @@ record LateFacts(Leading leading, AwaitedFacts awaited) {
     return slots.stream()
         .filter(stored::isPlain)
         .flatMap(slot -> Payable.read(stored, operator, slot).stream())
+        .filter(payable -> !payable.decision().follows())
         .toList();
   }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.Parking;
 import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.link.StoredBatches;
 import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.log.state.Lane;
@@ -12,11 +13,21 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 
-/** What a lane's leader needs for its work on the book. */
-record Leading(PayoutWorld world, Lane lane, Notes notes, RefLookUp refs, OpenPayouts open) {
+/**
+ * What a lane's leader needs for its work on the book.
+ *
+ * @param batches are shared, since each holds payouts of many banks
+ */
+record Leading(
+    PayoutWorld world,
+    Lane lane,
+    Notes notes,
+    RefLookUp refs,
+    OpenPayouts open,
+    StoredBatches batches) {
   /** For one reading. */
   StoredReceipts stored(LaneStore store) {
-    return new StoredReceipts(store, world.operator(), open.storedBatches());
+    return new StoredReceipts(store, world.operator(), batches);
   }
 
   Parking parking() {

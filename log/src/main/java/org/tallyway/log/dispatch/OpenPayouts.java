@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
@@ -15,7 +14,6 @@ import org.tallyway.log.link.AwaitedFacts;
 import org.tallyway.log.link.Delivered;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
-import org.tallyway.log.link.StoredBatches;
 import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -45,7 +43,6 @@ public final class OpenPayouts {
   /** Changed only on the loop. */
   private final Map<Long, OpenPayout> rows = new ConcurrentHashMap<>();
 
-  private final StoredBatches batches = new StoredBatches();
   private final PayoutWorld world;
   private final Loop loop;
   private final AwaitedFacts awaited;
@@ -63,7 +60,7 @@ public final class OpenPayouts {
     this.awaited = awaited;
     loop = world.dispatchLoop();
     dispatcher = new Dispatcher(world, lane, notes, refs, bulkRoom, slow, rows);
-    notes.beforeCancelling(slots -> loop.execute(() -> refuseRepeats(slots)));
+    notes.beforeCancelling(slots -> loop.execute(() -> noteCancelled(slots)));
   }
 
   /**
@@ -126,11 +123,6 @@ public final class OpenPayouts {
   /** The signed batch of a slot that is open. */
   public Optional<LeafBatch> batchOf(long slot) {
     return Optional.ofNullable(rows.get(slot)).map(row -> row.batch);
-  }
-
-  /** Those that were lately read from the disk, by a repeat, a takeover or any bank's backlog. */
-  public StoredBatches storedBatches() {
-    return batches;
   }
 
   /** Whether a gateway has called it executed, and the book may still lack the ledger's fact. */
@@ -204,7 +196,14 @@ public final class OpenPayouts {
     dispatcher.promote(row, offer.source, offer.priority);
   }
 
-  private void refuseRepeats(List<Long> slots) {
-    slots.stream().map(rows::get).filter(Objects::nonNull).forEach(row -> row.takesRepeats = false);
+  /** A caller's own try goes on, and so hears how the cancellation has ended. */
+  private void noteCancelled(List<Long> slots) {
+    for (long slot : slots) {
+      OpenPayout row = rows.get(slot);
+      if (row != null) {
+        row.takesRepeats = false;
+        row.deadline = row.source == Source.REQUEST ? row.deadline : loop.nanoTime();
+      }
+    }
   }
 }

@@ -88,6 +88,7 @@ record Takeover(Leading leading, long nextSlot, long utcMs) {
       return Optional.of(heard);
     }
     return Payable.read(stored, leading.world().operator(), slot)
+        .filter(payable -> !payable.decision().follows())
         .map(payable -> new Heard(heard.payout, heard.outcome, Optional.of(payable)));
   }
 

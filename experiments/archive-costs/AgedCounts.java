@@ -73,6 +73,7 @@ public final class AgedCounts {
         case "fill" -> run.fill();
         case "forget" -> run.costs.clear();
         case "read" -> run.readEveryBucket();
+        case "evict" -> run.evict();
         default -> {
           String[] times = step.split("x");
           for (int left = Integer.parseInt(times[0]); left > 0; left--) {
@@ -112,6 +113,12 @@ public final class AgedCounts {
   private void readEveryBucket() {
     var _ =
         Reads.URGENT.each(CountsTree.BUCKETS, 1, bucket -> map.rowsOf(Page.bucket(bucket)).length);
+  }
+
+  /** Drops the files from the page cache, with GNU dd. */
+  private void evict() throws Exception {
+    String each = "for f in *.seg; do dd if=$f iflag=nocache count=0 status=none; done";
+    new ProcessBuilder("sh", "-c", each).directory(dir.toFile()).inheritIO().start().waitFor();
   }
 
   /** A tenth are about a thousand busy accounts, and one in a hundred about a new one. */
@@ -204,7 +211,13 @@ public final class AgedCounts {
           print(name, mean);
         });
     print("all", all);
-    System.out.println("root " + map.root());
+    byte[] bucket = new byte[accounts / CountsTree.BUCKETS * CountsTree.ROW_BYTES];
+    long began = System.nanoTime();
+    for (int i = 0; i < 100_000; i++) {
+      bucket[0] = (byte) CountsTree.bucketHash(bucket, 0, bucket.length).w0();
+    }
+    System.out.printf(
+        "one hash takes %.1f us; root %s%n", (System.nanoTime() - began) / 1e8, map.root());
   }
 
   private static void print(String name, double[] cost) {

@@ -6,6 +6,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
@@ -69,53 +71,92 @@ final class ChangeLog {
   }
 
   private void readBack(long from, long end, Reader reader) {
-
     for (long position = from; position < end; ) {
       var records = new ArrayList<byte[]>();
       long first = position;
       while (position < Math.min(end, first + READ_BACK_BYTES)) {
         records.add(file.read(position));
-
         position += SegmentedFile.span(records.getLast().length);
       }
       int shares =
           Math.clamp((position - first) >> 21, 1, Runtime.getRuntime().availableProcessors());
       int pagesInShare = (int) (position - first) / USUAL_CHANGE_BYTES / shares;
-      var _ =
-          Reads.URGENT.each(
-              shares,
-              pagesInShare,
-              share -> {
-                records.forEach(record -> readBack(record, share, shares, reader));
-                return share;
-              });
+      int[][] needed = new int[records.size()][];
+      inShares(
+          shares,
+          pagesInShare,
+          share -> {
+            for (int i = share; i < needed.length; i += shares) {
+              needed[i] = neededIn(records.get(i));
+            }
+          });
+      inShares(
+          shares,
+          pagesInShare,
+          share -> {
+            for (int i = 0; i < needed.length; i++) {
+              readBack(records.get(i), needed[i], share, shares, reader);
+            }
+          });
     }
   }
 
-  private void readBack(byte[] record, int share, int shares, Reader reader) {
+  private static void inShares(int shares, int pagesInShare, IntConsumer work) {
+    var _ =
+        Reads.URGENT.each(
+            shares,
+            pagesInShare,
+            share -> {
+              work.accept(share);
+              return share;
+            });
+  }
+
+  /**
+   * For each change that the sweep has not stored: where it begins, and below which child of the
+   * root it lies. So no thread decodes another's changes.
+   */
+  private int[] neededIn(byte[] record) {
     var in = new Decoder(record);
     long sweptThen = in.number();
-    long[] oneRow = new long[Rows.LONGS];
+    IntStream.Builder needed = IntStream.builder();
     while (in.remaining() > 0) {
+      int start = in.position();
       int count = in.number(record.length);
-      long[] rows = count == 0 ? Rows.NONE : count == 1 ? oneRow : new long[count * Rows.LONGS];
-      for (int at = 0; at < rows.length; at += Rows.LONGS) {
-        for (int word = 0; word < Rows.HASH_LONGS; word++) {
-          rows[at + word] = in.i64();
-        }
-        rows[at + Rows.COUNT] = in.number();
-        rows[at + Rows.LINK] = in.number();
+      int rowsAt = in.position();
+      for (int row = 0; row < count; row++) {
+        in.skip(Hash.BYTES);
+        var _ = in.number() + in.number();
       }
-      int level = count == 0 ? in.number(Page.TOP - 1) : 0;
-      int index = count == 0 ? in.number(Page.LOWEST_TILES) : Rows.bucket(rows, 0);
-      var hash = new Hash(in.i64(), in.i64(), in.i64(), in.i64());
-      long rowsBelow = in.number();
-      long ahead = Math.floorMod(index / Tile.WIDTH - sweptThen, Page.LOWEST_TILES);
-      if ((index >> ((Page.TOP - 1 - level) * Tile.HEIGHT)) % shares == share
-          && (level > 0 || sweptThen + ahead >= sweptTiles)) {
-        reader.changed(new Page(level, index), hash, rowsBelow, rows);
+      Page page = count == 0 ? tileIn(in) : Page.of(Hash.read(record, rowsAt));
+      in.skip(Hash.BYTES);
+      var _ = in.number();
+      long ahead = Math.floorMod(page.index() / Tile.WIDTH - sweptThen, Page.LOWEST_TILES);
+      if (!page.isBucket() || sweptThen + ahead >= sweptTiles) {
+        needed.add(start).add(page.slotAt(Page.TOP - 1));
       }
     }
+    return needed.build().toArray();
+  }
+
+  private static void readBack(byte[] record, int[] needed, int share, int shares, Reader reader) {
+    long[] oneRow = new long[Rows.LONGS];
+    for (int i = 0; i < needed.length; i += 2) {
+      if (needed[i + 1] % shares == share) {
+        var in = new Decoder(record, needed[i], record.length - needed[i]);
+        int count = in.number(record.length);
+        long[] rows = count == 0 ? Rows.NONE : count == 1 ? oneRow : new long[count * Rows.LONGS];
+        for (int at = 0; at < rows.length; at += Rows.LONGS) {
+          Rows.put(rows, at, Hash.decode(in), new Latest(in.number(), in.number()));
+        }
+        Page page = count == 0 ? tileIn(in) : Page.bucket(Rows.bucket(rows, 0));
+        reader.changed(page, Hash.decode(in), in.number(), rows);
+      }
+    }
+  }
+
+  private static Page tileIn(Decoder in) {
+    return new Page(in.number(Page.TOP - 1), in.number(Page.LOWEST_TILES));
   }
 
   void add(Page page, Hash hash, long rowsBelow, long[] rows, int from, int to) {

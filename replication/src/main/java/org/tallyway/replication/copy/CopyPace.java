@@ -12,6 +12,9 @@ final class CopyPace {
   /** Leaves the rest of an hour for checking the copy, and for catching up. */
   static final Duration AIM = Duration.ofMinutes(30);
 
+  /** Chunks end in bunches, as a sync does, so time that was spent waiting for those is made up. */
+  private static final Duration MOST_OWED = Duration.ofMillis(50);
+
   static final int LEAST_IN_FLIGHT = 8;
 
   /** A gigabyte a second to a site 40 ms away. A donor hangs up on a backlog of 64 MiB. */
@@ -60,7 +63,9 @@ final class CopyPace {
   void noteAsked(int bytes, long nowNanos) {
     inFlight++;
     nextChunkNanos =
-        Math.max(nextChunkNanos + TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond, nowNanos);
+        Math.max(
+            nextChunkNanos + TimeUnit.SECONDS.toNanos(bytes) / bytesPerSecond,
+            nowNanos - MOST_OWED.toNanos());
   }
 
   /**

@@ -13,7 +13,7 @@ import org.tallyway.replication.world.Disk;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 
-/** The files of an offer as they arrive. Used by the mover's thread alone. */
+/** The files of an offer as they arrive. Only the mover's thread may call it. */
 final class IncomingFiles {
   /** Dirty pages are written out in small steps, or the log's own syncs would wait behind them. */
   private static final long SYNC_EVERY_BYTES = 4L << 20;
@@ -22,6 +22,10 @@ final class IncomingFiles {
   private final Disk disk;
   private final List<CopyProtocol.Item> items;
   private long unsyncedBytes;
+  private volatile long writtenBytes;
+
+  /** Belongs to the syncer. When it falls behind, one sync serves all that wait. */
+  private long syncedBytes;
 
   /**
    * @throws InvalidException if a name leads out of {@code root}
@@ -55,6 +59,8 @@ final class IncomingFiles {
       throws IOException {
     FileChannel file = FileChannel.open(path(items.get(chunk.item())), StandardOpenOption.WRITE);
     FileWork.writeFully(file, ByteBuffer.wrap(bytes, 0, chunk.length()), chunk.offset());
+    long written = writtenBytes + chunk.length();
+    writtenBytes = written;
     unsyncedBytes += chunk.length();
     if (unsyncedBytes < SYNC_EVERY_BYTES) {
       file.close();
@@ -65,7 +71,10 @@ final class IncomingFiles {
     FileWork.Task sync =
         () -> {
           try (file) {
-            disk.sync(file);
+            if (written > syncedBytes) {
+              syncedBytes = writtenBytes;
+              disk.sync(file);
+            }
           }
         };
     syncer.execute(

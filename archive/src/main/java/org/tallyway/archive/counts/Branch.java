@@ -200,7 +200,7 @@ final class Branch {
   Hash hash() {
     while (staleNodes > 1) {
       int node = Long.SIZE - 1 - Long.numberOfLeadingZeros(staleNodes);
-      Rows.putTag(hashes, node * Rows.HASH_LONGS, Merkle.node(node(2 * node), node(2 * node + 1)));
+      Rows.putTag(hashes, node * Rows.HASH_LONGS, Merkle.node(hashes, 2 * node * Rows.HASH_LONGS));
       staleNodes = (staleNodes ^ (1L << node)) | (1L << (node / 2));
     }
     return node(1);

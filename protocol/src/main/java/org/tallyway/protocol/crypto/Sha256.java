@@ -1,5 +1,8 @@
 package org.tallyway.protocol.crypto;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.DigestException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -8,6 +11,9 @@ import java.util.Arrays;
 /** SHA-256 from the JDK, with one reused instance for each thread, and HMAC over it. */
 public final class Sha256 {
   private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private static final int BLOCK_BYTES = 64;
   private static final byte INNER_PAD = 0x36;
@@ -50,6 +56,17 @@ public final class Sha256 {
     local.scratch[0] = prefix;
     left.write(local.scratch, 1);
     right.write(local.scratch, 1 + Hash.BYTES);
+    local.digest.update(local.scratch);
+    return local.finish();
+  }
+
+  /** The same for two hashes that lie side by side, as eight words. */
+  public static Hash of(byte prefix, long[] words, int at) {
+    Sha256 local = LOCAL.get();
+    local.scratch[0] = prefix;
+    for (int word = 0; word < 2 * Hash.BYTES / Long.BYTES; word++) {
+      LONGS.set(local.scratch, 1 + word * Long.BYTES, words[at + word]);
+    }
     local.digest.update(local.scratch);
     return local.finish();
   }

@@ -35,6 +35,11 @@ public final class Merkle {
     return Sha256.of((byte) 1, left, right);
   }
 
+  /** The same for children that lie side by side, as eight words. */
+  public static Hash node(long[] words, int at) {
+    return Sha256.of((byte) 1, words, at);
+  }
+
   public static Hash root(long size, Subtrees tree) {
     return size == 0 ? EMPTY_ROOT : rangeRoot(0, size, tree);
   }

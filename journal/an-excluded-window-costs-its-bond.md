@@ -1,6 +1,6 @@
 # An excluded window costs its bond
 
-**The rule.** If a watch excludes a window of the standing bond, that bond goes. The exception is a bond's first window that [takes back a withheld ordinal](bugs/reuse-of-a-withheld-ordinal.md).
+**The rule.** If a watch excludes a window of the standing bond, that bond goes. The exceptions are a bond's first window that [takes back a withheld ordinal](bugs/reuse-of-a-withheld-ordinal.md), and [a watch that was long down](#a-watch-that-was-long-down).
 
 ## The problem
 
@@ -147,7 +147,23 @@ The mixes then failed in 2 of their first 900 seeds, and `CheatingTest` runs bot
 - **Seed 530.** The delivered counts were not read while a loss was being learnt, and a false count can make that last for ever. The search picked the one paid gap three times running. They are now read then too, and a gap that the lost slots can account for is learnt and not demanded.
 - **Seed 759.** A count was below a leaf that the mirror held without its body, and the search for a witness took only whole entries. That fault was older.
 
+## A watch that was long down
+
+A watch that comes to a seal over 24 deadlines late cannot have its counts delivered, and after 48 it cannot name it. `DirectedCheatsTest` keeps a watch down for 50 deadlines, while the log does each of these.
+
+| Meanwhile | When the watch is back |
+| --- | --- |
+| A count becomes too low or too high, and stays so. | The bond goes. |
+| A count is too high, and a later entry steps over the gap. | The bond goes. |
+| A count is too low or too high for one seal. | The bond stands, and that window alone stays excluded. |
+| A new bond restates a paid gap, and the account has its next entry. | The bond stands, rightly. The windows up to that entry stay excluded, and later ones are vouched for. |
+
+The third is a limit. The root may be random bytes, so [only the operator's silence convicts it](naming-a-seal.md), and the board may count silence only while an honest log can still answer.
+An honest log that had to answer for every seal would keep all its past counts for ever, and even then a bond can be withdrawn in 7 days. So every design has a horizon, and an absence that outlasts it. One watch that is up convicts for all.
+The operator cannot bring this about by starving a running watch, since a complaint stops the clock and a forward audit judges each new seal.
+
+The fourth costs only time: that watch's vouch releases no hold or claw-back in those windows, so they need another watch or a person. It could be mended, by judging those roots again once the skip proves paid for. That needs the mirror's own counts of those windows, which it drops as a log does, and it was not built.
+
 ## What remains
 
-- A watch that was down or starved for over 24 deadlines gets the counts of a later seal. It demands every gap that is still there, but windows from before may stay excluded.
-- Beyond about 130,000 buckets with gaps, the subtrees are not all remembered, and each window costs a proof for each. The vouching then falls behind, which delays only the operator's own holds. This was not measured.
+Beyond about 130,000 buckets with gaps, the subtrees are not all remembered, and each window costs a proof for each. The vouching then falls behind, which delays only the operator's own holds. This was not measured.

@@ -97,13 +97,16 @@ Each of the first four was seen in a test before its fix.
 
 - An entry whose leaf nobody has can cost one bond when its worker demands it, and a bond pays for one stretch. [The limits](../docs/limits.md) have the arguments.
 - Three or more accounts in one tile of the counts lose their newest entries, the watch goes past them, nobody writes them off, and every replica then loses its counts with a decision for that tile unapplied. The lane then cannot apply a write-off, and stays stopped, as it did before. So do two such accounts if the loss is too large for the search.
-  Three designs were weighed by reading, and none is built. A stand-in that a replica takes by itself is unsafe, since a peer that is down, or a restored backup, may have the true link.
+  Four designs were weighed by reading, and none is built. A stand-in that a replica takes by itself is unsafe, since a peer that is down, or a restored backup, may have the true link.
 
   | Design | In the way |
   | --- | --- |
   | Apply the write-off ahead of the waiting decision | A lane that applies nothing has no current leader to survey it, or to record the act. Each replica must also promise durably not to search after its survey. |
   | Record the links as soon as damage is seen | It does not help if the entries and the counts go together. |
   | Store an unknown link of the right length, and have objects hold that for every link into a write-off | No replica would wait, and both searches could go. But if the entries come back instead, each such link must be mended in place. This looks best. |
+  | Have the leader put each link in the command | No replica would need its counts to apply a decision. But every payout pays some bytes for it, and a leader must know the links of entries that are not placed yet. |
+
+  A better search is no way out. Knowing the least length of an entry might find three links in a small loss, and so pass the marked test, but a sum of 32 bits cannot give forty.
 - A person who resumes a release or claw-back of a lost decision passes over the check of its amount, and the listing says so.
 
 **Tests.** `BesideALostEntryTest`, `CountsRepairTest`, `OneBondTest`, `LostRelativeTest`, `LostHashTest`, `GivingUpTest`, `WriteOffTest` and `WriteOffGuardsTest`.

@@ -111,7 +111,12 @@ final class Auditor {
   }
 
   void cutPower() {
+    staysDownDuring(() -> {});
+  }
+
+  void staysDownDuring(Runnable meanwhile) {
     loop.crash();
+    meanwhile.run();
     mirror.crash(random);
     forward.crash(random);
     loop = clock.newLoop();

@@ -179,6 +179,67 @@ class DirectedCheatsTest {
     assertLostTo(Offence.COUNT_TOO_LOW);
   }
 
+  /** No demand can name the false seal any more, which is a limit in docs/limits.md. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void aWrongRootThatWasPutRightWhileTheWatchWasLongDownIsNeverVouchedFor(long error) {
+    long wrong = books.openWindow();
+    auditor.staysDownDuring(
+        () -> {
+          seal(() -> books.falseCounts.put(victim, books.highest(victim) + error));
+          seal(books.falseCounts::clear);
+          workUntil(() -> false);
+        });
+    long next = books.openWindow();
+
+    workUntil(() -> vouchesFrom(next) || covers(wrong));
+
+    assertThat(vouchesFrom(next)).isTrue();
+    assertThat(covers(wrong)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void aWrongCountThatOutlastsTheWatchsLongAbsenceCostsTheBond(long error) {
+    auditor.staysDownDuring(
+        () -> {
+          books.falseCounts.put(victim, books.highest(victim) + error);
+          workUntil(() -> false);
+        });
+
+    workUntil(() -> false);
+
+    assertLostTo(error < 0 ? Offence.COUNT_TOO_LOW : Offence.MISSED_DEMAND);
+  }
+
+  /** The seals that can still be named show no gap, since the account has had its next entry. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGapBehindALaterEntryCostsTheBondOnlyIfUnpaidThoughTheWatchWasLongDown(boolean isPaid) {
+    Leaf kept = withholdUncounted(List.of(own)).getFirst();
+    defence.show(kept.slot());
+    pass(5);
+    auditor.staysDownDuring(
+        () -> {
+          postBond();
+          seal(() -> books.falseCounts.put(victim, isPaid ? 1L : 2L));
+          books.falseCounts.clear();
+          seal(() -> decide(own));
+          seal(() -> books.put(victim, isPaid ? 2 : 3));
+          workUntil(() -> false);
+        });
+    long next = books.openWindow();
+
+    workUntil(() -> isPaid && vouchesFrom(next));
+
+    if (isPaid) {
+      assertThat(chain.status().bond()).isPositive();
+      assertThat(vouchesFrom(next)).isTrue();
+    } else {
+      assertLostTo(Offence.MISSED_DEMAND);
+    }
+  }
+
   /** Has one bond pay for many accounts' entries, which the next then counts. */
   private List<Leaf> payForGaps() {
     List<Leaf> kept =

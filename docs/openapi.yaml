@@ -1959,7 +1959,7 @@ components:
       type: object
       required: [status]
       properties:
-        status: {enum: [executed, recorded, returned, pending, refused, retry, unknown], description: "Only a claw-back that moved no money is `recorded`."}
+        status: {enum: [executed, returned, pending, refused, retry, unknown], description: "`executed` with the outcome `recorded` moved no money. Such a claw-back is a debt."}
         outcome_at_ms: {type: integer, minimum: 0, description: "With a slot: the date of an event that it reflects, or 0. Store it over an event only if this is greater than the event's."}
         lane: {$ref: "#/components/schemas/Count"}
         slot: {$ref: "#/components/schemas/Count"}

@@ -23,13 +23,8 @@ Look-ups had the field already, and one case broke the rule: an outcome that the
 
 ## A claw-back that moved no money
 
-At a bank that carries only payments, a claw-back is only recorded, yet its status was `executed`, for which the guide says that the engine is done. A further field was no cure, since `outcome` already was one. No existing status fits: `refused` invites a new id, and `pending` never ends. So `/v1/payouts` has the new status `recorded`. `outcome` and `reason` have no new value.
-
-It is for claw-backs only. A recorded hold did what it says, and every engine that holds money at a file bank would have met the new word for nothing.
-
-A gateway's own answers keep `executed` and `already_spent`, with `"outcome": "recorded"`. Those words tell racing callers who spent the receipt, `already_spent` is also said of money that came back, and the Java client of 0.4.0 throws on any other status there.
-
-This was listed as a wrong result, and is none. The answer is the pair of status and outcome, and release 0.4.0's manual says so in bold: "Its status is still `executed`, so read `outcome` before you count a claw-back as money recovered."
+At a bank that carries only payments, a claw-back is only recorded, yet its status is `executed`, at the log and at a gateway. That was listed as a wrong result, and is none.
+The answer is the pair of status and outcome. Release 0.4.0's guide says that `executed` covers such a claw-back, and its manual says in bold: "Its status is still `executed`, so read `outcome` before you count a claw-back as money recovered."
 
 | Change | What a program that follows that manual would do |
 | --- | --- |
@@ -37,6 +32,10 @@ This was listed as a wrong result, and is none. The answer is the pair of status
 | `refused` | Issue it anew if `spendable` is false, and else present it for ever. |
 | `in_doubt` or `retry` | Send it again for ever. |
 | A new status only on request | Nothing. Whoever knows to ask already reads `outcome`. |
+
+`/v1/payouts` had the new status `recorded` for a while, and a second reading took it out before any release. It helped only an engine that ignores the manual, and it broke those that follow it.
+A generated client refuses the whole answer for one unknown word, and so never hears of the wages in the same list. The example engine of 0.4.0 took the word for a failure. It was the only value that any list of an answer had gained since 0.4.0.
+The guide now gives each pair a row of its own, and Java has `isPaid()`.
 
 So the one thing to hold is that no answer lacks the outcome, and one did. A caller that named an earlier attempt got a bare `already_spent` for a recorded claw-back, which reads as money recovered.
 Every `already_spent` that rests on the ledger now comes from one method, which asks whether it was recorded (`RecordedTest.aCallerThatNamesAnAttemptIsToldTooThatNoMoneyMoved`). `tallyway pay` counts such lines apart from paid ones.

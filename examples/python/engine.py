@@ -20,7 +20,7 @@ Json = dict[str, Any]
 
 UNFINISHED = {"retry", "unknown"}
 # A pending payout needs no further call: the log finishes it, unless it needs a person.
-TAKEN = {"executed", "recorded", "pending", "returned"}
+TAKEN = {"executed", "pending", "returned"}
 WAIT_MS = 5000
 PATIENCE_SECONDS = 60
 PAUSE_SECONDS = 0.2

@@ -29,7 +29,7 @@ def judge_takers(
             right = ("recorded", 0) if is_recorded else ("paid", 1)
             found, problem = (said.get("outcome"), copies[name]), "%s reads %s, with %d transfers"
             findings.check(Promise.RECORDED, found == right, when, problem, it, *found)
-        has_ended = said.get("status") in ("executed", "recorded", "refused") or said.get("needs_person")
+        has_ended = said.get("status") in ("executed", "refused") or said.get("needs_person")
         if not (ref := it.get("ref")):
             continue
         findings.check(Promise.PROGRESS, has_ended, when, "%s never ended: %s", name, said)

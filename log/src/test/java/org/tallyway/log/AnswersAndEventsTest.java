@@ -57,8 +57,9 @@ class AnswersAndEventsTest {
     assertThat(ahead.particulars().outcomeAtMs()).isEqualTo(paidAtMs);
   }
 
+  /** A client that was generated for release 0.4.0 refuses a whole list for one new status. */
   @Test
-  void aClawBackThatMovedNoMoneyIsNotAnsweredAsExecuted() {
+  void aClawBackThatMovedNoMoneySaysSoInItsOutcomeAndKeepsItsStatus() {
     Decision back = RefRig.decision("back", Kind.CLAWBACK, 40, null);
     Decision hold = RefRig.decision("hold", Kind.HOLD, 40, null);
     Decision taken = RefRig.decision("taken", Kind.CLAWBACK, 40, null);
@@ -72,10 +73,12 @@ class AnswersAndEventsTest {
     rig.run(5);
 
     assertThat(List.of(back, hold, taken))
-        .map(decision -> post(decision).text("status"))
-        .containsExactly("recorded", "executed", "executed");
+        .map(this::post)
+        .map(result -> result.text("status") + " " + result.text("outcome"))
+        .containsExactly("executed recorded", "executed recorded", "executed paid");
     assertThat(logged(post(back)))
-        .matches(result -> result.uncollected() && !result.isExecuted() && !result.isPending());
+        .matches(result -> result.isExecuted() && !result.isPaid() && !result.isPending());
+    assertThat(logged(post(taken)).isPaid()).isTrue();
   }
 
   private static PayoutResult.Logged logged(JsonValue result) {

@@ -153,8 +153,7 @@ public record Payout(
         outcome,
         remarks,
         refusalFor(outcome),
-        particulars.outcomeAtMs(),
-        false);
+        particulars.outcomeAtMs());
   }
 
   /** The refusal that a result has, if the ledger gives this outcome. */

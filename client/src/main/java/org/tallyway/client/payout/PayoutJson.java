@@ -14,7 +14,6 @@ import org.tallyway.runtime.json.JsonValue;
 
 /** The JSON form of a {@link PayoutResult}. */
 public final class PayoutJson {
-  private static final String RECORDED = "recorded";
   private static final String OUTCOME_AT_MS = "outcome_at_ms";
 
   private PayoutJson() {}
@@ -42,8 +41,6 @@ public final class PayoutJson {
         } else if (logged.isReturned()) {
           out.writeStringField("status", "returned");
           out.writeBooleanField("spendable", false);
-        } else if (logged.uncollected()) {
-          out.writeStringField("status", RECORDED);
         } else {
           out.writeStringField("status", logged.isExecuted() ? "executed" : "pending");
         }
@@ -81,7 +78,6 @@ public final class PayoutJson {
         json.text("status").equals(Results.REFUSED)
             ? Optional.of((PaymentResult.Refused) PaymentJson.read(json))
             : Optional.empty(),
-        json.has(OUTCOME_AT_MS) ? json.number(OUTCOME_AT_MS) : 0,
-        json.text("status").equals(RECORDED));
+        json.has(OUTCOME_AT_MS) ? json.number(OUTCOME_AT_MS) : 0);
   }
 }

@@ -19,8 +19,6 @@ public sealed interface PayoutResult {
    * @param refusal a gateway's, if it gave one. Pay anew only if that is not spendable.
    * @param outcomeAtMs the date of an event of the feed that it reflects, or 0. The feed may be
    *     ahead of it: see {@link #isNewerThan}.
-   * @param uncollected whether it is a claw-back that was only recorded, so that the worker still
-   *     has the money
    */
   record Logged(
       DecisionResult.Issued issued,
@@ -28,8 +26,7 @@ public sealed interface PayoutResult {
       PaymentOutcome outcome,
       Remarks remarks,
       Optional<PaymentResult.Refused> refusal,
-      long outcomeAtMs,
-      boolean uncollected)
+      long outcomeAtMs)
       implements PayoutResult {
     public Logged(
         DecisionResult.Issued issued,
@@ -37,7 +34,7 @@ public sealed interface PayoutResult {
         PaymentOutcome outcome,
         Remarks remarks,
         Optional<PaymentResult.Refused> refusal) {
-      this(issued, reference, outcome, remarks, refusal, 0, false);
+      this(issued, reference, outcome, remarks, refusal, 0);
     }
 
     /**
@@ -48,9 +45,17 @@ public sealed interface PayoutResult {
       return outcomeAtMs > event.particulars().outcomeAtMs();
     }
 
-    /** Whether the bank accepted it and it has not come back, or it is a hold that was recorded. */
+    /**
+     * Whether the bank accepted it and it has not come back, or it was only recorded. Ask {@link
+     * #isPaid} before you count a claw-back as recovered.
+     */
     public boolean isExecuted() {
-      return outcome.isCarriedOut() && !uncollected;
+      return outcome.isCarriedOut();
+    }
+
+    /** Whether it is executed, and a bank has moved the money. */
+    public boolean isPaid() {
+      return outcome == PaymentOutcome.PAID;
     }
 
     /** Whether the bank accepted it, and the whole of it came back. */
@@ -58,9 +63,9 @@ public sealed interface PayoutResult {
       return outcome == PaymentOutcome.RETURNED;
     }
 
-    /** Whether it is not executed, recorded, returned or refused yet. */
+    /** Whether it is not executed, returned or refused yet. */
     public boolean isPending() {
-      return !outcome.isCarriedOut() && !isReturned() && refusal.isEmpty();
+      return !isExecuted() && !isReturned() && refusal.isEmpty();
     }
 
     /** Whether it waits for a person, which its remarks give the reason for. */
@@ -81,20 +86,13 @@ public sealed interface PayoutResult {
           outcome,
           remarks,
           refusal,
-          outcomeAtMs,
-          uncollected);
-    }
-
-    /** The same, for a decision that is known to be a claw-back. */
-    public Logged ofClawBack() {
-      boolean recorded = outcome == PaymentOutcome.RECORDED;
-      return new Logged(issued, reference, outcome, remarks, refusal, outcomeAtMs, recorded);
+          outcomeAtMs);
     }
 
     /** The same payout, with later news. */
     public Logged with(
         PaymentOutcome later, Remarks laterRemarks, Optional<PaymentResult.Refused> refused) {
-      return new Logged(issued, reference, later, laterRemarks, refused, outcomeAtMs, false);
+      return new Logged(issued, reference, later, laterRemarks, refused, outcomeAtMs);
     }
   }
 }

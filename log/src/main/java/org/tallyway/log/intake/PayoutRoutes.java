@@ -25,7 +25,6 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.callers.Acts;
-import org.tallyway.log.query.ClawBackResults;
 import org.tallyway.log.query.Feed;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -126,14 +125,7 @@ public final class PayoutRoutes {
           request.sink(call.loop(), declined ? PayoutJson::writeWithoutReceipt : PayoutJson::write);
       payouts
           .front()
-          .pay(
-              call.loop(),
-              origin,
-              decisions,
-              priority.urgencyOf(call),
-              wait,
-              !declined,
-              new ClawBackResults(decisions, sink));
+          .pay(call.loop(), origin, decisions, priority.urgencyOf(call), wait, !declined, sink);
     }
   }
 

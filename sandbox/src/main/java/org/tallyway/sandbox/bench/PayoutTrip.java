@@ -74,7 +74,7 @@ final class PayoutTrip implements Progress<PayoutResult> {
       return false;
     }
     payment.issued = logged.issued();
-    if (logged.outcome().isCarriedOut()) {
+    if (logged.isExecuted()) {
       payment.reference = logged.reference();
     } else if (logged.refusal().isPresent()) {
       payment.refuseForGood(logged.refusal().get());

@@ -16,13 +16,18 @@ import org.tallyway.runtime.store.ObjectRead;
  */
 final class DropDuty implements Duty {
   private final Places places;
+  private final LeaderRest rest;
   private final Counter dropped;
   private final BooleanSupplier storesAreIndependent;
   private final BiConsumer<Remote, ObjectId> onDamage;
 
   DropDuty(
-      Places places, BooleanSupplier storesAreIndependent, BiConsumer<Remote, ObjectId> onDamage) {
+      Places places,
+      LeaderRest rest,
+      BooleanSupplier storesAreIndependent,
+      BiConsumer<Remote, ObjectId> onDamage) {
     this.places = places;
+    this.rest = rest;
     dropped =
         places
             .world
@@ -42,7 +47,7 @@ final class DropDuty implements Duty {
     if (!places.world.local().has(id)) {
       return completedFuture(Result.SOUND);
     }
-    if (!storesAreIndependent.getAsBoolean()) {
+    if (!storesAreIndependent.getAsBoolean() || rest.putsOff(id)) {
       return completedFuture(Result.BLOCKED);
     }
     // Probing first spares one store from being read again and again while the other is down.
@@ -68,10 +73,12 @@ final class DropDuty implements Duty {
             places.world.workers());
   }
 
-  /** Only a node that has fallen behind reads as fast as it can. */
+  /** A node that has fallen behind reads as fast as it can, unless it leads. */
   private CompletableFuture<ObjectRead<?>> readBack(
       Places.Store store, ObjectId id, boolean isRecent) {
-    return (isRecent ? places.verifyGently(store, id) : places.verify(store.remote(), id))
+    return (isRecent || rest.isSpared()
+            ? places.verifyGently(store, id)
+            : places.verify(store.remote(), id))
         .whenComplete(
             (read, _) -> {
               if (read instanceof ObjectRead.Damaged) {

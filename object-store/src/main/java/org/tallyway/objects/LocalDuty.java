@@ -11,16 +11,26 @@ import org.tallyway.runtime.store.ObjectRead;
 final class LocalDuty implements Duty {
   private final Places places;
   private final LocalFolder local;
+  private final LeaderRest rest;
   private final Function<ObjectId, CompletableFuture<Boolean>> download;
 
-  LocalDuty(Places places, Function<ObjectId, CompletableFuture<Boolean>> download) {
+  LocalDuty(
+      Places places, LeaderRest rest, Function<ObjectId, CompletableFuture<Boolean>> download) {
     this.places = places;
+    this.rest = rest;
     this.local = places.world.local();
     this.download = download;
   }
 
   @Override
   public CompletableFuture<Result> place(ObjectId id, boolean isRecent) {
+    if (isRecent) {
+      rest.noteNew(id);
+    }
+    return keep(id, isRecent);
+  }
+
+  private CompletableFuture<Result> keep(ObjectId id, boolean isRecent) {
     if (local.has(id)) {
       return completedFuture(Result.SOUND);
     }
@@ -29,7 +39,7 @@ final class LocalDuty implements Duty {
 
   @Override
   public CompletableFuture<Result> revisit(ObjectId id, boolean isRecent) {
-    return mayBeDropped(isRecent) ? completedFuture(Result.SOUND) : place(id, isRecent);
+    return mayBeDropped(isRecent) ? completedFuture(Result.SOUND) : keep(id, isRecent);
   }
 
   @Override

@@ -51,10 +51,11 @@ final class Upkeep {
     chores = new Chores(world.loop(), world.workers());
     progress = new Progress(world.local(), places.plan);
     independence = new Independence(places, this::doubt);
+    var rest = new LeaderRest(world, () -> leads(world.name(), followers.get()));
     local =
         add(
             "the local folder",
-            new LocalDuty(places, download),
+            new LocalDuty(places, rest, download),
             LOCAL_PACE,
             mendedIn(PlaceReport.LOCAL));
     var pace = new Keeper.Pace(STORE_REVISIT, world.storeCheckBytesPerSecond());
@@ -72,10 +73,16 @@ final class Upkeep {
       var duty =
           new DropDuty(
               places,
+              rest,
               () -> independence.isShown() && !chores.isStopped(),
               (store, id) -> suspect(store, id, true));
       var _ = add("no folder", duty, LOCAL_PACE, Optional.empty());
     }
+  }
+
+  /** A replica that has no vote yet passes for a leader, which only has it wait. */
+  private static boolean leads(String node, List<String> followers) {
+    return !followers.isEmpty() && !followers.contains(node);
   }
 
   /** Each store's line begins at another follower, and a node that is none comes last. */

@@ -12,10 +12,10 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.store.ObjectId;
@@ -40,6 +40,7 @@ class SharedUploadsTest {
   private final List<ObjectId> ids = new ArrayList<>();
   private final Map<String, Integer> uploads = new TreeMap<>();
   private final List<Replica> replicas = NAMES.stream().map(Replica::new).toList();
+  private boolean hasRoom = true;
   private final Random random = new Random(1);
 
   @Test
@@ -99,6 +100,48 @@ class SharedUploadsTest {
     assertThat(alone.objects.local().has(large)).isTrue();
     clock.runFor(Duration.ofSeconds(1));
     assertThat(alone.objects.local().has(large)).isFalse();
+  }
+
+  @Test
+  void aLeaderReadsLargeObjectsBackOnlyOnceAPeakHasPassedOrItsDiskIsFilling() {
+    Replica leader = replicas.getFirst();
+    replicas.subList(1, 5).forEach(replica -> replica.loop.crash());
+    byte[] bytes = new byte[(int) LeaderRest.LARGE_BYTES];
+    for (int i = 0; i < 2; i++) {
+      ids.add(leader.objects.add("history/" + i, bytes));
+      a.plant(ids.getLast(), bytes);
+      b.plant(ids.getLast(), bytes);
+    }
+    clock.runFor(Duration.ofSeconds(5));
+    for (int i = 1; i < Catalog.NEWEST_KEPT; i++) {
+      add(100);
+    }
+    clock.runFor(Duration.ofSeconds(40));
+    assertThat(leader.objects.local().has(ids.get(0))).isTrue();
+
+    hasRoom = false;
+    clock.runFor(Duration.ofSeconds(10));
+    assertThat(leader.objects.local().has(ids.get(0))).isFalse();
+
+    hasRoom = true;
+    add(100);
+    clock.runFor(Duration.ofSeconds(40));
+    assertThat(leader.objects.local().has(ids.get(1))).isTrue();
+    clock.runFor(Duration.ofSeconds(40));
+    assertThat(leader.objects.local().has(ids.get(1))).isFalse();
+  }
+
+  @Test
+  void aLeaderRestsForNoLongerThanAPayday() {
+    var rest = new LeaderRest(replicas.getFirst().world(), () -> true);
+    replicas.forEach(replica -> replica.loop.crash());
+    var large = new ObjectId("history/0", LeaderRest.LARGE_BYTES, Hash.ZERO);
+
+    for (long minute = 0; minute < 2 * LeaderRest.LONGEST.toMinutes(); minute++) {
+      rest.noteNew(large);
+      assertThat(rest.putsOff(large)).isEqualTo(minute < LeaderRest.LONGEST.toMinutes());
+      clock.runFor(Duration.ofMinutes(1));
+    }
   }
 
   @Property(tries = 10, seed = "1")
@@ -175,24 +218,25 @@ class SharedUploadsTest {
     private StoredObjects open() {
       loop.crash();
       loop = clock.newLoop();
-      Function<StoreUrl, ObjectStore> stores = url -> new Counted(name, url.equals(A) ? a : b);
-      var opened =
-          new StoredObjects(
-              new StoredObjects.World(
-                  name,
-                  Role.LOG,
-                  LocalFolder.withoutSyncs(folder),
-                  loop,
-                  loop,
-                  stores,
-                  Optional.empty(),
-                  _ -> true,
-                  StoredObjects.USUAL_STORE_CHECK_BYTES_PER_SECOND,
-                  new Metrics()));
+      var opened = new StoredObjects(world());
       opened.keep("history", this);
       opened.shareUploadsWith(NAMES.subList(1, NAMES.size()));
       opened.follow(DROP);
       return opened;
+    }
+
+    StoredObjects.World world() {
+      return new StoredObjects.World(
+          name,
+          Role.LOG,
+          LocalFolder.withoutSyncs(folder),
+          loop,
+          loop,
+          url -> new Counted(name, url.equals(A) ? a : b),
+          Optional.empty(),
+          _ -> hasRoom,
+          StoredObjects.USUAL_STORE_CHECK_BYTES_PER_SECOND,
+          new Metrics());
     }
 
     @Override

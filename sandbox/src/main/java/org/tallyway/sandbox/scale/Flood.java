@@ -143,9 +143,9 @@ public final class Flood {
   private void press(int number, BoardMonitor monitor) throws InterruptedException {
     Thread.sleep(plan.over().multipliedBy(number).dividedBy(lots.size()));
     var waited = new Stopwatch();
-    List<PublicPart> pending = send(lots.get(number), noise(lots.get(number).size()), waited);
+    var pending = send(lots.get(number), noise(lots.get(number).size()), waited);
     unsentLots.countDown();
-    long together = plan.over().isZero() ? plan.demands() : pending.size();
+    long together = plan.over().isZero() ? plan.demands() : pending.demands().size();
     long pauseMs =
         Math.clamp(
             1000 * together / ASKED_PER_SECOND,
@@ -155,15 +155,25 @@ public final class Flood {
     while (!pending.isEmpty() && !waited.isPast(plan.giveUp().orElse(deadline))) {
       Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs));
       monitor.requireBoard();
-      pending = send(pending, Noise.NONE, waited);
+      pending = send(pending.demands(), new Noise(List.of(), pending.forgeries()), waited);
     }
+    faults.add("a forgery was never turned away", pending.forgeries().size());
     if (plan.giveUp().isEmpty()) {
-      faults.add("a demand was not answered within a deadline of its sending", pending.size());
+      faults.add(
+          "a demand was not answered within a deadline of its sending", pending.demands().size());
     }
   }
 
-  private record Noise(List<PublicPart> repeats, List<PublicPart> forgeries) {
-    static final Noise NONE = new Noise(List.of(), List.of());
+  private record Noise(List<PublicPart> repeats, List<PublicPart> forgeries) {}
+
+  /**
+   * @param forgeries those with no answer, or called queued, as a node calls whatever its leader
+   *     has not answered
+   */
+  private record Pending(List<PublicPart> demands, List<PublicPart> forgeries) {
+    boolean isEmpty() {
+      return demands.isEmpty() && forgeries.isEmpty();
+    }
   }
 
   /** Repeats come from the flood's own demands, so that it stays its size. */
@@ -176,8 +186,7 @@ public final class Flood {
             .toList());
   }
 
-  /** Returns the demands that are still to be answered. */
-  private List<PublicPart> send(List<PublicPart> own, Noise noise, Stopwatch waited)
+  private Pending send(List<PublicPart> own, Noise noise, Stopwatch waited)
       throws InterruptedException {
     List<PublicPart> sent =
         Stream.of(own, noise.repeats(), noise.forgeries()).flatMap(List::stream).toList();
@@ -187,17 +196,20 @@ public final class Flood {
       results = site.board().demand(sent.stream().map(Filing::ofReceipt).toList()).join().value();
     } catch (CompletionException failed) {
       replies.add("calls that no board node took");
-      return own;
+      return new Pending(own, noise.forgeries());
     } finally {
       calls.release();
     }
     List<PublicPart> pending = new ArrayList<>();
+    List<PublicPart> queuedForgeries = new ArrayList<>();
     for (int i = 0; i < sent.size(); i++) {
       Progress result = results.get(i);
       boolean forged = i >= own.size() + noise.repeats().size();
       replies.add(
           (forged ? "forgery " : "") + result.getClass().getSimpleName().toLowerCase(Locale.ROOT));
-      if (forged) {
+      if (forged && result instanceof Progress.Queued) {
+        queuedForgeries.add(sent.get(i));
+      } else if (forged) {
         faults.unless(
             result instanceof Progress.Refused || result instanceof Progress.Overloaded,
             "a forgery was taken");
@@ -210,7 +222,7 @@ public final class Flood {
         slowestAnswerMs.accumulateAndGet(waited.millis(), Math::max);
       }
     }
-    return pending;
+    return new Pending(pending, queuedForgeries);
   }
 
   /** The client has already checked the answer's proof against the board's certificate. */

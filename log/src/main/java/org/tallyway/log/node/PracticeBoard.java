@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.DemandAnswer;
@@ -18,6 +19,7 @@ import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.board.PartySignature;
 import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
@@ -47,6 +49,7 @@ final class PracticeBoard implements BoardApi {
   private static final String OPERATOR = "operator";
 
   private final Loop loop;
+  private final List<SigningKey> parties;
   private final Genesis genesis;
   private final PublicKey operator;
   private final List<ReservedWindow> open = new ArrayList<>();
@@ -59,10 +62,11 @@ final class PracticeBoard implements BoardApi {
   PracticeBoard(Loop loop, PublicKey operator, RandomGenerator random) {
     this.loop = loop;
     this.operator = operator;
+    parties = Stream.generate(() -> SigningKey.generate(random)).limit(Genesis.PARTIES).toList();
     genesis =
         new Genesis(
             IntStream.range(0, Genesis.PARTIES)
-                .mapToObj(i -> new Genesis.Party("p" + i, SigningKey.generate(random).publicKey()))
+                .mapToObj(i -> new Genesis.Party("p" + i, parties.get(i).publicKey()))
                 .toList(),
             List.of(new Genesis.Account(OPERATOR, operator, 1)),
             new Genesis.Operator(OPERATOR, operator, 1),
@@ -120,7 +124,7 @@ final class PracticeBoard implements BoardApi {
     block.complete(certificate());
   }
 
-  /** Of the state as it is now, which no signature vouches for. */
+  /** Of the state as it is now. A replica that is behind gets it from its peer, and checks it. */
   private Certificate certificate() {
     height++;
     var lane = new LaneStatus(List.copyOf(open), records.head(), roots.head().root(), Hash.ZERO, 0);
@@ -139,7 +143,12 @@ final class PracticeBoard implements BoardApi {
             TreeHead.EMPTY,
             TreeHead.EMPTY,
             0);
-    return new Certificate(status, List.of());
+    byte[] message = status.signedBytes(genesis);
+    return new Certificate(
+        status,
+        IntStream.range(0, Genesis.QUORUM)
+            .mapToObj(seat -> new PartySignature(seat, parties.get(seat).sign(message)))
+            .toList());
   }
 
   private long timeMs() {

@@ -50,6 +50,7 @@ import org.tallyway.gateway.bank.keyed.HttpProvider;
 import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
 import org.tallyway.gateway.bank.keyed.ReadLimits;
+import org.tallyway.gateway.bank.keyed.SharedPlaces;
 import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.gateway.bank.stripe.StripeAccount;
 import org.tallyway.gateway.bank.stripe.StripeLimits;
@@ -240,8 +241,15 @@ final class BankAdapters {
                 .map(Node::name)
                 .toList()
                 .indexOf(context.config().name());
+        SharedPlaces shared =
+            bank.options().containsKey("requests_at_once")
+                ? SharedPlaces.NOT_NEEDED
+                : StripeLimits.sharedPlaces(ledger, bank.name(), gateways);
         var keyed =
-            new Keyed(bank, atOnce.getAsInt(), StripeLimits.onReads(atOnce, gateways, place));
+            new Keyed(
+                bank,
+                atOnce.getAsInt(),
+                StripeLimits.onReads(atOnce, gateways, place).sharing(shared));
         var options =
             new StripeProvider.Options(
                 isSet(bank, TEST_MODE), isSet(bank, NEVER_RESENT), Declarations.payeeCodes(bank));

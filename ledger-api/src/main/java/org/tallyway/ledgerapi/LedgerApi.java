@@ -150,6 +150,11 @@ public interface LedgerApi extends OutcomeReader {
   /** Records how this gateway serves its banks, and gives an answer for each, in order. */
   void enrol(int shard, List<Enrolment> banks, Consumer<Optional<List<Enrolment.Answer>>> done);
 
+  /** Says whether shard 0 has lent the place. Any thread may call this, and the next. */
+  void borrowPlace(PlaceLoan loan, Consumer<Optional<Boolean>> lent);
+
+  void giveBackPlace(PlaceLoan loan);
+
   /** Why a bank rejected a payment. The text is empty if it gave no reason. */
   void grounds(SlotId slot, Consumer<Optional<Grounds>> done);
 

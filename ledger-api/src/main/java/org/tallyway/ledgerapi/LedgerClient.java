@@ -383,6 +383,16 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void borrowPlace(PlaceLoan loan, Consumer<Optional<Boolean>> lent) {
+    call(0, LedgerMethods.BORROW_PLACE, LedgerWire.PLACE_LOAN.encode(loan), LedgerWire.LENT, lent);
+  }
+
+  @Override
+  public void giveBackPlace(PlaceLoan loan) {
+    command(0, LedgerMethods.GIVE_BACK_PLACE, LedgerWire.PLACE_LOAN.encode(loan), _ -> {});
+  }
+
+  @Override
   public void grounds(SlotId slot, Consumer<Optional<Grounds>> done) {
     call(
         shardOf(slot),

@@ -47,6 +47,9 @@ public final class LedgerMethods {
   public static final RpcMethod RETURNS_READ = RpcMethod.of("ledger.returnsRead", Role.GATEWAY);
   public static final RpcMethod RETELL = RpcMethod.of("ledger.retell", Role.GATEWAY);
   public static final RpcMethod ENROL = RpcMethod.of("ledger.enrol", Role.GATEWAY);
+  public static final RpcMethod BORROW_PLACE = RpcMethod.of("ledger.borrowPlace", Role.GATEWAY);
+  public static final RpcMethod GIVE_BACK_PLACE =
+      RpcMethod.of("ledger.giveBackPlace", Role.GATEWAY);
   public static final RpcMethod GROUNDS = RpcMethod.of("ledger.grounds", Role.GATEWAY);
   public static final RpcMethod DOUBTS = RpcMethod.of("ledger.doubts", Role.GATEWAY);
 

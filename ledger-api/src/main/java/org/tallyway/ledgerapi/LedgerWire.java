@@ -128,6 +128,10 @@ public final class LedgerWire {
       new Format<>(Retelling::encode, Retelling::decode);
   public static final Format<Long> NUMBER =
       new Format<>((number, out) -> out.number(number), Decoder::number);
+  public static final Format<PlaceLoan> PLACE_LOAN =
+      new Format<>(PlaceLoan::encode, PlaceLoan::decode);
+  public static final Format<Boolean> LENT =
+      new Format<>((lent, out) -> out.bool(lent), Decoder::bool);
   public static final Format<List<Enrolment>> ENROLMENTS =
       new Format<>(Enrolment::encode, Enrolment::decode).list();
   public static final Format<List<Enrolment.Answer>> ENROLMENT_ANSWERS =

@@ -22,6 +22,7 @@ import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
+import org.tallyway.ledgerapi.PlaceLoan;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.ReturnList;
@@ -252,6 +253,16 @@ final class PaperLedger implements LedgerApi {
   @Override
   public void enrol(
       int shard, List<Enrolment> banks, Consumer<Optional<List<Enrolment.Answer>>> done) {
+    throw new AssertionError("a watch serves no bank");
+  }
+
+  @Override
+  public void borrowPlace(PlaceLoan loan, Consumer<Optional<Boolean>> lent) {
+    throw new AssertionError("a watch serves no bank");
+  }
+
+  @Override
+  public void giveBackPlace(PlaceLoan loan) {
     throw new AssertionError("a watch serves no bank");
   }
 

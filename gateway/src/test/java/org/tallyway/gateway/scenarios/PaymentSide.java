@@ -112,7 +112,7 @@ final class PaymentSide {
   int claimCalls;
 
   private final Books books = new Books(new MemoryAppendFile(), new MemoryKeyValue(), outside);
-  private final List<List<String>> replicaNames = new ArrayList<>();
+  final List<List<String>> replicaNames = new ArrayList<>();
   private final Map<Integer, Gateway> gateways = new HashMap<>();
   private final ClaimAudit audit;
   private final int inHandLimit;

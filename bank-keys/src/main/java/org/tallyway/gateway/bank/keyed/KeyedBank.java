@@ -332,19 +332,21 @@ public final class KeyedBank implements Bank, Resends {
       loop.execute(() -> done.accept(NO_TURN));
       return;
     }
-    Consumer<Word> freeing =
-        word -> {
-          standing.transfers.free();
-          done.accept(word);
-        };
     standing.transfers.take(
         loop,
-        taken -> {
-          if (taken) {
-            transmitInTurn(transfer, line, inTime, freeing);
-          } else {
+        place -> {
+          if (place.isEmpty()) {
             done.accept(NO_TURN);
+            return;
           }
+          transmitInTurn(
+              transfer,
+              line,
+              inTime,
+              word -> {
+                place.get().run();
+                done.accept(word);
+              });
         });
   }
 

@@ -2,6 +2,7 @@ package org.tallyway.gateway.bank.keyed;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -15,17 +16,41 @@ final class Places {
   private record Waiting(Loop loop, Consumer<Boolean> taken) {}
 
   private final IntSupplier count;
+  private final SharedPlaces shared;
   private final ArrayDeque<Waiting> line = new ArrayDeque<>();
   private int inUse;
 
-  Places(IntSupplier count) {
+  Places(IntSupplier count, SharedPlaces shared) {
     this.count = count;
+    this.shared = shared;
   }
 
-  /**
-   * Tells the loop whether it has got one, which it must then free. It may do so inside the call.
-   */
-  void take(Loop loop, Consumer<Boolean> taken) {
+  /** Gives the loop what frees its place, or nothing. It may do so inside the call. */
+  void take(Loop loop, Consumer<Optional<Runnable>> taken) {
+    takeOwn(
+        loop,
+        own -> {
+          if (own) {
+            shared.take(loop, place -> taken.accept(withOwn(place)));
+          } else {
+            taken.accept(Optional.empty());
+          }
+        });
+  }
+
+  private Optional<Runnable> withOwn(Optional<Runnable> freeShared) {
+    if (freeShared.isEmpty()) {
+      free();
+      return freeShared;
+    }
+    return Optional.of(
+        () -> {
+          freeShared.get().run();
+          free();
+        });
+  }
+
+  private void takeOwn(Loop loop, Consumer<Boolean> taken) {
     var waiting = new Waiting(loop, taken);
     if (takeOrQueue(waiting)) {
       taken.accept(true);
@@ -40,7 +65,7 @@ final class Places {
         });
   }
 
-  void free() {
+  private void free() {
     Waiting next = passOn();
     if (next != null) {
       next.loop().execute(() -> next.taken().accept(true));

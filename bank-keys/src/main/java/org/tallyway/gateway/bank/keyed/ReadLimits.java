@@ -9,10 +9,23 @@ import java.util.function.IntSupplier;
  * @param checks of the key's rights
  */
 public record ReadLimits(
-    Polls lists, Polls checks, int lookUpsAtOnce, IntSupplier transfersAtOnce) {
+    Polls lists,
+    Polls checks,
+    int lookUpsAtOnce,
+    IntSupplier transfersAtOnce,
+    SharedPlaces shared) {
+  public ReadLimits(Polls lists, Polls checks, int lookUpsAtOnce, IntSupplier transfersAtOnce) {
+    this(lists, checks, lookUpsAtOnce, transfersAtOnce, SharedPlaces.NOT_NEEDED);
+  }
+
   public static ReadLimits none() {
     return new ReadLimits(
         Polls.unlimited(), Polls.unlimited(), Integer.MAX_VALUE, () -> Integer.MAX_VALUE);
+  }
+
+  /** The same, where each transfer needs one of these places too. */
+  public ReadLimits sharing(SharedPlaces places) {
+    return new ReadLimits(lists, checks, lookUpsAtOnce, transfersAtOnce, places);
   }
 
   void transferred() {

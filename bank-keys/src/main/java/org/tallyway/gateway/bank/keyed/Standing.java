@@ -87,7 +87,7 @@ public final class Standing {
     this.name = name;
     this.reads = reads;
     lookUpsAtOnce = new Semaphore(reads.lookUpsAtOnce());
-    transfers = new Places(reads.transfersAtOnce());
+    transfers = new Places(reads.transfersAtOnce(), reads.shared());
     this.news = news;
     requests = new RequestPacer(perSecond, now);
     lookUps =

@@ -2,8 +2,11 @@ package org.tallyway.gateway.bank.stripe;
 
 import java.time.Duration;
 import java.util.function.IntSupplier;
+import org.tallyway.gateway.bank.keyed.BorrowedPlaces;
 import org.tallyway.gateway.bank.keyed.Polls;
 import org.tallyway.gateway.bank.keyed.ReadLimits;
+import org.tallyway.gateway.bank.keyed.SharedPlaces;
+import org.tallyway.ledgerapi.LedgerApi;
 
 /**
  * One gateway's share of what Stripe allows an account: in any 30 days, 500 reads for each
@@ -22,6 +25,14 @@ public final class StripeLimits {
 
   public static int transfersAtOnce(int gateways) {
     return Math.max(1, TRANSFERS_AT_ONCE / gateways);
+  }
+
+  /** With more gateways than places, shares of one add up to too many, so the ledger lends them. */
+  public static SharedPlaces sharedPlaces(LedgerApi ledger, String bank, IntSupplier gateways) {
+    var borrowed = new BorrowedPlaces(ledger, bank, TRANSFERS_AT_ONCE);
+    return (loop, taken) ->
+        (gateways.getAsInt() > TRANSFERS_AT_ONCE ? borrowed : SharedPlaces.NOT_NEEDED)
+            .take(loop, taken);
   }
 
   /**

@@ -52,13 +52,14 @@ def _cut_site(machine: Machine, leader: Node) -> None:
 
 
 def _cut_power(machine: Machine, _: Node) -> None:
-    """Every replica dies, and starts with no page cache and no proof that it is not a copy of itself."""
+    """Every replica dies, and starts as after a reboot: with no page cache and no restart mark."""
     replicas = [node for node in machine.nodes if node.role == "log"]
     machine.send(replicas, signal.SIGKILL)
     back_at = time.time() + POWER_OFF_S
     for node in replicas:
         evict = "-type f -size +1M -exec dd if={} iflag=nocache count=0 status=none ;"
         subprocess.run(["find", "-L", machine.deployment.data_dir(node), *evict.split()], check=False)
+    machine.pretend_reboot()
     sleep_until(back_at)
     began = time.time()
     for node in replicas:

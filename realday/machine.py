@@ -3,10 +3,13 @@
 import http.client
 import json
 import os
+import shutil
 import signal
 import ssl
 import subprocess
+import tempfile
 import time
+import uuid
 from pathlib import Path
 
 from promisecheck.deployment import Deployment, Node
@@ -25,6 +28,8 @@ class Machine:
         self.nodes = [node for node in self.deployment.nodes if node.host == host]
         self._tls = ssl.create_default_context(cadata=self.deployment.authorities)
         self._store: subprocess.Popen[bytes] | None = None
+        self._memory = Path(tempfile.mkdtemp(prefix="tallyway-day-", dir="/dev/shm"))
+        self._environment = dict(os.environ)
         self.ready_after_s: dict[str, dict[str, float]] = {}
         """For each kind of start, how long each node took."""
 
@@ -41,8 +46,25 @@ class Machine:
             self._store.kill()
             self._store.wait()
 
+    def _declare_identity(self, node: Node) -> None:
+        path = self.deployment.settings_dir(node) / "node.json"
+        settings = json.loads(path.read_text())
+        settings.pop("machine", None)
+        if self.plan.machine_identity:
+            settings["machine"] = {name: str(self._memory / name) for name in ("identity", "boot_id")}
+        path.write_text(json.dumps(settings, indent=2))
+
+    def pretend_reboot(self) -> None:
+        """Nodes that are launched from now on find another boot id, and no restart marks."""
+        (self._memory / "boot_id").write_text(str(uuid.uuid4()))
+        self._environment["RUNTIME_DIRECTORY"] = tempfile.mkdtemp(dir=self._memory)
+
     def start_nodes(self) -> None:
+        for name in ("identity", "boot_id"):
+            (self._memory / name).write_text(str(uuid.uuid4()))
         for node in self.nodes:
+            if node.role == "log":
+                self._declare_identity(node)
             if options := self.plan.jvm_options.get(node.role):
                 (self.deployment.settings_dir(node) / "jvm.options").write_text(options + "\n")
         if self.nodes:
@@ -52,6 +74,7 @@ class Machine:
     def stop_nodes(self) -> None:
         if self.nodes:
             subprocess.run(self.command(f"down --host={self.host}"), check=True, stdout=subprocess.DEVNULL)
+        shutil.rmtree(self._memory)
 
     def time_start(self, kind: str, nodes: list[Node], began: float, until: float) -> list[Node]:
         """Notes when each of the nodes is ready, and gives those that were not in time."""
@@ -83,7 +106,7 @@ class Machine:
     def launch(self, node: Node) -> None:
         """As a service manager would: at once, and with no checks."""
         with (self.deployment.directory / "logs" / f"{node.name}.log").open("ab") as log:
-            subprocess.Popen(self.command(f"node {node.name}"), stdout=log, stderr=log)
+            subprocess.Popen(self.command(f"node {node.name}"), stdout=log, stderr=log, env=self._environment)
 
     def log_leader(self) -> Node:
         while True:

@@ -5,7 +5,8 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
-FAULTS = ("frozen leader", "site cut off", "lane's power cut", "store stopped")
+POWER_CUT = "lane's power cut"
+FAULTS = ("frozen leader", "site cut off", POWER_CUT, "store stopped")
 NODE_ROLES = ("log", "ledger", "board", "watch", "gateway", "bank")
 
 
@@ -27,6 +28,8 @@ class Plan:
     seconds: int = 1200
     patience_s: int = 120
     faults: list[str] = field(default_factory=lambda: list(FAULTS))
+    machine_identity: bool = False
+    """Whether the log's machines declare identities. They are made up, as is each boot id."""
     jvm_options: dict[str, str] = field(default_factory=dict)
     """By role, in place of what `init sandbox` writes."""
 

@@ -6,7 +6,7 @@ from itertools import accumulate
 
 from promisecheck.record import Json
 from realday import time_spent
-from realday.plan import Plan
+from realday.plan import POWER_CUT, Plan
 
 BEFORE_S, AFTER_S = 10, 60
 """A fault is charged with the payouts that fell due around it. Earlier ones may be at their banks."""
@@ -60,6 +60,12 @@ def lines(plan: Plan, results: dict[str, Json], start: int) -> Iterator[str]:
         return [each[job] for each in results.values() if each.get(job)]
 
     yield from _cash_outs(plan, of("cash_outs"), start)
+    if POWER_CUT in plan.faults:
+        yield (
+            "power cut: the log's machines declared made-up identities, and a new boot id was injected"
+            if plan.machine_identity
+            else "power cut: the log's machines declared no identity, so the wait for a copy applied"
+        )
     for job in ("cash_outs", "file"):
         names = ("payments_per_s", "sent", "refused", "shed")
         yield f"{job}: " + ", ".join(f"{name} {sum(each[name] for each in of(job)):,.0f}" for name in names)

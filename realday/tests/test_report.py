@@ -1,8 +1,9 @@
 import unittest
+from dataclasses import replace
 
 from promisecheck.record import Json
 from realday import report, time_spent
-from realday.plan import NODE_ROLES, Plan
+from realday.plan import NODE_ROLES, POWER_CUT, Plan
 
 START = 1000
 HOSTS = {job: ["a"] for job in (*NODE_ROLES, "store", "cash_outs", "origin")} | {"file": [], "demands": []}
@@ -36,6 +37,11 @@ class ReportTest(unittest.TestCase):
         self.assertEqual(nodes.split()[-4:], ["4.0", "9.5", "9.5", "log-1"])
         # Of 2,480 payouts, the 500 slow ones end at 105.4 s, after 1,030 others.
         self.assertEqual(payouts.split()[-3:], ["105.4", "176.1", "200.1"])
+
+    def test_a_power_cut_says_whether_its_boot_id_was_injected(self) -> None:
+        for declared, words in ((True, "boot id was injected"), (False, "declared no identity")):
+            plan = replace(PLAN, faults=[POWER_CUT], machine_identity=declared)
+            self.assertIn(words, "\n".join(report.lines(plan, results(), START)))
 
     def test_slowness_is_no_breach(self) -> None:
         self.assertEqual(report.breaches(PLAN, results()), [])

@@ -91,12 +91,17 @@ class MainTest {
     assertThat(run(2, "init", "join", fingerprint, dir)).contains("must state its limits");
     assertThat(run(2, "init", "join", fingerprint, dir, "--per-payout=EUR=5.000"))
         .contains("2 decimals");
-    run(0, "init", "join", fingerprint, dir, "--per-payout=EUR=5000");
+    assertThat(run(2, "init", "join", fingerprint, dir, "--no-limits", "--machine-identity=id"))
+        .contains("absolute path");
+    run(0, "init", "join", fingerprint, dir, "--per-payout=EUR=5000", "--machine-identity=/run/id");
     run(0, "init", "pack", "log-0-b", dir, "--out=" + root.resolve("pack"));
 
     assertThat(new PartyDirectory(root.resolve("pack")).firstLimits("log-0-b"))
         .content()
         .contains("500000", "*");
+    assertThat(new PartyDirectory(root.resolve("pack")).settings("log-0-b"))
+        .content()
+        .contains("\"identity\" : \"/run/id\"");
   }
 
   @Test

@@ -42,6 +42,7 @@ import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.windows.Obstacle;
+import org.tallyway.log.windows.RebootProof;
 import org.tallyway.log.windows.SafeStop;
 import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.board.Status;
@@ -97,6 +98,7 @@ public final class LogCore {
       Supplier<List<Borrowing.Lender>> lenders,
       Supplier<List<HistoryApi>> watches,
       RandomGenerator random,
+      RebootProof reboot,
       PayoutWorld payouts,
       Metrics metrics) {}
 
@@ -149,7 +151,8 @@ public final class LogCore {
                 () -> world.nodesOfLane().apply(world.lane()).contains(world.name()),
                 world.diskLow(),
                 world.accountLimit(),
-                world.random()));
+                world.random(),
+                world.reboot()));
     safeStop = new SafeStop(world.name(), lane, keeper, loop, world.rpc(), () -> peers(world));
 
     var leaders =

@@ -260,14 +260,14 @@ class ClonedLaneTest {
     restart(rig.nodes);
   }
 
-  private static void restart(List<RigNode> lane) {
+  static void restart(List<RigNode> lane) {
     lane.forEach(RigNode::crash);
     lane.forEach(RigNode::restart);
     lane.getFirst().lead();
   }
 
   /** Sends both copies decisions for longer than a seal deadline, and gives the one that issued. */
-  private static RigNode assertOnlyOneIssues(Rig rig, List<RigNode> copy) {
+  static RigNode assertOnlyOneIssues(Rig rig, List<RigNode> copy) {
     List<RigNode> both = List.of(rig.node(0), copy.getFirst());
     List<RigNode> issuers = new ArrayList<>();
     for (int i = 0; i < 60; i++) {

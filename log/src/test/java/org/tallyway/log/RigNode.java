@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.archive.Archive;
@@ -19,8 +20,10 @@ import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.windows.RebootProof;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
@@ -80,6 +83,11 @@ final class RigNode {
   MemoryKeyValue archiveIndex = new MemoryKeyValue();
   MemoryKeyValue ids = new MemoryKeyValue();
 
+  /** Where the next process starts, if the machine has a declared identity. */
+  Optional<RebootProof.Start> start = Optional.empty();
+
+  Optional<RebootProof.Held> tenureHeld = Optional.empty();
+
   RigNode(Rig rig, MemoryGroup group, String name, int lane, Operator operator) {
     this(rig, group, rig.network, name, lane, operator);
   }
@@ -121,6 +129,9 @@ final class RigNode {
   /** Has a crashed node lose what its machine kept in memory, too. */
   void reboot() {
     group.reboot(name);
+    start =
+        start.map(
+            last -> new RebootProof.Start(last.machine(), last.place(), Hash.random(rig.random)));
   }
 
   void restart() {
@@ -280,6 +291,7 @@ final class RigNode {
             () -> lenders,
             () -> List.of(rig.watch.seenBy(this)),
             rig.random,
+            new RebootProof(start, tenureHeld, held -> tenureHeld = Optional.of(held)),
             new PayoutWorld(
                 operator,
                 new PayoutRules(

@@ -71,6 +71,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--site", description = "Put the ledger and every watch back to snapshots.")
   boolean site;
 
+  @Option(names = "--identities", description = "Give the log's machines identities.")
+  boolean identities;
+
   @Option(names = "--files", description = "Add a bank that takes files.")
   boolean files;
 
@@ -132,6 +135,9 @@ public final class Simulate implements Callable<Integer> {
     }
     if (site) {
       return Simulation.runRollingBackASite(seed, lines);
+    }
+    if (identities) {
+      return Simulation.runWithIdentities(seed, lines);
     }
     if (freezes) {
       return Simulation.runFreezing(seed, keys, lines);

@@ -201,6 +201,17 @@ public final class Simulation {
     return run(seed, Defect.NONE, trace, Simulation::workAndRollBackASite);
   }
 
+  public static Result runWithIdentities(long seed, Consumer<String> trace) {
+    var variant =
+        new Defect() {
+          @Override
+          public void plant(Cluster cluster) {
+            cluster.hosts().forEach(Host::declareIdentity);
+          }
+        };
+    return run(seed, variant, trace, Simulation::workUnderFaults);
+  }
+
   public static Result runWithColdHistory(long seed, Consumer<String> trace) {
     return run(
         seed, new ColdHistory(), trace, run -> run.workUnderFaults(false, () -> ColdHistory.RUN));

@@ -19,6 +19,7 @@ import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.client.brakes.Limits;
 import org.tallyway.replication.GroupMarker;
+import org.tallyway.runtime.config.MachineSettings;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.PrivateFiles;
@@ -69,6 +70,8 @@ public final class InitJoinCommand extends Subcommand {
 
   @Mixin private LimitOptions limitOptions = new LimitOptions();
 
+  @Mixin private MachineOption machineOption = new MachineOption();
+
   @Mixin private Directory directory = new Directory();
 
   @Override
@@ -85,15 +88,20 @@ public final class InitJoinCommand extends Subcommand {
       return Exit.DONE;
     }
     Founding.requireEnoughReplicas(trust);
-    stateLimits(files, trust);
+    List<Node> logs =
+        Card.read(files.card()).nodes().stream().filter(node -> node.role() == Role.LOG).toList();
+    stateLimits(files, trust, logs);
+    Optional<MachineSettings> machine = machineOption.declared(logs, !json);
     List<String> nodes =
         Joining.join(files, trust, fingerprint, pins, GroupMarker::write).stream()
             .map(Node::name)
             .toList();
+    machine.ifPresent(declared -> MachineOption.save(files, logs, declared));
     report(
         Map.of("fingerprint", trust.fingerprint(), "nodes", nodes),
         "Joined:\n"
             + Summary.of(trust)
+            + (logs.isEmpty() || machine.isPresent() ? "" : "\n" + MachineOption.IF_NONE)
             + (nodes.isEmpty()
                 ? ""
                 : "\nRun `tallyway node NAME` for: " + String.join(" ", nodes)));
@@ -101,10 +109,8 @@ public final class InitJoinCommand extends Subcommand {
   }
 
   /** Only a trial, which has the sandbox bank, may say nothing. */
-  private void stateLimits(PartyDirectory files, Trust trust) {
+  private void stateLimits(PartyDirectory files, Trust trust, List<Node> logs) {
     Optional<Limits> limits = limitOptions.stated();
-    List<Node> logs =
-        Card.read(files.card()).nodes().stream().filter(node -> node.role() == Role.LOG).toList();
     if (logs.isEmpty() && limits.isPresent()) {
       throw new Failure(Exit.USAGE, "only the operator sets limits", "Leave those options out.");
     }

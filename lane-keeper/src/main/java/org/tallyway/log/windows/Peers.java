@@ -159,10 +159,10 @@ final class Peers {
    * Whether no other group can be working the lane: a peer has seen this one at work, or a majority
    * of it is what remains of the last one.
    */
-  boolean ruleOutCopy(boolean selfHeldTenure) {
-    return reports().stream().anyMatch(Report::hasWorked)
-        || isQuorum(
-            reports().stream().filter(Report::heldTenure).count() + (selfHeldTenure ? 1 : 0));
+  boolean ruleOutCopy(Heritage own) {
+    List<Heritage> all =
+        Stream.concat(Stream.of(own), reports().stream().map(Report::heritage)).toList();
+    return reports().stream().anyMatch(Report::hasWorked) || isQuorum(Heritage.count(all));
   }
 
   /** The seals that peers computed for a window, one for each peer that has reported one. */

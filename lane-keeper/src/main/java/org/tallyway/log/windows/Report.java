@@ -14,7 +14,7 @@ import org.tallyway.protocol.wire.Wire;
  * @param serving whether it has caught up, and so can be part of a quorum
  * @param leaving whether it has been told to stop
  * @param hasWorked whether it has seen its group at work since it started
- * @param heldTenure whether it held the lane's tenure when its last process ended, or since
+ * @param heritage what shows that it held the lane's tenure when its last process ended, or since
  * @param seals those that it has computed, from the window asked about
  * @param outlook its view of the board, if that was asked for
  */
@@ -23,7 +23,7 @@ record Report(
     boolean serving,
     boolean leaving,
     boolean hasWorked,
-    boolean heldTenure,
+    Heritage heritage,
     List<Seal> seals,
     Optional<NewestCertificate> outlook)
     implements Wire {
@@ -45,7 +45,7 @@ record Report(
         in.bool(),
         in.bool(),
         in.bool(),
-        in.bool(),
+        Heritage.decode(in),
         in.list(LaneStatus.MAX_OPEN_WINDOWS, Seal::decode),
         in.optional(NewestCertificate::decode));
   }
@@ -56,7 +56,7 @@ record Report(
         .bool(serving)
         .bool(leaving)
         .bool(hasWorked)
-        .bool(heldTenure)
+        .put(heritage)
         .list(seals)
         .optional(outlook);
   }

@@ -36,6 +36,7 @@ final class TenureCheck {
   private final RandomGenerator random;
   private final Function<Signed<TenureBid>, CompletableFuture<Progress>> board;
   private final Stillness stillness;
+  private final RebootProof reboot;
 
   /** The schedule when the replica had first caught up, and so had applied all that was copied. */
   private @Nullable Schedule inherited;
@@ -51,6 +52,7 @@ final class TenureCheck {
   private boolean seenAtRest;
 
   private boolean heldTenure;
+  private boolean heldBeforeReboot;
   private boolean busy;
   private long askAtNanos;
 
@@ -59,11 +61,13 @@ final class TenureCheck {
       Operator operator,
       Loop loop,
       RandomGenerator random,
+      RebootProof reboot,
       Function<Signed<TenureBid>, CompletableFuture<Progress>> board) {
     this.lane = lane;
     this.operator = operator;
     this.loop = loop;
     this.random = random;
+    this.reboot = reboot;
     this.board = board;
     stillness = new Stillness(lane.number(), operator.genesis().timing());
     askAtNanos = loop.nanoTime();
@@ -88,17 +92,17 @@ final class TenureCheck {
     // A copy that waits has neither worked nor held, so its restarts find no note.
     long note = machine.tenure().note();
     heldTenure |= hasWorked(machine) || (note != 0 && note == lane.replica().note());
+    // A reboot leaves no note, or clones with one identity would each count after a restart.
+    heldBeforeReboot |= note != 0 && reboot.shows(note);
     if (heldTenure) {
       lane.replica().keepNote(note);
+      reboot.keep(note);
     }
   }
 
-  /**
-   * Whether this node has worked the lane, in this process or in the one that it replaced. The note
-   * that shows it lies where no copy of a disk reaches.
-   */
-  boolean heldTenure() {
-    return heldTenure;
+  /** What shows that this node has worked the lane, in this process or in one that it replaced. */
+  Heritage heritage() {
+    return new Heritage(heldTenure, heldBeforeReboot, reboot.machine());
   }
 
   /** Whether its group has worked the lane since this process started, and so may seal. */

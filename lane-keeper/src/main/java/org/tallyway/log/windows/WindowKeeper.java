@@ -75,7 +75,8 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
       BooleanSupplier listed,
       BooleanSupplier diskLow,
       long accountLimit,
-      RandomGenerator random) {}
+      RandomGenerator random,
+      RebootProof reboot) {}
 
   private final Lane lane;
   private final Operator operator;
@@ -111,7 +112,8 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     peers = new Peers(loop, around.rpc(), operator.genesis(), around.peers(), this::heardFromPeer);
     relay =
         new Relay(lane.number(), loop, operator, peers, around.board()::write, lane::reportDamage);
-    tenureCheck = new TenureCheck(lane, operator, loop, around.random(), this::bid);
+    tenureCheck =
+        new TenureCheck(lane, operator, loop, around.random(), around.reboot(), this::bid);
     restores = new RestoreGuard(loop, tenureCheck, recovery);
     pledger = new Pledger(lane.number(), operator, loop, around.board());
     impairment = new Impairment(lane, loop, peers);
@@ -362,13 +364,12 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
       submit(due.get());
     } else if (!mayLead
         && (due.isPresent() || owesSeals || !machine.schedule().inHand().isEmpty())) {
-      tenureCheck.pursue(
-          machine, status, peers.ruleOutCopy(tenureCheck.heldTenure()), this::review);
+      tenureCheck.pursue(machine, status, peers.ruleOutCopy(tenureCheck.heritage()), this::review);
     } else if (!tenureCheck.hasRecorded(restores.tenureDue(machine))) {
       tenureCheck.mark(
           machine,
           status,
-          peers.ruleOutCopy(tenureCheck.heldTenure()),
+          peers.ruleOutCopy(tenureCheck.heritage()),
           tenure -> restores.mayBid(machine, tenure),
           this::review);
     }
@@ -437,7 +438,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
                 lane.machine().isPresent(),
                 leaving,
                 hasWorked,
-                tenureCheck.heldTenure(),
+                tenureCheck.heritage(),
                 seals,
                 outlook)
             .toBytes());

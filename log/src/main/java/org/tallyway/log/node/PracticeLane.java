@@ -18,6 +18,7 @@ import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.windows.RebootProof;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.crypto.Hash;
@@ -159,6 +160,7 @@ final class PracticeLane {
                 List::of,
                 List::of,
                 random,
+                RebootProof.none(),
                 payouts,
                 new Metrics()));
     PracticePort port =

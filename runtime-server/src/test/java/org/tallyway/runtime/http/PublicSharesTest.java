@@ -78,7 +78,8 @@ class PublicSharesTest {
                 List.of(),
                 old.limits(),
                 null,
-                behindProxy)));
+                behindProxy,
+                null)));
     server = deployment.start("board-0");
     node = server.config().self();
     server.serveHttp(

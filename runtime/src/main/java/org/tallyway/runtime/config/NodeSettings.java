@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param behindProxy whether a proxy on loopback adds each caller's address to {@code
  *     X-Forwarded-For}. It is off by default, since a proxy that does not would pass on a forged
  *     one.
+ * @param machine for a replica of the log: where its machine's identity comes from. It spares the
+ *     lane 12 s after a power cut. It is off by default, since some tools give a clone the identity
+ *     of its original. Set it if yours do not. See journal/the-same-machine.md.
  */
 public record NodeSettings(
     int version,
@@ -25,7 +28,8 @@ public record NodeSettings(
     List<BankSettings> banks,
     Map<String, Long> limits,
     @Nullable ObjectStoreSettings objectStores,
-    @Nullable Boolean behindProxy) {
+    @Nullable Boolean behindProxy,
+    @Nullable MachineSettings machine) {
 
   public NodeSettings(
       int version,
@@ -35,7 +39,7 @@ public record NodeSettings(
       List<BankSettings> banks,
       Map<String, Long> limits,
       @Nullable ObjectStoreSettings objectStores) {
-    this(version, dataDir, listen, pinnedWatches, banks, limits, objectStores, null);
+    this(version, dataDir, listen, pinnedWatches, banks, limits, objectStores, null, null);
   }
 
   public NodeSettings(
@@ -50,11 +54,32 @@ public record NodeSettings(
 
   public NodeSettings withBanks(List<BankSettings> others) {
     return new NodeSettings(
-        version, dataDir, listen, pinnedWatches, others, limits, objectStores, behindProxy);
+        version,
+        dataDir,
+        listen,
+        pinnedWatches,
+        others,
+        limits,
+        objectStores,
+        behindProxy,
+        machine);
+  }
+
+  public NodeSettings withMachine(MachineSettings declared) {
+    return new NodeSettings(
+        version,
+        dataDir,
+        listen,
+        pinnedWatches,
+        banks,
+        limits,
+        objectStores,
+        behindProxy,
+        declared);
   }
 
   public NodeSettings withDataDir(String other) {
     return new NodeSettings(
-        version, other, listen, pinnedWatches, banks, limits, objectStores, behindProxy);
+        version, other, listen, pinnedWatches, banks, limits, objectStores, behindProxy, machine);
   }
 }

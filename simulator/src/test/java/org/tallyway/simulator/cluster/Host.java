@@ -1,15 +1,23 @@
 package org.tallyway.simulator.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.Witness;
+import org.tallyway.log.windows.RebootProof;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.rig.Worlds;
+import org.tallyway.replication.world.NoteFile;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.SavedAmendments;
 import org.tallyway.runtime.config.Trust;
@@ -42,6 +50,8 @@ public final class Host {
   private boolean lostADisk;
   private boolean restored;
   private boolean rolledBack;
+  private boolean hasIdentity;
+  private long boots;
 
   Host(Cluster cluster, Node node) {
     this.cluster = cluster;
@@ -134,11 +144,40 @@ public final class Host {
 
       if (silently) {
         machine.reboot(dataDir);
+        boots++;
       } else {
         cluster.network.detach(name());
         cluster.http.close(name());
       }
     }
+  }
+
+  /** From its next start, a replica of the log can prove that its machine has rebooted. */
+  public void declareIdentity() {
+    hasIdentity = true;
+  }
+
+  RebootProof rebootProof() {
+    if (!hasIdentity) {
+      return RebootProof.none();
+    }
+    Path record = dataDir.resolve("tenure-held");
+    var own =
+        new RebootProof.Start(
+            Sha256.of(name().getBytes(UTF_8)),
+            Sha256.of(dataDir.toString().getBytes(UTF_8)),
+            new Hash(boots, 0, 0, 0));
+    return new RebootProof(
+        Optional.of(own),
+        NoteFile.read(record, RebootProof.Held::decode),
+        held ->
+            FileWork.orHalt(
+                "record the tenure",
+                () -> {
+                  try (FileChannel file = NoteFile.open(record)) {
+                    NoteFile.write(file, held);
+                  }
+                }));
   }
 
   /** Freezes the process until the result is run. */

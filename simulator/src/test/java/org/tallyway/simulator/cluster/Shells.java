@@ -220,6 +220,7 @@ final class Shells {
                     HttpHistory.of(
                         http, deployment.genesis(), WatchTeam.holders(lane, life.host.heard())),
                 life.random,
+                life.host.rebootProof(),
                 LogPayouts.of(life, operator, threads.readers()),
                 life.metrics));
     Routes routes = core.controls().addTo(life.listen(() -> core.lane().machine().isPresent()));

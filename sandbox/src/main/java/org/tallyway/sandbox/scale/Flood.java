@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -89,6 +91,7 @@ public final class Flood {
   private final List<PublicPart> receipts;
   private final Counts replies = new Counts();
   private final Counts faults = new Counts();
+  private final Set<PublicPart> everQueued = ConcurrentHashMap.newKeySet();
   private final Semaphore calls = new Semaphore(CALLS_AT_ONCE, true);
   private final AtomicLong answered = new AtomicLong();
   private final AtomicLong slowestAnswerMs = new AtomicLong();
@@ -207,7 +210,7 @@ public final class Flood {
       boolean forged = i >= own.size() + noise.repeats().size();
       replies.add(
           (forged ? "forgery " : "") + result.getClass().getSimpleName().toLowerCase(Locale.ROOT));
-      if (forged && result instanceof Progress.Queued) {
+      if (forged && mayBeQueued(sent.get(i), result)) {
         queuedForgeries.add(sent.get(i));
       } else if (forged) {
         faults.unless(
@@ -223,6 +226,15 @@ public final class Flood {
       }
     }
     return new Pending(pending, queuedForgeries);
+  }
+
+  /** A copy that an overloaded board turns away says nothing of one that it had queued. */
+  private boolean mayBeQueued(PublicPart forgery, Progress result) {
+    if (result instanceof Progress.Queued) {
+      everQueued.add(forgery);
+      return true;
+    }
+    return result instanceof Progress.Overloaded && everQueued.contains(forgery);
   }
 
   /** The client has already checked the answer's proof against the board's certificate. */

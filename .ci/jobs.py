@@ -88,7 +88,8 @@ def checks(wanted: Callable[[str], bool]) -> list[Job]:
 
 
 def _lints() -> list[Job]:
-    python = ".ci board/model promisecheck realday examples scripts/cost-of-a-payment scripts/restart-figures"
+    python = ".ci board/model ledger/model promisecheck realday examples"
+    python += " scripts/cost-of-a-payment scripts/restart-figures"
     python += " scripts/feed-figures"
     return [
         # A module that stopped at a warning would hide those above it, so the warnings are read here.
@@ -118,7 +119,7 @@ def _lints() -> list[Job]:
         Job("lint.python", f"ruff check {python}"),
         Job(
             "lint.python-types",
-            "mypy --strict .ci/*.py board/model examples/python/*.py scripts/cost-of-a-payment"
+            "mypy --strict .ci/*.py board/model ledger/model examples/python/*.py scripts/cost-of-a-payment"
             " && mypy --strict scripts/restart-figures && mypy --strict scripts/feed-figures"
             " && mypy --config-file promisecheck/pyproject.toml -p promisecheck -p realday",
         ),

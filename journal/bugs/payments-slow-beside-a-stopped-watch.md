@@ -12,6 +12,6 @@ In one run of the finder's script on a crowded machine, 1 of 158 payouts in two 
 
 **Cost.** While a busy shard lacks a second watch, the board makes up to 20 blocks a second, and not 5. So it keeps a shorter span of blocks. With over five shards it also makes more when idle, up to one a second for each.
 
-**Still open.** Beside a whole block of demands or answers, marks stay a second apart, and 3 s beside seals or evidence. Marks share five writes in 20 with demands, so a shorter gap would take up to half of the demands' part in a flood. The board cannot tell a mark that a grant waits for from a routine one. That needs a new field in the mark, and was not tried.
+Beside a whole block of demands or answers, marks stayed a second apart, and 3 s beside seals or evidence. [That was mended later](../notes-beside-the-blocks.md).
 
-**Tests.** `MarkBlocksTest.marksTakeEveryBlockThatNothingElseWants`, `aTrickleOfDemandsAndMarksTakeTurns` and `LoneWitnessTest.onlyTheFirstGrantWaitsForAWatchThatHasJustStopped` failed before the fix. `MarkBlocksTest.aBurstOfDemandsLeavesRoomForTwoMarksInASecond` shows what is open.
+**Tests.** `MarkBlocksTest.marksTakeEveryBlockThatNothingElseWants`, `aTrickleOfDemandsAndMarksTakeTurns` and `LoneWitnessTest.onlyTheFirstGrantWaitsForAWatchThatHasJustStopped` failed before the fix.

@@ -24,8 +24,8 @@ With the board left running, the earlier build held no payout up for more than 2
 
 **Not chosen.** Giving an overdue mark the next block, whoever's turn it is. On a slow board that would take turns from answers, whose deadlines cost the bond.
 
-**Still open.** A board that is slower yet, or makes no blocks for a while, still lets the lease end. Only a longer lease would help, and that lets a snapshot pay more twice.
+A board that was slower yet still let the lease end, until [notes took the block out of its way](../notes-beside-the-blocks.md).
 
 **Cost.** On a slow board, marks take up to half of the turns that they share with demands.
 
-**Test.** `MarkBlocksTest.onASlowBoardAFloodLeavesAShardTimeToRenewItsLease`. `BoardMarkTest.aBoardThatIsSlowToTakeMarksStopsNoPayment` shows what is open.
+**Test.** `MarkBlocksTest.onASlowBoardAFloodLeavesAShardTimeToRenewItsLease`.

@@ -38,10 +38,13 @@ import org.tallyway.board.state.BoardStore;
 import org.tallyway.board.state.Head;
 import org.tallyway.client.board.marks.MarkCall;
 import org.tallyway.client.board.wire.BoardCalls;
+import org.tallyway.ledgerapi.NoteCall;
+import org.tallyway.ledgerapi.NoteKeeper;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Health;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
@@ -96,6 +99,7 @@ public final class BoardCore implements Member {
   private final Proposer proposer;
   private final BoardService service;
   private final MarkService marks;
+  private final NoteKeeper notes;
   private final Loop.Timer repeats;
   private final ParcelStore parcels;
   private final Loop.Timer tidying;
@@ -156,6 +160,15 @@ public final class BoardCore implements Member {
         loop.every(Duration.ofMillis(world.genesis().timing().demandMs()), () -> depot.tidy(desk));
     service = new BoardService(desk, new Submissions(world.genesis(), desk, relay), depot, peers);
     marks = new MarkService(world.trust(), world.key(), desk, relay);
+    notes =
+        new NoteKeeper(
+            loop,
+            world.workers().apply("board-notes"),
+            name -> world.storage().files(world.dataDir().resolve(NoteKeeper.DIRECTORY)).open(name),
+            (node, shard) ->
+                world.trust().get().group(Role.LEDGER, shard).stream()
+                    .anyMatch(member -> member.name().equals(node)));
+    world.rpc().serve(NoteCall.METHOD, loop, notes::answer);
     new FoundingService(
             world.genesis(), desk, relay, founding -> loop.execute(() -> foundings.heard(founding)))
         .addTo(peers);
@@ -205,6 +218,7 @@ public final class BoardCore implements Member {
     world.loop().execute(calendar::stop);
     world.loop().execute(tidying::cancel);
     parcels.close();
+    notes.close();
     replica.close();
   }
 

@@ -60,7 +60,7 @@ class AccessTest {
                   Role.LOG,
                   LOG_TO_BOARD,
                   Role.LEDGER,
-                  "board.founding board.mark"),
+                  "board.founding board.mark board.note"),
           Role.LOG,
               Map.of(
                   Role.LOG,

@@ -3,33 +3,50 @@ package org.tallyway.ledgerapi;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.AppendFile;
 
 /**
- * One shard's latest mark on a witness's disk. Two files take turns, so that one is emptied only
- * while the other holds the mark. Every method blocks.
+ * One shard's latest mark on a witness's disk, or a board node's. Two files take turns, so that one
+ * is emptied only while the other holds the mark. Every method blocks.
  */
-final class MarkFiles implements AutoCloseable {
+final class MarkFiles<T extends Wire> implements AutoCloseable {
   private static final long FULL_BYTES = 64 << 10;
 
-  /** A power cut can spoil only the last record, which is no longer than this. */
-  private static final long TORN_BYTES = 40;
+  private static final long LONGEST_MARK_BYTES = 40;
 
   /** Each mark that a witness is given comes after the last in this order. */
   private static final Comparator<Mark> LATER =
       Comparator.comparingLong(Mark::generation).thenComparingLong(Mark::index);
 
+  private final Function<Decoder, T> decode;
+  private final Comparator<T> later;
   private AppendFile current;
   private AppendFile spare;
 
-  MarkFiles(AppendFile one, AppendFile other) {
+  static MarkFiles<Mark> ofWitness(AppendFile one, AppendFile other) {
+    return new MarkFiles<>(one, other, Mark::decode, LATER, LONGEST_MARK_BYTES);
+  }
+
+  /**
+   * @param tornBytes a power cut can spoil only the last record, which is no longer than this
+   */
+  MarkFiles(
+      AppendFile one,
+      AppendFile other,
+      Function<Decoder, T> decode,
+      Comparator<T> later,
+      long tornBytes) {
+    this.decode = decode;
+    this.later = later;
     current = one;
     spare = other;
     // An earlier mark would pass for proof that this witness had seen no more.
     boolean damaged =
-        Stream.of(one, other).anyMatch(file -> file.size() - file.soundSize(0) > TORN_BYTES);
+        Stream.of(one, other).anyMatch(file -> file.size() - file.soundSize(0) > tornBytes);
     for (AppendFile file : List.of(one, other)) {
       file.truncate(damaged ? 0 : file.soundSize(0));
     }
@@ -38,11 +55,11 @@ final class MarkFiles implements AutoCloseable {
     }
   }
 
-  Optional<Mark> latest() {
-    return List.of(current, spare).stream().flatMap(file -> lastIn(file).stream()).max(LATER);
+  Optional<T> latest() {
+    return List.of(current, spare).stream().flatMap(file -> lastIn(file).stream()).max(later);
   }
 
-  void keep(Mark mark) {
+  void keep(T mark) {
     if (current.size() >= FULL_BYTES) {
       swap();
       current.truncate(0);
@@ -63,9 +80,9 @@ final class MarkFiles implements AutoCloseable {
     spare = former;
   }
 
-  private static Optional<Mark> lastIn(AppendFile file) {
+  private Optional<T> lastIn(AppendFile file) {
     return file.size() == 0
         ? Optional.empty()
-        : Optional.of(Decoder.parse(file.readAll(0, file.size()).getLast(), Mark::decode));
+        : Optional.of(Decoder.parse(file.readAll(0, file.size()).getLast(), decode));
   }
 }

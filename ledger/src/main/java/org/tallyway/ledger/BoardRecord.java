@@ -1,8 +1,10 @@
 package org.tallyway.ledger;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.marks.GroupMark;
 import org.tallyway.client.board.marks.HeldMark;
@@ -10,18 +12,16 @@ import org.tallyway.client.board.marks.MarkPoll;
 import org.tallyway.client.board.marks.MarkSubject;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.History;
-import org.tallyway.ledger.store.OrderLink.Head;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
 
 /**
  * A shard's mark on the board, which a leader reads first and then renews. It replaces only a mark
  * that it has read and that its own history covers. A board that keeps no marks yet renews the
- * lease by saying so, since one that is silent might hold any mark. On the replica's loop.
+ * lease by saying so, since one that is silent might hold any mark. Beside the block's mark are the
+ * nodes' {@link BoardNotes}, which count once a block has said so. On the replica's loop.
  */
 final class BoardRecord {
   private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
@@ -32,30 +32,15 @@ final class BoardRecord {
   /** Nodes that answer and never take the mark may be liars, and the only ones within reach. */
   private static final long PATIENCE_IF_ANSWERED_NANOS = 2 * Lease.LENGTH.toNanos();
 
-  /**
-   * What a shard writes in its mark.
-   *
-   * @param returns the number of the last change to its returns, as of the mark or later
-   * @param orders the head of its chain of orders, as of the same time. Release 0.4.0 wrote none.
-   */
-  private record Note(Mark mark, long returns, Optional<Head> orders) implements Wire {
-    static Note decode(Decoder in) {
-      return new Note(
-          Mark.decode(in),
-          in.number(),
-          in.remaining() > 0 ? Optional.of(Head.decode(in)) : Optional.empty());
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.put(mark).number(returns);
-      orders.ifPresent(out::put);
-    }
-  }
+  private static final Comparator<MarkNote> LATER =
+      Comparator.comparing(
+          MarkNote::mark,
+          Comparator.comparingLong(Mark::generation).thenComparingLong(Mark::index));
 
   private final Loop loop;
   private final MarkSubject subject;
   private final MarkPoll poll;
+  private final BoardNotes notes;
   private final Lease lease;
   private final Supplier<ClaimStore> store;
   private final Runnable answered;
@@ -63,35 +48,42 @@ final class BoardRecord {
   /** Null until it has been read since the last {@link #forget}. */
   private @Nullable HeldMark held;
 
-  private Optional<Note> note = Optional.empty();
+  private Optional<MarkNote> note = Optional.empty();
   private long linksCounted;
   private long askedAt;
   private long answeredAt;
 
   BoardRecord(
-      int shard, Ledger.World world, Lease lease, Supplier<ClaimStore> store, Runnable answered) {
+      Ledger.Shard shard,
+      Ledger.World world,
+      Lease lease,
+      Supplier<ClaimStore> store,
+      Runnable answered) {
     this.store = store;
     this.lease = lease;
     this.answered = answered;
     loop = world.loop();
-    subject = new MarkSubject(MarkSubject.Topic.SHARD_PROGRESS, shard);
+    subject = new MarkSubject(MarkSubject.Topic.SHARD_PROGRESS, shard.number());
+    notes = new BoardNotes(shard, world, lease, this::heardNote);
     poll = new MarkPoll(loop, world.rpc(), world.board(), subject);
   }
 
   /** Call when another leader may have written, or may be about to. */
   void forget() {
     poll.close();
+    notes.forget();
     held = null;
     note = Optional.empty();
     linksCounted = 0;
   }
 
   boolean isRead() {
-    return held != null;
+    return held != null && (!notesCount() || notes.areRead());
   }
 
-  Optional<Mark> mark() {
-    return note.map(Note::mark);
+  /** A mark of the board's that this replica has yet to be judged by. */
+  Optional<Mark> newsTo(History own) {
+    return all().map(MarkNote::mark).filter(own::isNews).findFirst();
   }
 
   /** Whether the board shows that this replica holds every return that was ever confirmed. */
@@ -101,8 +93,14 @@ final class BoardRecord {
         .isPresent();
   }
 
+  /**
+   * Notes may have renewed the lease, and so let orders be confirmed, long after the last block.
+   */
   Optional<Salvage.Counted> counted() {
-    return note.flatMap(its -> its.orders().map(head -> new Salvage.Counted(its.mark(), head)));
+    return all()
+        .max(LATER)
+        .filter(_ -> isRead())
+        .flatMap(its -> its.orders().map(head -> new Salvage.Counted(its.mark(), head)));
   }
 
   /** How many of this replica's own links the board has counted. */
@@ -112,7 +110,7 @@ final class BoardRecord {
 
   /** Whether the board has seen more than this replica holds. */
   boolean objects(History own) {
-    return mark().filter(recorded -> !own.covers(recorded)).isPresent();
+    return note.filter(its -> !own.covers(its.mark())).isPresent() || notes.object(own);
   }
 
   /**
@@ -120,7 +118,7 @@ final class BoardRecord {
    * resumption proves nothing, since it may be of a history that went on beside this one.
    */
   long indexIn(History own) {
-    return mark()
+    return note.map(MarkNote::mark)
         .filter(recorded -> recorded.generation() == own.generation())
         .filter(own::covers)
         .map(Mark::index)
@@ -129,7 +127,16 @@ final class BoardRecord {
 
   /** Whether the board has recorded this entry, or has said that it records nothing. */
   boolean isUpTo(long index, History own) {
-    return keepsNoMarks() || indexIn(own) >= index;
+    return keepsNoMarks() || (indexIn(own) >= index && (!notesCount() || notes.barRivalsBy(index)));
+  }
+
+  /** How far the nodes' notes stand in for a watch, or zero. */
+  long notedIndex() {
+    return notesCount() ? notes.index() : 0;
+  }
+
+  boolean takesNotes() {
+    return notesCount() && notes.areTaken();
   }
 
   boolean keepsNoMarks() {
@@ -154,7 +161,7 @@ final class BoardRecord {
 
   /** For a replica that does not lead. It looks each time, and answers for the last look. */
   boolean isWithinReach() {
-    boolean reached = isRead() && loop.nanoTime() - answeredAt < 2 * PERIOD_NANOS;
+    boolean reached = held != null && loop.nanoTime() - answeredAt < 2 * PERIOD_NANOS;
     if (!poll.isBusy()) {
       askedAt = loop.nanoTime();
       poll.read(this::keep);
@@ -169,7 +176,10 @@ final class BoardRecord {
    * @param wantedIndex an entry for which somebody waits for the board, or zero
    */
   void review(History own, Optional<Mark> sure, long wantedIndex) {
-    if (poll.isBusy() || objects(own)) {
+    if (held != null && held.keepsMarks()) {
+      notes.review(own, sure, this::noteOf, wantedIndex);
+    }
+    if (poll.isBusy() || note.filter(its -> !own.covers(its.mark())).isPresent()) {
       return;
     }
     long now = loop.nanoTime();
@@ -187,8 +197,7 @@ final class BoardRecord {
 
   private void offer(long serial, Mark next) {
     askedAt = loop.nanoTime();
-    ClaimStore own = store.get();
-    var written = new Note(next, own.returns().lastNumber(), Optional.of(own.orders().head()));
+    MarkNote written = noteOf(next);
     var offered = new GroupMark(subject, 0, serial, Bytes.wrap(written.toBytes()));
     poll.offer(
         offered,
@@ -204,6 +213,31 @@ final class BoardRecord {
         });
   }
 
+  private MarkNote noteOf(Mark mark) {
+    ClaimStore own = store.get();
+    return new MarkNote(
+        mark,
+        own.returns().lastNumber(),
+        Optional.of(own.orders().head()),
+        notesCount() || notes.index() > 0);
+  }
+
+  private boolean notesCount() {
+    return note.isPresent() && note.get().notesCount();
+  }
+
+  /** The block's first, so that it wins a tie. */
+  private Stream<MarkNote> all() {
+    return Stream.concat(note.stream(), notes.read());
+  }
+
+  private void heardNote() {
+    if (notesCount()) {
+      notes.lastOfferTaken().ifPresent(offeredAt -> lease.extend(offeredAt, Lease.LENGTH));
+    }
+    answered.run();
+  }
+
   private void heard(HeldMark answer, boolean renews) {
     keep(answer);
     if (renews) {
@@ -215,6 +249,6 @@ final class BoardRecord {
   private void keep(HeldMark answer) {
     answeredAt = loop.nanoTime();
     held = answer;
-    note = answer.mark().map(recorded -> Decoder.parse(recorded.note().array(), Note::decode));
+    note = answer.mark().map(recorded -> Decoder.parse(recorded.note().array(), MarkNote::decode));
   }
 }

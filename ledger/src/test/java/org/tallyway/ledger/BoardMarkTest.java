@@ -1,7 +1,6 @@
 package org.tallyway.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.HashSet;
@@ -182,15 +181,13 @@ class BoardMarkTest extends WitnessedShard {
     assertThat(claim(2)).isEqualTo(GRANTED);
   }
 
-  /** Expected to fail: only a mark renews the lease, and a mark waits for its turn in a block. */
   @Test
   void aBoardThatIsSlowToTakeMarksStopsNoPayment() {
     assertThat(claim(1)).isEqualTo(GRANTED);
     board.behindUntil = clock.nanoTime() + Duration.ofSeconds(28).toNanos();
     clock.runFor(Duration.ofSeconds(16));
 
-    assertThatThrownBy(() -> assertThat(claim(2)).isEqualTo(GRANTED))
-        .isInstanceOf(AssertionError.class);
+    assertThat(claim(2)).isEqualTo(GRANTED);
   }
 
   /** Those that answer this leader may be liars. */

@@ -2,9 +2,12 @@ package org.tallyway.ledger;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallyway.client.board.marks.AttestedMark;
 import org.tallyway.client.board.marks.GroupMark;
@@ -12,13 +15,17 @@ import org.tallyway.client.board.marks.HeldMark;
 import org.tallyway.client.board.marks.MarkCall;
 import org.tallyway.client.board.marks.MarkSubject;
 import org.tallyway.ledgerapi.FoundingCall;
+import org.tallyway.ledgerapi.NoteCall;
+import org.tallyway.ledgerapi.NoteKeeper;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.SimulatedNetwork;
 
 /** Seven board nodes with one memory. They confirm every founding, and keep marks if told to. */
@@ -30,6 +37,19 @@ final class MemoryBoard {
 
   private final Loop loop;
   private final Map<MarkSubject, GroupMark> marks = new HashMap<>();
+  private final Map<String, Bytes> offers = new HashMap<>();
+  private final Map<String, NoteKeeper> keepers = new HashMap<>();
+
+  /** Each node's notes. */
+  final Map<String, MemoryDirectory> disks = new HashMap<>();
+
+  /** Each answers a call about notes as it likes. */
+  final Map<String, Function<NoteCall, Bytes>> liars = new HashMap<>();
+
+  /** They do not answer about notes. */
+  final Set<String> slow = new HashSet<>();
+
+  int noteCalls;
   boolean keepsMarks;
   int writes;
 
@@ -42,6 +62,8 @@ final class MemoryBoard {
     for (String node : NAMES) {
       Rpc rpc = network.attach(node, Role.BOARD);
       rpc.serve(MarkCall.METHOD, loop, this::take);
+      startOn(node, new MemoryDirectory());
+      rpc.serve(NoteCall.METHOD, loop, request -> takeNote(node, request));
       rpc.serve(
           FoundingCall.METHOD,
           loop,
@@ -49,6 +71,28 @@ final class MemoryBoard {
             Hash id = Decoder.parse(request.body(), FoundingCall::decode).founding().id();
             request.reply(FoundingCall.REPLY.toBytes(Optional.of(id)));
           });
+    }
+  }
+
+  void startOn(String node, MemoryDirectory disk) {
+    disks.put(node, disk);
+    keepers.put(node, new NoteKeeper(loop, loop, disk::open, (_, _) -> true));
+  }
+
+  /** The last that the node was offered. */
+  Bytes noteOf(String node) {
+    return offers.get(node);
+  }
+
+  private void takeNote(String node, RpcRequest request) {
+    noteCalls++;
+    NoteCall call = Decoder.parse(request.body(), NoteCall::decode);
+    offers.put(node, call.offered());
+    Function<NoteCall, Bytes> liar = liars.get(node);
+    if (liar != null) {
+      request.reply(liar.apply(call).array());
+    } else if (!slow.contains(node)) {
+      keepers.get(node).answer(request);
     }
   }
 

@@ -87,7 +87,7 @@ abstract class WitnessedShard {
     };
   }
 
-  private static MemoryDirectory snapshotOf(MemoryDirectory disk) {
+  static MemoryDirectory snapshotOf(MemoryDirectory disk) {
     var copy = new MemoryDirectory();
     for (String name : disk.names()) {
       AppendFile file = disk.open(name);

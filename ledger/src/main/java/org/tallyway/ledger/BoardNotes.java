@@ -1,0 +1,261 @@
+package org.tallyway.ledger;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.ledger.store.History;
+import org.tallyway.ledgerapi.Mark;
+import org.tallyway.ledgerapi.NoteCall;
+import org.tallyway.protocol.decision.RecordCipher;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/**
+ * The notes of a shard's mark that each board node keeps by itself, without a block. A leader
+ * replaces only a note that it has read and that its own history covers. Notes are encrypted, so a
+ * node that lies can hide one, and cannot invent one. See journal/notes-beside-the-blocks.md and
+ * ledger/model/notes.py. On the replica's loop.
+ */
+final class BoardNotes {
+  /** With the four that a cold shard asks, these share three: a liar, an old disk and one more. */
+  private static final int ENOUGH = 6;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final long PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long RENEWAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** While blocks keep up, a note serves only a node that has lost its last, or had none. */
+  private static final long QUIET_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Blocks renew the lease every second, so with less than this left they are late. */
+  private static final Duration LOW_LEASE = Lease.LENGTH.minusSeconds(3);
+
+  private static final class Keeper {
+    final RpcPeer link;
+    boolean busy;
+    boolean failed;
+    long askedAt;
+    long restsUntil;
+
+    /** Null until it has answered. */
+    @Nullable Bytes held;
+
+    /** Empty unless what it holds was written by this shard. */
+    Optional<MarkNote> note = Optional.empty();
+
+    /** Of the last mark that it took from this leader, or zero; and when that was offered. */
+    long takenIndex;
+
+    long takenOfferedAt;
+
+    Keeper(RpcPeer link, long now) {
+      this.link = link;
+      restsUntil = now;
+    }
+  }
+
+  private final int shard;
+  private final Ledger.World world;
+  private final Loop loop;
+  private final RecordCipher cipher;
+  private final Lease lease;
+  private final Runnable answered;
+  private List<Keeper> keepers = List.of();
+  private List<String> names = List.of();
+  private long takenByEnough;
+
+  BoardNotes(Ledger.Shard shard, Ledger.World world, Lease lease, Runnable answered) {
+    this.shard = shard.number();
+    this.world = world;
+    this.lease = lease;
+    this.answered = answered;
+    loop = world.loop();
+    cipher = shard.cipher().forKind("notes " + shard.number());
+  }
+
+  void forget() {
+    keepers.forEach(keeper -> keeper.link.close());
+    keepers = List.of();
+    names = List.of();
+    takenByEnough = 0;
+  }
+
+  /** A node with no note may have lost its disk, so it counts only towards a larger number. */
+  boolean areRead() {
+    return read().count() >= Genesis.QUORUM
+        || keepers.stream().filter(keeper -> keeper.held != null).count() >= ENOUGH;
+  }
+
+  /** Whether a node has seen more than this replica holds. It is asked with each request. */
+  boolean object(History own) {
+    for (Keeper keeper : keepers) {
+      if (keeper.note.isPresent() && !own.covers(keeper.note.get().mark())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Stream<MarkNote> read() {
+    return keepers.stream().flatMap(keeper -> keeper.note.stream());
+  }
+
+  /** The last of this leader's entries that every later cold shard is sure to hear of, or zero. */
+  long index() {
+    return takenByEnough;
+  }
+
+  /** Whether so many nodes have this leader's entry that no rival can gather enough notes. */
+  boolean barRivalsBy(long index) {
+    return indexAt(Genesis.QUORUM) >= index;
+  }
+
+  /** Whether a note that was offered now would soon be taken by enough. */
+  boolean areTaken() {
+    return keepers.stream().filter(keeper -> keeper.takenIndex > 0 && !keeper.failed).count()
+        >= ENOUGH;
+  }
+
+  /** When the last mark that enough nodes took was offered. */
+  Optional<Long> lastOfferTaken() {
+    long now = loop.nanoTime();
+    return greatest(ENOUGH, keeper -> keeper.takenOfferedAt - now).map(ago -> now + ago);
+  }
+
+  /**
+   * Call it often on a leader.
+   *
+   * @param sure the latest mark that may be given out, if any may
+   * @param wantedIndex an entry for which somebody waits for the board, or zero
+   */
+  void review(History own, Optional<Mark> sure, Function<Mark, MarkNote> noteOf, long wantedIndex) {
+    followSeats();
+    long now = loop.nanoTime();
+    long period = lease.left().compareTo(LOW_LEASE) < 0 ? RENEWAL_NANOS : QUIET_NANOS;
+    Bytes offered = null;
+    for (Keeper keeper : keepers) {
+      if (keeper.busy || now - keeper.restsUntil < 0) {
+        continue;
+      }
+      Bytes held = keeper.held;
+      if (held == null) {
+        ask(keeper, NoteCall.toRead(shard), 0);
+      } else if (sure.isPresent() && mayReplace(keeper, own, sure.get())) {
+        long index = sure.get().index();
+        if (keeper.takenIndex == 0
+            || keeper.takenIndex < Math.min(index, wantedIndex)
+            || now - keeper.takenOfferedAt >= period) {
+          offered = offered == null ? encrypted(noteOf.apply(sure.get())) : offered;
+          ask(keeper, new NoteCall(shard, held, offered), index);
+        }
+      }
+    }
+  }
+
+  private static boolean mayReplace(Keeper keeper, History own, Mark next) {
+    return keeper.note.stream()
+        .map(MarkNote::mark)
+        .allMatch(
+            held ->
+                own.covers(held)
+                    && (held.generation() < next.generation() || held.index() <= next.index()));
+  }
+
+  /** What a node that keeps its seat has said is kept, since it may show a rollback. */
+  private void followSeats() {
+    List<String> seated = world.board().get();
+    if (!seated.equals(names)) {
+      List<Keeper> before = keepers;
+      List<String> namesBefore = names;
+      names = List.copyOf(seated);
+      keepers =
+          names.stream()
+              .map(
+                  name ->
+                      namesBefore.contains(name)
+                          ? before.get(namesBefore.indexOf(name))
+                          : new Keeper(world.rpc().connect(name, loop), loop.nanoTime()))
+              .toList();
+      before.stream().filter(old -> !keepers.contains(old)).forEach(old -> old.link.close());
+    }
+  }
+
+  /**
+   * @param index of the offered mark, or zero for a read
+   */
+  private void ask(Keeper keeper, NoteCall call, long index) {
+    keeper.busy = true;
+    keeper.askedAt = loop.nanoTime();
+    keeper.link.call(
+        NoteCall.METHOD,
+        call.toBytes(),
+        TIMEOUT,
+        result -> {
+          keeper.busy = false;
+          if (keepers.contains(keeper)) {
+            heard(keeper, call, index, result);
+          }
+        });
+  }
+
+  private void heard(Keeper keeper, NoteCall call, long index, RpcResult result) {
+    if (!(result instanceof RpcResult.Reply(byte[] body))
+        || body.length > NoteCall.MAX_NOTE_BYTES) {
+      keeper.failed = true;
+      boolean older = result.equals(RpcResult.NotDone.UNKNOWN_METHOD);
+      keeper.restsUntil = loop.nanoTime() + (older ? RENEWAL_NANOS : PAUSE_NANOS);
+      return;
+    }
+    Bytes held = Bytes.wrap(body);
+    keeper.held = held;
+    keeper.note = decrypted(held);
+    keeper.failed = index > 0 && !held.equals(call.offered());
+    if (keeper.failed) {
+      // Or a liar that takes nothing would be asked without end.
+      keeper.restsUntil = loop.nanoTime() + PAUSE_NANOS;
+    } else if (index > 0) {
+      keeper.takenIndex = index;
+      keeper.takenOfferedAt = keeper.askedAt;
+      takenByEnough = Math.max(takenByEnough, indexAt(ENOUGH));
+    }
+    answered.run();
+  }
+
+  private long indexAt(int nodes) {
+    return greatest(nodes, keeper -> keeper.takenIndex).orElse(0L);
+  }
+
+  /** The greatest value that so many of the nodes which have taken a mark reach. */
+  private Optional<Long> greatest(int nodes, ToLongFunction<Keeper> value) {
+    return keepers.stream()
+        .filter(keeper -> keeper.takenIndex > 0)
+        .map(value::applyAsLong)
+        .sorted(Comparator.reverseOrder())
+        .skip(nodes - 1L)
+        .findFirst();
+  }
+
+  private Bytes encrypted(MarkNote note) {
+    return Bytes.wrap(cipher.encrypt(0, note.toBytes()));
+  }
+
+  private Optional<MarkNote> decrypted(Bytes held) {
+    try {
+      return held.equals(NoteCall.NONE)
+          ? Optional.empty()
+          : Optional.of(Decoder.parse(cipher.decrypt(0, held.array()), MarkNote::decode));
+    } catch (InvalidException invented) {
+      return Optional.empty();
+    }
+  }
+}

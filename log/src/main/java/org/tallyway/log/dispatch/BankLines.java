@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallyway.log.link.GatewayLink;
 
@@ -22,14 +23,20 @@ final class BankLines {
   private static final class Line {
     final NavigableSet<OpenPayout> rows = new TreeSet<>(OpenPayout.OLDEST_FIRST);
     OptionalLong fullSince = OptionalLong.empty();
+
+    /** As of the last turn. Asking the link costs a look at every gateway. */
+    boolean backedUp;
   }
 
   private final SequencedMap<String, Line> lines = new LinkedHashMap<>();
   private final Supplier<GatewayLink> link;
   private final List<OpenPayout> arrived = new ArrayList<>();
+  private final Consumer<OpenPayout> leave;
   private int waiting;
 
-  BankLines(Supplier<GatewayLink> link) {
+  /** {@code leave} is given each that waits no longer, and so stays in the book. */
+  BankLines(Supplier<GatewayLink> link, Consumer<OpenPayout> leave) {
+    this.leave = leave;
     this.link = link;
   }
 
@@ -37,18 +44,10 @@ final class BankLines {
     return waiting == 0;
   }
 
-  /** Says false if it belongs in the backlog instead. */
-  boolean add(OpenPayout row, long now) {
-    Line line = lineOf(row.bank);
-    if (link.get().room(row.bank) <= line.rows.size()
-        && NextStep.leavesFullBank(row.asCase())
-        && isBackedUp(row.bank, now)) {
-      return false;
-    }
-    line.rows.add(row);
+  void add(OpenPayout row) {
+    lineOf(row.bank).rows.add(row);
     arrived.add(row);
     waiting++;
-    return true;
   }
 
   /** Says whether it was waiting. */
@@ -66,21 +65,29 @@ final class BankLines {
     List<OpenPayout> due = new ArrayList<>();
     for (String bank : waiting == 0 ? List.<String>of() : List.copyOf(lines.keySet())) {
       Line line = lineOf(bank);
-      if (!line.rows.isEmpty() && due.size() < most) {
+      if (!line.rows.isEmpty()) {
+        int before = due.size();
         int free = link.get().room(bank);
         for (; free > 0 && !line.rows.isEmpty() && due.size() < most; free--) {
           due.add(line.rows.removeFirst());
         }
         line.fullSince =
             free > 0 ? OptionalLong.empty() : OptionalLong.of(line.fullSince.orElse(now));
-        // The banks take turns at being first.
-        lines.putLast(bank, line);
+        line.backedUp =
+            free <= 0
+                && (now - line.fullSince.orElse(now) >= BACKED_UP_NANOS || link.get().isFull(bank));
+        if (due.size() > before) {
+          // The banks take turns at being first.
+          lines.putLast(bank, line);
+        }
       }
     }
     waiting -= due.size();
     for (int i = 0; i < arrived.size() && waiting > 0; i++) {
       OpenPayout row = arrived.get(i);
-      if (has(row)) {
+      if (has(row) && leavesItsBank(row)) {
+        drop(row);
+      } else if (has(row)) {
         row.sayDelayed();
         row.sayTried(true);
       }
@@ -89,23 +96,21 @@ final class BankLines {
     return due;
   }
 
-  /** Takes out those that wait no longer. */
-  List<OpenPayout> takeOverdue(long now) {
-    List<OpenPayout> overdue = new ArrayList<>();
-    lines.forEach(
-        (bank, line) -> {
-          boolean backedUp = !line.rows.isEmpty() && isBackedUp(bank, now);
-          line.rows.stream()
-              .filter(
-                  row -> !row.mayGoOn(now) || (backedUp && NextStep.leavesFullBank(row.asCase())))
-              .forEach(overdue::add);
-        });
-    overdue.forEach(this::remove);
-    return overdue;
+  void dropOverdue(long now) {
+    lines.values().stream()
+        .flatMap(line -> line.rows.stream())
+        .filter(row -> !row.mayGoOn(now) || leavesItsBank(row))
+        .toList()
+        .forEach(this::drop);
   }
 
-  private boolean isBackedUp(String bank, long now) {
-    return now - lineOf(bank).fullSince.orElse(now) >= BACKED_UP_NANOS || link.get().isFull(bank);
+  private boolean leavesItsBank(OpenPayout row) {
+    return lineOf(row.bank).backedUp && NextStep.leavesFullBank(row.asCase());
+  }
+
+  private void drop(OpenPayout row) {
+    remove(row);
+    leave.accept(row);
   }
 
   private boolean has(OpenPayout row) {

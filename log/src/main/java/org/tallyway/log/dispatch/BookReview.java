@@ -36,6 +36,7 @@ final class BookReview implements Errand {
   private final Parking parking;
   private final Group group;
   private final Takeover takeover;
+  private final BankProgress progress;
 
   /** The doubts of which the ledger was reminded since {@link #remindedSince}. */
   private final Set<Long> reminded = new HashSet<>();
@@ -43,7 +44,8 @@ final class BookReview implements Errand {
   private long remindedSince;
   private long nextSlot;
 
-  BookReview(Leading leading, Group group, Takeover takeover) {
+  BookReview(Leading leading, Group group, Takeover takeover, BankProgress progress) {
+    this.progress = progress;
     this.leading = leading;
     this.group = group;
     world = leading.world();
@@ -115,6 +117,11 @@ final class BookReview implements Errand {
       List<Tracked> had, List<PaymentReport> words, long readUtcMs, Set<Long> opened) {
     List<Note> news = new ArrayList<>();
     for (int i = 0; i < had.size(); i++) {
+      if (had.get(i).outcome() == PaymentOutcome.AT_BANK
+          && words.get(i).outcome() == PaymentOutcome.NOT_SENT) {
+        // The backlog's round may not come back to it before the next turn is entered.
+        progress.sawUnsent(had.get(i).slot());
+      }
       if (!opened.contains(had.get(i).slot())) {
         world.rules().review(had.get(i), readUtcMs, words.get(i)).ifPresent(news::add);
       }

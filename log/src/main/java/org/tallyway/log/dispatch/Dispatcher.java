@@ -68,7 +68,7 @@ final class Dispatcher {
   private final Map<Long, OpenPayout> table;
 
   private final List<OpenPayout> cashOuts = new ArrayList<>();
-  private final BankLines bulk = new BankLines(this::link);
+  private final BankLines bulk = new BankLines(this::link, this::end);
 
   /** Bulk rows that name another. They wait for no room, since their verdicts would grow old. */
   private final List<OpenPayout> judged = new ArrayList<>();
@@ -177,8 +177,8 @@ final class Dispatcher {
           cashOuts.add(row);
         } else if (row.follower.isPresent()) {
           judged.add(row);
-        } else if (!bulk.add(row, now)) {
-          end(row);
+        } else {
+          bulk.add(row);
         }
       }
       case JUDGE -> toJudge.add(row);
@@ -244,7 +244,7 @@ final class Dispatcher {
   private void review() {
     reviewComes = false;
     long now = loop.nanoTime();
-    bulk.takeOverdue(now).forEach(this::end);
+    bulk.dropOverdue(now);
     if (untaken > 0 && now - progressAt >= DOWN_NANOS) {
       paymentSideDown = true;
       table.values().stream().sorted(OpenPayout.OLDEST_FIRST).forEach(this::release);

@@ -184,14 +184,13 @@ public final class Errands implements Queues {
           && group.stage() != Stage.UNCLEARED
           && tours.putIfAbsent(group, tour) == null) {
         List<Errand> errands = new ArrayList<>();
-        errands.add(new BookReview(leading, group, takeover.orElseThrow()));
+        BankProgress progress =
+            banks.computeIfAbsent(group.bank(), _ -> new BankProgress(world.rules()));
+        errands.add(new BookReview(leading, group, takeover.orElseThrow(), progress));
         if (group.stage().isCarried()) {
           var reader =
               new BacklogReader(
-                  leading,
-                  group,
-                  banks.computeIfAbsent(group.bank(), _ -> new BankProgress(world.rules())),
-                  round -> tries.add(new Try(beat + 1, round, 0, tour)));
+                  leading, group, progress, round -> tries.add(new Try(beat + 1, round, 0, tour)));
           errands.add(reader);
           if (group.stage() == Stage.TO_CARRY || group.stage() == Stage.TO_HURRY) {
             tour.forecast = Optional.of(new Forecast(world, lane, group, reader));

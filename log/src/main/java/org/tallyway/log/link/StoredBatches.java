@@ -30,13 +30,9 @@ public final class StoredBatches {
         // What was lost may have been found since.
         .filter(its -> its.whole)
         .map(Kept::batch)
+        .or(() -> store.recent().find(at.batchStart()))
         // A signature in memory must not hide that this node has lost the key.
-        .or(
-            () ->
-                store
-                    .recent()
-                    .find(at.batchStart())
-                    .filter(its -> operator.holds(its.window().signingKey())))
+        .filter(its -> operator.holds(its.window().signingKey()))
         .orElseGet(() -> read(store, at).batch);
   }
 

@@ -68,6 +68,10 @@ A batch is still hashed whole to send one row of it, so a single bank's backlog 
 - **Probes were used up by rows that said nothing of the bank.** After an outage, 2,000 holds that awaited their audit went at 128 a second, since no answer showed that the bank was back. Any answer about the row itself now ends "down".
 - **A quicker backlog would have crowded out cash-outs.** Only its banks paced it. All bulk rows now share the door's room at the gateways.
 - **A round is not oldest first.** Its probes move on while a bank is down, so the oldest rows came last. The reader now looks back as soon as the bank takes one. Probing always with the oldest was rejected, since rows that fail for a reason of their own would hide a bank that works.
+- **That look back hid a standstill.** A transfer that a bank accepts and gives back is no progress, but only the round noticed it, and the round was now slower. `ShortPausesTest` failed. `BookReview` now tells of a give-back as soon as the ledger does.
+- **A doubt went to one gateway for ever.** Frames keep to one gateway, where single receipts had gone to each in turn. In the simulator that gateway's clock was hours behind, so it rightly would not send a key again, and the payout stayed in doubt.
+  A row that is called in doubt now goes to another gateway next.
+- **Asking for room for each row** took 31% of the dispatcher's loop beside 300 gateways, since each question looked at all of them. A bank is now asked about once a turn.
 
 ## What is left
 

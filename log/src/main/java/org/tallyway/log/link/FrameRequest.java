@@ -250,6 +250,8 @@ final class FrameRequest implements FrameAnswer.Listener {
             leaveToOthers(part, positions);
           } else if (reply.atBank() || !reply.bankCode().isEmpty()) {
             noteWorking(part, positions);
+          } else if (reply.result() instanceof PaymentResult.InDoubt) {
+            byBank.doubted(part.first, positions, gateway);
           } else {
             byBank.forget(part.first, positions);
           }

@@ -38,6 +38,8 @@ final class GatewaysByBank {
   /** The rows of a frame that go to one gateway. {@code banks} is by position. */
   record Share(LinkedGateway gateway, BitSet positions, @Nullable BankRoom[] banks) {}
 
+  private record Doubter(String bank, LinkedGateway gateway) {}
+
   private record Standing(int room, boolean isFull, long at) {}
 
   private final Loop loop;
@@ -45,6 +47,9 @@ final class GatewaysByBank {
 
   /** The gateways that have refused a row as {@code wrong_bank}. */
   private final LinkedHashMap<SlotId, Set<LinkedGateway>> refusals = new LinkedHashMap<>();
+
+  /** The gateway that has just called a row in doubt. It may be alone in that, as by its clock. */
+  private final LinkedHashMap<SlotId, LinkedGateway> doubts = new LinkedHashMap<>();
 
   /** By bank, until rows leave or are taken. The dispatcher asks for each row. */
   private final Map<String, Standing> standings = new HashMap<>();
@@ -68,15 +73,20 @@ final class GatewaysByBank {
     long now = loop.nanoTime();
     List<Share> shares = new ArrayList<>(1);
     Map<String, LinkedGateway> byBank = new HashMap<>();
+    Map<Doubter, LinkedGateway> instead = new HashMap<>();
     BitSet positions = frame.positions();
     for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
       String bank = frame.banks().apply(at);
       Set<LinkedGateway> refused =
           refusals.isEmpty() ? Set.of() : refusals.getOrDefault(frame.slotAt(at), Set.of());
       LinkedGateway gateway = byBank.isEmpty() ? usual : byBank.getOrDefault(bank, usual);
+      LinkedGateway doubter = doubts.isEmpty() ? null : doubts.remove(frame.slotAt(at));
       BankRoom room = roomAt(gateway, bank);
       if (!refused.isEmpty()) {
         gateway = choose(bank, priority, refused);
+        room = roomAt(gateway, bank);
+      } else if (doubter != null) {
+        gateway = instead.computeIfAbsent(new Doubter(bank, doubter), this::otherThan);
         room = roomAt(gateway, bank);
       } else if (!suits(room, priority, now) && !byBank.containsKey(bank)) {
         gateway = choose(bank, priority, refused);
@@ -127,6 +137,13 @@ final class GatewaysByBank {
     // None is known to be better, so each is tried in its turn.
     List<LinkedGateway> left = gateways.all().stream().filter(allowed).toList();
     return gateways.inTurn(!able.isEmpty() ? able : left.isEmpty() ? gateways.all() : left);
+  }
+
+  private LinkedGateway otherThan(Doubter doubter) {
+    List<LinkedGateway> others = serving(doubter.bank, its -> !its.equals(doubter.gateway));
+    return others.isEmpty()
+        ? choose(doubter.bank, Priority.INSTANT, Set.of())
+        : gateways.inTurn(others);
   }
 
   /** The gateways at work for a bank: the likeliest sort of which any is up. */
@@ -228,6 +245,16 @@ final class GatewaysByBank {
       refusals.pollFirstEntry();
     }
     return left;
+  }
+
+  /** Has each of these rows go to another gateway next. */
+  void doubted(SlotId first, BitSet positions, LinkedGateway gateway) {
+    forget(first, positions);
+    positions.stream()
+        .forEach(at -> doubts.put(new SlotId(first.lane(), first.slot() + at), gateway));
+    while (doubts.size() > MOST_REFUSED_ROWS) {
+      doubts.pollFirstEntry();
+    }
   }
 
   /** These rows have had a last answer. */

@@ -407,6 +407,20 @@ class GatewayLinkTest {
   }
 
   @Test
+  void aDoubtThatSomeGatewaysCannotEndReachesOneThatCan() {
+    GatewayLink link = linkTo(3);
+    var inDoubt = new PaymentReply(new PaymentResult.InDoubt(""));
+    gateways.subList(0, 2).forEach(its -> its.refusal = _ -> Optional.of(inDoubt));
+    Frame frame = frameOf(1);
+    for (int i = 0; i < 5 && gateways.getLast().rows == 0; i++) {
+      send(link, "f", frame, Priority.BULK);
+      run(50);
+    }
+
+    assertThat(heard.getLast()).isEqualTo("f executed {0}");
+  }
+
+  @Test
   void aFrameIsSplitAmongTheGatewaysThatCanReachItsBanks() {
     GatewayLink link = linkTo(2);
     gateways.getFirst().refusal =

@@ -129,8 +129,11 @@ final class InFlightLimit {
     long byteMicros = passedByteMicros.sumThenReset();
     long passed = passedBytes.sumThenReset();
     long stayNanos = 1000 * (1 + byteMicros / Math.max(1, passed));
-    // The first to leave a queue that is building have hardly stayed.
-    boolean queueBuilds = heldBytes.sum() > (double) passed * targetNanos / (now - reviewedAt);
+    // The first to leave a queue that is building have hardly stayed. Over a long path, what is on
+    // its way would look the same.
+    boolean longPath = unavoidableNanos > QUEUE_NANOS;
+    boolean queueBuilds =
+        !longPath && heldBytes.sum() > (double) passed * targetNanos / (now - reviewedAt);
     long meanBytes = byteMicros / ((now - reviewedAt) / 1000);
     reviewedAt = now;
 
@@ -142,10 +145,15 @@ final class InFlightLimit {
     double wanted = limitBytes * Math.clamp(Math.sqrt(ratio), MOST_SHRINKING, MOST_GROWTH);
     if (!late) {
       // This much has just been shown to pass within the target.
-      wanted = Math.max(queueBuilds ? limitBytes : wanted, meanBytes * ratio);
+      wanted =
+          Math.max(
+              queueBuilds ? limitBytes : limitBytes * Math.min(ratio, MOST_GROWTH),
+              meanBytes * ratio);
     }
     // A window that was given cannot be taken back, so the limit does not grow far beyond its use.
-    double useful = Math.max((double) limitBytes, 2 * Math.max(meanBytes, heldBytes.sum()) * ratio);
+    // Only a long path needs quick growth, since each step takes that long to show.
+    double beyondUse = longPath ? MOST_GROWTH : 1.25;
+    double useful = Math.max((double) limitBytes, beyondUse * meanBytes * ratio);
     long next = Math.clamp((long) Math.min(wanted, useful), leastBytes, mostBytes);
     if (next != limitBytes) {
       changedAt = now;

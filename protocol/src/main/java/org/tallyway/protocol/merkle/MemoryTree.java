@@ -2,11 +2,20 @@ package org.tallyway.protocol.merkle;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.Hash;
 
 /** A tree held whole in memory, for a signed batch or any other short list. */
 public final class MemoryTree implements Subtrees {
+  private record Edge(long start, long end, Hash root) {}
+
   private final List<List<Hash>> levels = new ArrayList<>();
+
+  /**
+   * The roots along the right edge, by the level of their first subtrees. Nearly every path has
+   * one. Threads that race here only repeat the work.
+   */
+  private final @Nullable Edge[] edges = new Edge[Integer.SIZE];
 
   public MemoryTree add(Hash leaf) {
     Hash hash = leaf;
@@ -33,6 +42,20 @@ public final class MemoryTree implements Subtrees {
 
   public List<Hash> path(long index) {
     return Merkle.inclusionPath(index, size(), this);
+  }
+
+  @Override
+  public Hash root(long start, long end) {
+    if (Long.bitCount(end - start) == 1) {
+      return Subtrees.super.root(start, end);
+    }
+    int level = Long.numberOfTrailingZeros(Long.highestOneBit(end - start));
+    Edge edge = edges[level];
+    if (edge == null || edge.start != start || edge.end != end) {
+      edge = new Edge(start, end, Subtrees.super.root(start, end));
+      edges[level] = edge;
+    }
+    return edge.root;
   }
 
   @Override

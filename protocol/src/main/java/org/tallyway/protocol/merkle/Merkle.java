@@ -41,7 +41,7 @@ public final class Merkle {
   }
 
   public static Hash root(long size, Subtrees tree) {
-    return size == 0 ? EMPTY_ROOT : rangeRoot(0, size, tree);
+    return size == 0 ? EMPTY_ROOT : tree.root(0, size);
   }
 
   /** The path from leaf {@code index} to the root of the first {@code size} leaves, leaf first. */
@@ -51,7 +51,7 @@ public final class Merkle {
     for (int level = 0; (size - 1) >> level > 0; level++) {
       long start = ((index >> level) ^ 1) << level;
       if (start < size) {
-        path.add(rangeRoot(start, Math.min(size, start + (1L << level)), tree));
+        path.add(tree.root(start, Math.min(size, start + (1L << level))));
       }
     }
     return path;
@@ -122,12 +122,5 @@ public final class Merkle {
       }
     }
     require(oldRoot.equals(older.root()), "the path does not lead to the older root");
-  }
-
-  private static Hash rangeRoot(long start, long end, Subtrees tree) {
-    long width = Long.highestOneBit(end - start);
-    int level = Long.numberOfTrailingZeros(width);
-    Hash left = tree.hash(level, start >> level);
-    return start + width == end ? left : node(left, rangeRoot(start + width, end, tree));
   }
 }

@@ -120,7 +120,7 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
     return !timeLeft(payout).isPositive();
   }
 
-  /** How long the node that takes a repeat of a payout may go on sending it. */
+  /** How long a repeat of a payout may keep it being sent. */
   public Duration repeatsTime() {
     return firstTry.compareTo(maxAge) < 0 ? firstTry : maxAge;
   }
@@ -144,7 +144,7 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
     return Math.abs(clock.millis() - sinceUtcMs) < rest.toMillis();
   }
 
-  /** A node that took a payout may have died, and the leader must find out while it may be sent. */
+  /** The leader that took a payout may have died, and the next must find out while it may be sent. */
   private Duration leftInHand() {
     return Collections.min(List.of(firstTry.plus(REPORTING), maxAge.dividedBy(2)));
   }

@@ -6,7 +6,7 @@ public enum Stage {
   NEW,
   /** The same, and its holder had not paid it at the first look. */
   WITH_HOLDER,
-  /** The node that took it may still be at work on it. */
+  /** The leader that took it may still be at work on it. */
   IN_HAND,
   /** Nobody has it in hand, and the leader owes it a trip to a gateway. */
   TO_CARRY,

@@ -1,0 +1,49 @@
+# One door
+
+## The problem
+
+Eleven limits bounded a log node's work, and each follower had its own. Room came back after 500 ms whether or not the payment side had kept up, so a slow gateway opened the door.
+A lane without a window refused every payout, each refusal cost about as much as a payout, and each came back several times a second.
+
+The HTTP window aimed at a stay of 80 ms. Between sites 30 ms apart a payout needs longer than that to be claimed, so a new leader shut its window to 32 KiB to learn the distance.
+On 28 machines a file got 14,000 a second of 35,000, beside idle processors. Its least room allowed for one round trip, and it makes three: 1,712 rows in 120 ms is 14,000 a second.
+
+## The door
+
+`Admission` stands at the leader, and counts rows from their arrival until their claim is granted. A payout waits for a window inside, until its `wait_ms`, so it keeps its place, and repeats are still answered meanwhile.
+
+| Room for cash-outs | Verdict |
+| --- | --- |
+| Twice the best recent rate times the shortest stay | Not built. The shortest stay is that of a tiny round, so the room would spiral down to rounds that are too small to be cheap. |
+| The same, with slack for a queue | Not built. When disks slow from 10 to 500 ms, it throttles the lane for the 5 to 10 s in which it still believes the old stay. |
+| **20,000 rows** | Chosen. It needs no memory, so it survives a change of leader. The HTTP window keeps a slow lane from filling it. |
+
+| Room for a file | Verdict |
+| --- | --- |
+| Whatever cash-outs leave of a fixed room | Not built. A file would fill it, and each cash-out would wait behind 8,192 rows. |
+| **As before, by the cash-outs' wait, and one round while they have a backlog** | Chosen. It doubles with each pass afterwards, and also starts so after 2 s without a cash-out, which is how an outage ends. Across sites it allows for three round trips. |
+
+So a file nearly stops for as long as cash-outs take over 300 ms, plus 12 round trips between sites, whatever the cause. That rule's gain was not measured by itself.
+
+## The HTTP window
+
+The simulator ran an outage of 5 s at 6,400 a second. The floor for the longest stall is 5 s.
+
+| Window | Longest stall, s | Overtaken by, s | Seeds |
+| --- | --- | --- | --- |
+| Aims at 80 ms | 5.7 to 6.4 | 1.3 to 2.2 | 3 |
+| Half a second of the recent rate, and at least 256 KiB | 5.9, 6.3 | 1.2, 1.4 | 2 |
+| A quarter of a second, and at least 128 KiB | 5.6, 5.8 | 0 | 2 |
+| Aims at 400 ms | 7.0, 7.8 | 0 | 2 |
+| The same, and grows to twice its mean use | 6.4 to 7.1 | 0 to 1.8 | 3 |
+| **The same, and grows to 1.25 times its mean use** | 6.3 to 6.7 | 0 | 3 |
+
+Other changes landed between these runs, so only the last three rows compare well. On one machine the aim matters little. It matters between sites, which the simulator lacks.
+
+The window by rate learns nothing, and is a third shorter. But it cannot tell slow disks from a queue: by its rule, a path of 600 ms brings it down to its least, which then carries 2,200 a second.
+A large least limit does not suit the learning one either, which takes a stay under that limit for the path. The simpler window is kept in [experiments/window-by-rate](../experiments/window-by-rate/README.md).
+
+**Wrong guesses.** A wide start seemed right for a new leader. In the model, 512 KiB kept a cold lane's requests for 15 s, because the first to leave had hardly stayed and the limit grew further. It still starts at 128 KiB, and does not grow while a queue builds.
+Then one burst on a calm lane earned the whole 4 MiB. After an outage the backlog came in as one lump, went through each stage together, and was paid 2 s later at once.
+
+**Cost.** Under lasting overload a request now stays up to 1 s in the node, where it stayed 200 ms. It would otherwise spend that time in the engine's queue, in the same order.

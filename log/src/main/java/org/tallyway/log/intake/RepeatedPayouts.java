@@ -44,7 +44,7 @@ final class RepeatedPayouts {
   private static final int READS_AT_ONCE = 2;
 
   /** A fault brings thousands of repeats, one or two to a request. */
-  private static final int BEATS_BETWEEN_READS = 4;
+  private static final int BEATS_BETWEEN_READS = 10;
 
   /** {@code asked} says that this request has had the book record that they are to be paid. */
   private record Asking(Repeats.Lot lot, boolean asked) {}

@@ -25,6 +25,10 @@ On 28 machines a file got 14,000 a second of 35,000, beside idle processors. Its
 
 So a file nearly stops for as long as cash-outs take over 300 ms, plus 12 round trips between sites, whatever the cause. That rule's gain was not measured by itself.
 
+At first every late round counted, with a cut every 20 ms. On 28 noisy machines, where cash-outs took 216 ms and one in a hundred 1.2 s, the file got 4,500 a second beside idle processors.
+One pause of some machine made a dozen cuts before the first could show. A long wait now counts only if its round began after the lateness was first seen, and after the last cut, which is then a third.
+That was tried only in a unit test. Lateness that lasts still starves a file, even if the file is not its cause.
+
 ## The HTTP window
 
 The simulator ran an outage of 5 s at 6,400 a second. The floor for the longest stall is 5 s.

@@ -33,6 +33,14 @@ final class FileRoom {
   /** A cut takes this long to show. */
   private static final long BETWEEN_CUTS_NANOS = Duration.ofMillis(20).toNanos();
 
+  /**
+   * A wait this long may be a pause of some machine, which no cut would shorten. So it counts only
+   * if its round began after the lateness was first seen, and after the last cut.
+   */
+  private static final long LONG_WAIT_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final int PARTS_IN_CUT_FOR_LONG_WAIT = 3;
+
   /** A wait is late if it is over twice the shortest of late, and this much more. */
   private static final long SLACK_NANOS = Pace.BEAT.toNanos();
 
@@ -60,6 +68,8 @@ final class FileRoom {
   private volatile int recovered = 1;
 
   private boolean backlog;
+  private boolean late;
+  private long lateSince;
   private long cutAt;
   private long spanBegan;
   private long shortestInSpan = Long.MAX_VALUE;
@@ -123,18 +133,28 @@ final class FileRoom {
     shortestInSpan = Math.min(shortestInSpan, nanos);
     long longest = LONGEST_NANOS + ROUND_TRIPS * quorumDistance.get().toNanos();
     boolean veryLate = nanos > longest;
-    backlog = nanos > LATENESS_OF_BACKLOG * longest;
+    boolean wasLate = late;
+    late = veryLate || nanos > 2 * Math.min(shortestInSpan, shortestBefore) + SLACK_NANOS;
+    lateSince = wasLate ? lateSince : now;
+    boolean lasts = now - lateSince >= nanos;
+    backlog = (backlog || lasts) && nanos > LATENESS_OF_BACKLOG * longest;
     recovered = backlog ? 1 : recovered;
-    if (!veryLate && nanos <= 2 * Math.min(shortestInSpan, shortestBefore) + SLACK_NANOS) {
+    if (!late) {
       besideInstant = Math.min(besideInstant + GAIN, ALONE);
-    } else if (now - cutAt >= BETWEEN_CUTS_NANOS) {
+    } else if (nanos < LONG_WAIT_NANOS) {
+      cut(now, BETWEEN_CUTS_NANOS, PARTS_IN_CUT, false);
+    } else if (lasts) {
+      cut(now, nanos, PARTS_IN_CUT_FOR_LONG_WAIT, veryLate);
+    }
+  }
+
+  /** Only a very late round takes the room for distance too. */
+  private void cut(long now, long sinceLastNanos, int parts, boolean veryLate) {
+    if (now - cutAt >= sinceLastNanos) {
       cutAt = now;
       long least = veryLate ? LEAST - onTheWay() : Math.min(besideInstant, LEAST);
-      besideInstant =
-          (int)
-              Math.max(
-                  besideInstant - (veryLate ? rows() : Math.max(0, besideInstant)) / PARTS_IN_CUT,
-                  least);
+      int from = veryLate ? rows() : Math.max(0, besideInstant);
+      besideInstant = (int) Math.max(besideInstant - from / parts, least);
     }
   }
 }

@@ -76,12 +76,14 @@ class AdmissionTest {
     finish(20);
 
     room.noteWait(Duration.ofSeconds(1).toNanos());
+    clock.runFor(Duration.ofSeconds(1));
+    room.noteWait(Duration.ofSeconds(1).toNanos());
     finish(20);
     assertThat(rowsInside()).isEqualTo(250);
 
     room.noteWait(Duration.ofMillis(10).toNanos());
     finish(5);
-    assertThat(rowsInside()).isGreaterThan(750);
+    assertThat(rowsInside()).isGreaterThan(500);
   }
 
   @Test

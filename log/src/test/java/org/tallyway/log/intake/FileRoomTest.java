@@ -33,6 +33,24 @@ class FileRoomTest {
   }
 
   @Test
+  void pausesThatTheFileDidNotCauseTakeNoneOfItsRoom() {
+    distance = Duration.ofMillis(30);
+    int alone = room.rows();
+    roundsOfCashOuts(500, 130);
+    room.noteLeft(alone);
+
+    for (int second = 0; second < 20; second++) {
+      roundsOfCashOuts(40, 130);
+      // A machine stands still for 800 ms, and the rounds that it held then come close together.
+      now += Duration.ofMillis(800).toNanos();
+      for (int waitMillis = 930; waitMillis > 130; waitMillis -= 25) {
+        roundsOfCashOuts(1, waitMillis);
+      }
+      assertThat(room.newRows()).isEqualTo(alone);
+    }
+  }
+
+  @Test
   void bulkNeverGetsUsedToLongWaits() {
     roundsOfCashOuts(6000, 300);
     assertThat(room.rows()).isEqualTo(2 * Admission.ROUND);
@@ -45,7 +63,7 @@ class FileRoomTest {
     roundsOfCashOuts(1000, 210);
     assertThat(room.rows()).isEqualTo(alone);
 
-    roundsOfCashOuts(200, 260);
+    roundsOfCashOuts(600, 260);
     assertThat(room.rows()).isEqualTo(2 * Admission.ROUND);
 
     roundsOfCashOuts(1000, 130);

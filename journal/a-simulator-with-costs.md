@@ -74,6 +74,28 @@ Trial patches sent the queue in order, answered repeats from memory, and stayed 
 So each limit has been seen to hold, but only the first under a high load. That agrees with the real trials, in which order alone was no cure.
 The patch for repeats keeps its table in a static field, which all simulated nodes then share. So its figures here flatter it a little.
 
+## Corrections, once the path was rebuilt
+
+With the new path the worst stalls that were left were the model's own. A trace of when each late cash-out was paid showed them.
+
+| Was | Showed as | Now |
+| --- | --- | --- |
+| Every byte of an append had the price of a new row. | A site cut stalled for 5 to 8 s when it **healed,** since the leader paid again for 10 s of rows to send them to one follower. | An entry's first copy pays for its rows. Later copies are plain bytes. |
+| The library gathered 100 cash-outs in a request, which stood for 2,000. | Lumps on four connections overtook each other by 1.4 s. | It gathers 5. Such a request is charged as 20, which is too dear. |
+| A row counted as 2.8 uses of a path, and code warmed from its first use. | A cold leader was nine times too quick. | A row is one use. Nothing is gained for 25,000 uses, as in the flood on one core, and all by 75,000. |
+| No follower had warmed up. | | A log node that was up before the fault starts at 1.5 times the price. [Measured](a-warm-successor.md), it took 1.4 times the processor time of one that had led. |
+
+The first two and the last are kinder, and the third is harsher. They were changed together:
+
+| Longest stall, s | Before the corrections | After | Real, at 6,000 beside a file, on 32 cores |
+| --- | --- | --- | --- |
+| Frozen leader, at 6,400 | 1.3 to 1.8 | 0.8 | 1.3 to 2.3 |
+| Site cut, at 6,400 | 5.2 to 8.5 | 1.6 to 2.0 | |
+| Outage of 5 s, at 6,400 | 5.7, 6.3 | 5.3 | |
+| Power cut, at 4,800, with its wait of 12 s for a copy | 16 to 18 | 19 to 21 | |
+
+**So it is still too kind to a new leader,** by about a factor of two, since it has no price for code that must be compiled again.
+
 ## Wrong guesses
 
 - **One price for all bytes.** At 65 ns, a receipt in JSON cost half a first try at each end. A stop of 5 s at half load then took 50 s and seven elections, against 8 s on real processes. Raft's bytes now carry the price of a new row.

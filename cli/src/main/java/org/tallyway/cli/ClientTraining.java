@@ -61,6 +61,13 @@ public final class ClientTraining {
     shakeHands(Trust.read(new PartyDirectory(directory).trust()));
   }
 
+  /** Repeats the payout of {@link #payAndCheck}, beside a new one. */
+  static void payAgain(Path directory) throws IOException {
+    String both = PAYOUT + DECISION.replace("\"1\"", "\"3\"");
+    Path payouts = Files.writeString(directory.resolve("again.jsonl"), both);
+    run(directory, "payout", payouts.toString(), PATIENCE);
+  }
+
   /** Real deployments speak TLS, which on loopback only a peer port does. It then hangs up. */
   private static void shakeHands(Trust trust) {
     URI peer = URI.create("https://" + trust.nodes(Role.LOG).getFirst().peerAddress());

@@ -5,9 +5,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import org.tallyway.ceremony.BankContract;
@@ -15,9 +15,11 @@ import org.tallyway.ceremony.Terms;
 import org.tallyway.cli.deploy.Roles;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.RunningNode;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.sandbox.cluster.Hosts;
 import org.tallyway.sandbox.cluster.LocalCluster;
@@ -58,19 +60,30 @@ public final class Training {
         LocalCluster.create(directory, shape, Hosts.LOOPBACK, Terms.standard(Timing.DEFAULT));
     BankContract.KEYS.setIn(directory, trust);
     new HeadStart(List.of("node")).finish();
-    Deque<AutoCloseable> opened = new ArrayDeque<>();
-    for (Node node : trust.nodes()) {
-      var context =
-          new NodeContext(
-              NodeConfig.load(PartyDirectory.within(directory, node.party()), node.name()));
-      opened.push(context);
-      opened.push(Roles.start(context));
-    }
+    Map<Node, Started> started = new LinkedHashMap<>();
+    trust.nodes().forEach(node -> started.put(node, start(directory, node)));
     ClientTraining.payAndCheck(directory);
     int code = client.isEmpty() ? 0 : new ProcessBuilder(client).inheritIO().start().waitFor();
-    for (AutoCloseable each : opened) {
-      each.close();
-    }
+    // A start that matters finds a log to read and to apply again, and then meets repeats.
+    List<Node> lane = trust.nodes(Role.LOG);
+    lane.forEach(node -> started.remove(node).close());
+    lane.forEach(node -> started.put(node, start(directory, node)));
+    ClientTraining.payAgain(directory);
+    List.copyOf(started.values()).reversed().forEach(Started::close);
     return code;
+  }
+
+  private record Started(NodeContext context, RunningNode node) {
+    void close() {
+      node.close();
+      context.close();
+    }
+  }
+
+  private static Started start(Path directory, Node node) {
+    var context =
+        new NodeContext(
+            NodeConfig.load(PartyDirectory.within(directory, node.party()), node.name()));
+    return new Started(context, Roles.start(context));
   }
 }

@@ -6,9 +6,11 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import org.tallyway.runtime.AnonymousConnections;
 import org.tallyway.runtime.ConnectionCharge;
 import org.tallyway.runtime.EventLoop;
+import org.tallyway.runtime.Loop;
 
 /** One client's connection, on which nothing may stay too long in any {@link Phase}. */
 abstract sealed class Connection permits SerialConnection, MultiplexedConnection {
@@ -57,6 +59,11 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
   abstract void secondPassed();
 
   abstract void closed();
+
+  /** Counts a payout's request, and gives another loop to handle it on, if it needs one. */
+  Optional<Loop> helper() {
+    return Optional.empty();
+  }
 
   /** Lifts the limits on strangers. */
   void recognised() {}

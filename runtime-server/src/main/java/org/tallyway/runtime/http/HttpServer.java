@@ -48,6 +48,7 @@ public final class HttpServer {
   private final Metrics metrics;
   private final RouteTable routes;
   private final ServerLimits serverLimits;
+  private int requestsForHelper = HelpingLoops.USUAL_REQUESTS_IN_SPELL;
   private final Map<Integer, Counter> answersByStatus = new ConcurrentHashMap<>();
   private volatile @Nullable SslContext tls;
 
@@ -127,13 +128,21 @@ public final class HttpServer {
     return new Address(LOOPBACK, ((InetSocketAddress) port.localAddress()).getPort());
   }
 
+  /** For a test, before it listens: see {@link HelpingLoops}. */
+  void helpFrom(int requestsInSpell) {
+    requestsForHelper = requestsInSpell;
+  }
+
   private ChannelFuture open(
       String host, int port, @Nullable Credentials credentials, List<Loop> loops) {
     if (credentials != null) {
       tls = tlsOf(credentials);
     }
     var inTurn = new ArrayDeque<ServerLoop>();
-    loops.forEach(loop -> inTurn.add(new ServerLoop(loop, routes, serverLimits, this::count)));
+    loops.forEach(
+        loop ->
+            inTurn.add(
+                new ServerLoop(loop, loops, requestsForHelper, routes, serverLimits, this::count)));
     return EventLoop.of(loops.getFirst())
         .listen(
             host,

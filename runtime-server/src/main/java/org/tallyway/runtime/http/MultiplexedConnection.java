@@ -30,9 +30,11 @@ import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.Loop;
 
 /**
  * An HTTP/2 connection. Each request has its own clock. A stranger may have as many as its share
@@ -66,6 +68,7 @@ final class MultiplexedConnection extends Connection {
   private final Http2Connection.PropertyKey requestKey = streams.newKey();
   private final ReceiveWindow window = new ReceiveWindow();
   private final ReadBeat beat;
+  private final HelpingLoops helpers;
   private final Http2ConnectionHandler codec;
   private final ChannelHandlerContext context;
   private Turn.@Nullable Head lastHead;
@@ -77,6 +80,7 @@ final class MultiplexedConnection extends Connection {
   MultiplexedConnection(Channel channel, ServerLoop server) {
     super(channel, server);
     beat = new ReadBeat(server.loop, streams::numActiveStreams, ReadBeat.LEAST_CASH_OUTS);
+    helpers = server.newHelpers();
     var sending =
         new DefaultHttp2RemoteFlowController(streams, new UniformStreamByteDistributor(streams));
     streams.remote().flowController(sending);
@@ -94,6 +98,11 @@ final class MultiplexedConnection extends Connection {
   @Override
   boolean hasWindow() {
     return true;
+  }
+
+  @Override
+  Optional<Loop> helper() {
+    return helpers.next(server.loop.nanoTime());
   }
 
   @Override

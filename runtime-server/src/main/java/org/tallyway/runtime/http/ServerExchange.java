@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,15 @@ final class ServerExchange implements Exchange {
   /** A token may be revoked while its request waits, or sends its body slowly. */
   private static final long TOKEN_CHECK_LIFE_NANOS = 100_000_000;
 
+  /** A few cash-outs. A long list is shared out further on. */
+  private static final int MOST_BYTES_FOR_HELPER = 2048;
+
   private static final byte[] NOTHING = {};
 
   private final Connection connection;
   private final Turn turn;
   private final Loop loop;
+  private volatile Loop handlersLoop;
   private final ServerLimits serverLimits;
   private final Body arriving = new Body();
   private volatile byte[] body = NOTHING;
@@ -68,6 +73,7 @@ final class ServerExchange implements Exchange {
     this.turn = turn;
     this.connection = connection;
     loop = connection.server.loop;
+    handlersLoop = loop;
     serverLimits = connection.server.limits;
   }
 
@@ -236,7 +242,19 @@ final class ServerExchange implements Exchange {
       requireToken(found);
     }
     handling = true;
-    found.handler().accept(this);
+    Optional<Loop> helper =
+        found.access() == Routes.Access.PAY && bodyBytes <= MOST_BYTES_FOR_HELPER
+            ? connection.helper()
+            : Optional.empty();
+    if (helper.isEmpty()) {
+      found.handler().accept(this);
+      return;
+    }
+    // The connection's window, and not the route's door, bounds what waits for a helper.
+    pushBack(true);
+    leaveDoor();
+    handlersLoop = helper.get();
+    handlersLoop.execute(() -> guard(() -> found.handler().accept(this)));
   }
 
   @Override
@@ -254,7 +272,7 @@ final class ServerExchange implements Exchange {
 
   @Override
   public Loop loop() {
-    return loop;
+    return handlersLoop;
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
 
@@ -26,12 +27,31 @@ final class ServerLoop {
 
   private final Set<Connection> connections = new LinkedHashSet<>();
 
-  ServerLoop(Loop loop, RouteTable routes, ServerLimits limits, IntConsumer answered) {
+  private final List<Loop> others;
+  private final int requestsForHelper;
+
+  /**
+   * @param all the server's loops, this one among them
+   */
+  ServerLoop(
+      Loop loop,
+      List<Loop> all,
+      int requestsForHelper,
+      RouteTable routes,
+      ServerLimits limits,
+      IntConsumer answered) {
     this.loop = loop;
+    this.requestsForHelper = requestsForHelper;
+    int own = all.indexOf(loop);
+    others = IntStream.range(1, all.size()).mapToObj(i -> all.get((own + i) % all.size())).toList();
     this.routes = routes;
     this.limits = limits;
     this.answered = answered;
     EventLoop.of(loop).everyTogether(Duration.ofSeconds(1), this::secondPassed);
+  }
+
+  HelpingLoops newHelpers() {
+    return new HelpingLoops(others, requestsForHelper, loop.nanoTime());
   }
 
   void add(Connection connection) {

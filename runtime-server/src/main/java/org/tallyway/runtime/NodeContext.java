@@ -535,6 +535,11 @@ public final class NodeContext implements AutoCloseable {
     standing = () -> Optional.of(source.get());
   }
 
+  /** Whether this is a replica that knows of no leader. Ask on the main loop. */
+  boolean awaitsItsGroup() {
+    return standing.get().filter(own -> own.place() == GroupStanding.Place.NONE).isPresent();
+  }
+
   /** Operators take a ready node for a whole copy, and go on to replace the next. */
   public void reportIncompleteWhile(BooleanSupplier source) {
     incomplete = source;

@@ -3,9 +3,11 @@ package org.tallyway.runtime;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
@@ -32,6 +34,7 @@ public final class Standby {
   /** After a restart, the payouts that have waited need every processor for this long. */
   private static final Duration AFTER_START = Duration.ofSeconds(8);
 
+  private static final Duration LOOK = Duration.ofMillis(250);
   private static final Duration BETWEEN_NEIGHBOURS = Duration.ofSeconds(1);
 
   /** On a fuller host the compilers would take the processors from the payments. */
@@ -40,6 +43,7 @@ public final class Standby {
   private final NodeContext context;
   private final BooleanSupplier standsBy;
   private final long requests;
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
   private Standby(NodeContext context, BooleanSupplier standsBy, long requests) {
     this.context = context;
@@ -64,19 +68,56 @@ public final class Standby {
             .count();
     var standby = new Standby(context, standsBy, requests);
     Executor thread = context.newWorker("warm-up");
+    Halt.excuseIf(standby::excuses);
+    Duration pause = AFTER_START.plus(BETWEEN_NEIGHBOURS.multipliedBy(before));
+    Runnable begin =
+        () -> {
+          if (standby.isWanted()) {
+            thread.execute(() -> standby.run(work));
+          }
+        };
+    if (requests > 0) {
+      standby.onceStarted(() -> context.loop().schedule(pause, begin));
+    }
+  }
+
+  /** A replica may wait long for its roll call, and the payouts that wait come only after that. */
+  private void onceStarted(Runnable then) {
     context
         .loop()
         .schedule(
-            AFTER_START.plus(BETWEEN_NEIGHBOURS.multipliedBy(before)),
+            LOOK,
             () -> {
-              if (requests > 0 && standby.isWanted()) {
-                thread.execute(
-                    () -> {
-                      work.accept(standby);
-                      LOG.log(System.Logger.Level.INFO, "The warm-up is over");
-                    });
+              if (context.awaitsItsGroup()) {
+                onceStarted(then);
+              } else {
+                then.run();
               }
             });
+  }
+
+  private void run(Consumer<Standby> work) {
+    try {
+      work.accept(this);
+    } catch (RuntimeException thrown) {
+      failure.compareAndSet(null, thrown);
+    }
+    if (failure.get() != null) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "The warm-up ended early, so the first requests may be slow",
+          failure.get());
+    }
+    LOG.log(System.Logger.Level.INFO, "The warm-up is over");
+  }
+
+  /** Every standby runs the same warm-up at the same age, so a fault in it must stop none. */
+  private boolean excuses(Halt.Halted halted) {
+    boolean own = Thread.currentThread().getName().startsWith(THREADS);
+    if (own) {
+      failure.compareAndSet(null, halted);
+    }
+    return own;
   }
 
   public NodeContext context() {
@@ -100,7 +141,7 @@ public final class Standby {
 
   /** The work must end soon after this turns false. */
   public boolean isWanted() {
-    return !context.isStopping() && standsBy.getAsBoolean();
+    return failure.get() == null && !context.isStopping() && standsBy.getAsBoolean();
   }
 
   /** Blocks for a few seconds at most. */

@@ -1,5 +1,6 @@
 package org.tallyway.runtime;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ public final class Halt {
   public static final int EXIT_CODE = 70;
 
   private static volatile boolean installed;
+  private static volatile Predicate<Halted> excused = _ -> false;
 
   /** What stands in for a halt where the process is not ours to stop. */
   public static final class Halted extends Error {
@@ -34,6 +36,14 @@ public final class Halt {
         });
   }
 
+  /**
+   * Lets work that touches none of the node's state fail without stopping the process. The judge is
+   * asked on the failing thread, where the halt is then only thrown.
+   */
+  public static void excuseIf(Predicate<Halted> judge) {
+    excused = judge;
+  }
+
   /** Halts unless the invariant holds. */
   public static void check(boolean invariant, String otherwise) {
     if (!invariant) {
@@ -49,7 +59,7 @@ public final class Halt {
   /** Halts. Write {@code throw Halt.because(...)}. */
   public static Halted because(String why, @Nullable Throwable cause) {
     var halted = new Halted(why, cause);
-    if (installed) {
+    if (installed && !excused.test(halted)) {
       try {
         System.getLogger(Halt.class.getName()).log(System.Logger.Level.ERROR, "Halting", halted);
       } finally {

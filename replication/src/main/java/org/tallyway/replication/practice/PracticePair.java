@@ -2,6 +2,8 @@ package org.tallyway.replication.practice;
 
 import static java.util.Comparator.comparing;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -27,7 +29,6 @@ import org.tallyway.runtime.Workers;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.store.FileTrees;
-import org.tallyway.runtime.store.FileWork;
 
 /**
  * A leader and a follower in this process, joined by TLS on a loopback port of their own. A node
@@ -129,13 +130,20 @@ public final class PracticePair implements AutoCloseable {
   @Override
   public void close() {
     // The follower goes first, so that the leader has nobody to hand over to.
-    replicas.stream().sorted(comparing(Replica::leading)).toList().forEach(r -> r.stop().join());
-    workers.forEach(Workers::close);
-    loops.close();
-    deleteFiles();
+    try {
+      replicas.stream().sorted(comparing(Replica::leading)).toList().forEach(Replica::close);
+    } finally {
+      workers.forEach(Workers::close);
+      loops.close();
+      deleteFiles();
+    }
   }
 
   private void deleteFiles() {
-    FileWork.orHalt("delete " + root, () -> FileTrees.delete(root));
+    try {
+      FileTrees.delete(root);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -28,4 +28,4 @@ bank still brings more in. The search for a leader is as eager as it was.
 
 ## Test
 
-`ManyGatewaysTest` checks which gateways are picked. It does not reproduce the collapse.
+`ManyGatewaysTest` checks which gateways are picked. It does not reproduce the collapse. The log now has [a link of its own](../one-way-through-a-gateway.md), which `GatewayLinkTest` checks, and the ledger [a door](../a-door-at-the-ledger.md).

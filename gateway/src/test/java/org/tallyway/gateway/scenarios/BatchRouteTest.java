@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
@@ -53,8 +55,10 @@ class BatchRouteTest implements FrameAnswer.Listener {
         .addTo(http.listen("gateway", side.loopOf(0)));
   }
 
-  @Test
-  void eachResultComesOnceAndNoneWaitsForASlowerBank() {
+  @ParameterizedTest
+  @EnumSource
+  void eachResultComesOnceAndNoneWaitsForASlowerBank(Priority asked) {
+    priority = asked;
     side.line("bank-1").transferDelay = Duration.ofSeconds(1);
     CompletableFuture<Integer> status = post(frame(true));
     side.runFor(Duration.ofMillis(200));

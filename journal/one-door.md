@@ -6,7 +6,7 @@ Eleven limits bounded a log node's work, and each follower had its own. Room cam
 A lane without a window refused every payout, each refusal cost about as much as a payout, and each came back several times a second.
 
 The HTTP window aimed at a stay of 80 ms. Between sites 30 ms apart a payout needs longer than that to be claimed, so a new leader shut its window to 32 KiB to learn the distance.
-On 28 machines a file got 14,000 a second of 35,000, beside idle processors. Its least room allowed for one round trip, and it makes three: 1,712 rows in 120 ms is 14,000 a second.
+On 28 machines a file got 14,000 a second of 35,000, beside idle processors. The probable cause is that its least room allowed for one round trip, where it makes three: 1,712 rows in 120 ms is 14,000 a second.
 
 ## The door
 
@@ -42,7 +42,7 @@ The simulator ran an outage of 5 s at 6,400 a second. The floor for the longest 
 | The same, and grows to twice its mean use | 6.4 to 7.1 | 0 to 1.8 | 3 |
 | **The same, and grows to 1.25 times its mean use** | 6.3 to 6.7 | 0 | 3 |
 
-Other changes landed between these runs, so only the last three rows compare well. On one machine the aim matters little. It matters between sites, which the simulator lacks.
+Other changes landed between these runs, so only the last three rows compare well. On one machine the aim matters little. It matters between sites, where the simulator has no distance.
 
 The window by rate learns nothing, and is a third shorter. But it cannot tell slow disks from a queue: by its rule, a path of 600 ms brings it down to its least, which then carries 2,200 a second.
 A large least limit does not suit the learning one either, which takes a stay under that limit for the path. The simpler window is kept in [experiments/window-by-rate](../experiments/window-by-rate/README.md).
@@ -51,3 +51,8 @@ A large least limit does not suit the learning one either, which takes a stay un
 Then one burst on a calm lane earned the whole 4 MiB. After an outage the backlog came in as one lump, went through each stage together, and was paid 2 s later at once.
 
 **Cost.** Under lasting overload a request now stays up to 1 s in the node, where it stayed 200 ms. It would otherwise spend that time in the engine's queue, in the same order.
+
+## What stands in the way
+
+With this door, on the 28 noisy machines, a backlog drained at only 9,000 a second, where the same lane had carried 28,000. That was not traced. One suspect is the window: if jitter alone brings the mean stay over 400 ms, it shrinks, and takes some seconds to learn the path.
+The other is the dispatcher, which then scanned 300 gateways for each row. The window's two gauges at the leader would tell them apart.

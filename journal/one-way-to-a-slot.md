@@ -33,7 +33,8 @@ All figures are from the simulator, for seeds 1 to 3. Rates are a second.
 | The same | An open payout's cost at a frozen leader, in first tries | 2.13 to 2.25 | 1.91 to 2.01 |
 | Recent batches on every replica, and no dates for young payouts | The same | 1.91 to 2.01 | 1.49 to 1.58 |
 | The last without the recent batches (seed 1) | The same | 1.97 | 1.87 |
-| All of these | A plain client, after an outage of 5 s at 4,800, s | never recovers | 11.2 to 11.5 |
+| Repeats gather for 50 ms, not 20 | The same | 1.51 (seed 1), 1.50 (seed 2) | 1.44 to 1.50 |
+| All of these | A plain client, after an outage of 5 s at 4,800, s | never recovers | 9.9 to 12.3 |
 | All of these | Each paid cash-out sent again for 5 s at 4,800, s | 6.7 to 7.2 | 0.2 to 0.3 |
 
 The first five rows cannot be told apart from the dispatcher's and the engine's changes, which this path needed or followed by minutes.

@@ -18,6 +18,7 @@ import org.tallyway.log.link.Delivered;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.Loop;
+import org.tallyway.spend.OutcomeRule;
 
 /**
  * One call's rows among the open payouts. The caller waits for a time of its choosing, and the
@@ -75,6 +76,7 @@ final class Waiting implements Waiter {
   private Consumer<BitSet> giveBack = _ -> {};
   private List<Row> toTell = new ArrayList<>();
   private Loop.Timer timer = () -> {};
+  private boolean joining;
   private int size;
   private int untold;
   private int untaken;
@@ -136,9 +138,10 @@ final class Waiting implements Waiter {
 
   /**
    * In place of {@link #start}, for repeats that join their first tries. {@code rest} is given
-   * those that are not open, and later those that have not ended in time.
+   * those that are not open, and later those that have no final outcome in time.
    */
   void startJoining(Loop dispatchLoop, Duration time, Consumer<BitSet> rest) {
+    joining = true;
     giveBack = rest;
     timer =
         dispatchLoop.schedule(
@@ -170,7 +173,10 @@ final class Waiting implements Waiter {
   @Override
   public void ended(int index, Delivered delivered) {
     Row row = rows[index];
-    if (row != null) {
+    if (joining && !OutcomeRule.hasEnded(delivered.outcome()) && delivered.refusal().isEmpty()) {
+      // Somebody else may have paid or cancelled it since its last try.
+      takeBack(index);
+    } else if (row != null) {
       row.learn(delivered);
       row.ended = true;
       toTell.add(row);

@@ -10,7 +10,7 @@ Each change of leader makes a lane repeat all that is at the banks, on a replica
 | A move "since this node is far", 2 to 11 s after a frozen leader | five replicas on three sites | The election had gone to a distant site. |
 | Two moves to a distant site and back | the same | The callers' mean distance swung as backlogs drained. |
 | A ledger that handed over every 10 to 60 s "since this node is slow" | the same, with no fault | Its one loop was full in bursts, while most of its processors were idle. |
-| Followers ready after 1.3 s, and the leader only after 4.5 s | the same, after a power cut | Only the newest log can be elected, and that replica had the most to apply again. |
+| A follower ready 1.3 s after its port opened, and the leader only after 4.5 s | the same, after a power cut | Only the newest log can be elected, and that replica had the most to apply again. |
 
 ## Busy is not lost
 
@@ -44,7 +44,8 @@ The leader says who is well placed, in the readings that followers already fetch
 - A move towards callers who are not beside the other replica either takes 30 s of evidence, not 1.5.
 - Callers report their shortest round trip of the last minute, not of the last second or two.
 
-These three have tests, and were not timed at full size.
+The first two have tests. With all three, each of three faults at full size made one election. The log's lead still moved twice afterwards: once back to the callers' site when its cut had healed,
+and once "since this node is slow", 15 s after an election, on machines whose host withheld up to half of their processors.
 
 ## After a restart
 

@@ -37,9 +37,16 @@ The first fault is dearer than the second with an equally new successor, so abou
 
 It has a cost. A load that began while the followers were practising on the same machine waited 1.2 and 1.3 s in its first seconds, against 0.8 to 1.2, and 3.4 s in the run that lost processors.
 
+## What went wrong
+
+- **The practice stopped real nodes.** On a busy machine a practice replica asked its peer for the board's status, and checked the certificate, which the stand-in had not signed. Any failure on any thread halted the process, and every standby practises at the same age.
+  The stand-in now signs, and a failure on a warm-up's thread ends only the warm-up.
+- **It competed with the start.** It began 8 s after the process did. After a power cut with one slow replica, that was during the roll call, on the node that was about to lead. The 8 s now count from when the node first knows a leader.
+
 ## What stands in the way
 
-DEOPT
+The rest of the gap was not traced. A new leader's process was busy on about five cores for 3 s, so compiling is the first suspect: code that was optimised for the practice's branches must be compiled again for the real ones.
+Its door and its connections to the engine and the gateways also start small. A profile of a takeover, by thread, would tell these apart.
 
 The ledger and the gateways keep their warm-ups. The ledger's already runs its real machine in a real group. The gateway's is still an imitation.
 

@@ -66,8 +66,39 @@ Two traps. Linking the plain archive with `-XX:+AOTClassLinking` needs no second
 
 A gateway's kept its port shut for 3 s, while the payouts that would have warmed it waited. The others took processors from the start. So no start waits for one now, and the sandbox bank's is deleted.
 
+A log replica now [practises on a real lane](a-warm-successor.md). What follows is how it was before that.
+
 What is left is for a standby, which meets the leader's code only when it takes over. It practises 8 s or more after its start, one node of a host after another, and stops when real work comes. The log and the gateway now practise on frames.
 `PlainIssuer`, `BatchOrder` and the handling of repeats need a real lane and ledger, and stay cold.
 
 The evidence for keeping them is thin. After the log's leader was killed, the banks were at the full rate again in 2.2 and 1.4 s with warm-ups, and in 2.6, 2.6 and 2.2 s without.
 A comparison for all three roles failed, since two cold clusters on one machine collapsed. The ledger's and the gateway's have no measured gain yet.
+
+## On the rebuilt path
+
+Three replicas restarted under 6,000 cash-outs and a file of 10,000 a second, on one machine of 32 cores. In the quietest of six runs:
+
+| Until | Seconds from the processes' start |
+| --- | --- |
+| the ports are open | 1.6 to 1.9 |
+| all are ready | 2.3 |
+| the banks execute at a quarter of the rate, with about 0.5 s of their own | 3.8 |
+| the longest wait, with the second for which the lane was down | 4.6 |
+
+Over all six the longest wait was 4.6 to 6.1 s, and the host withheld up to a fifth of the processors. Two thirds of the way to the first payout is done before a replica is ready, and the rest is the tenure and cold code.
+[Applying the log again](a-busy-leader-stays.md#after-a-restart) was the largest step on separate machines, and is now bounded.
+
+**No setting of the compilers helped.** Each run restarted the lane once with each, in alternating order. Seconds until the banks were at the full rate:
+
+| | Six runs | Median |
+| --- | --- | --- |
+| as shipped, with four compiler threads | 4.2, 5.7, 6.0, 5.2, 5.2, 5.0 | 5.2 |
+| nine threads | 4.4, 6.7, 6.5, 5.5, 5.8, 5.9 | 5.9 |
+| no full profiling while the optimising compiler has a queue (`Tier3DelayOn=1`) | 4.8, 5.0, 5.4, 6.1, 4.8, 5.3 | 5.2 |
+| nine threads, and thresholds of about a third | 4.4, 6.8, 6.4, 7.5, 5.5, 6.0 | 6.2 |
+
+The guess was that the one thread of the quick compiler held code in the interpreter, since it works for 1.3 s before the first payout. More of them only took processors from the payouts. None was tried with a machine for each replica.
+
+The caches' training now restarts its lane and repeats a payout. Under ZGC, the product's lambdas that a leader made in its first 10 s fell from 370 to 139, and a follower's from 80 to 46. The path changed between those counts too, and the gain in time was lost in the noise.
+
+What is left before the port opens is about 1.1 s of the main thread, spread thinly over the command line, the configuration, the log and the wiring. The roll call then waits for the slowest replica: on separate machines, one that was starved by its host took 13 s, against 3.4 s for the first.

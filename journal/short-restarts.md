@@ -85,7 +85,7 @@ Three replicas restarted under 6,000 cash-outs and a file of 10,000 a second, on
 | the banks execute at a quarter of the rate, with about 0.5 s of their own | 3.8 |
 | the longest wait, with the second for which the lane was down | 4.6 |
 
-Over all six the longest wait was 4.6 to 6.1 s, and the host withheld up to a fifth of the processors. Two thirds of the way to the first payout is done before a replica is ready, and the rest is the tenure and cold code.
+Over all six the longest wait was 4.6 to 6.1 s, or 8.6 s where the backlog of the restart before had not gone, and the host withheld up to a fifth of the processors. Two thirds of the way to the first payout is done before a replica is ready, and the rest is the tenure and cold code.
 [Applying the log again](a-busy-leader-stays.md#after-a-restart) was the largest step on separate machines, and is now bounded.
 
 **No setting of the compilers helped.** Each run restarted the lane once with each, in alternating order. Seconds until the banks were at the full rate:

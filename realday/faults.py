@@ -32,7 +32,7 @@ def _freeze_leader(machine: Machine, leader: Node) -> None:
 
 def _cut_site(machine: Machine, leader: Node) -> None:
     """From everything, the engine and the banks included. On one machine, its nodes freeze instead."""
-    site = next(site for site in machine.plan.sites if leader.host in site)
+    site = machine.plan.cut_off_with(leader.host)
     inside = machine.host in site
     if machine.host.startswith("127."):
         _freeze(machine, machine.nodes if inside else [])

@@ -64,6 +64,11 @@ class Plan:
     def every_host(self) -> list[str]:
         return sorted({host for hosts in self.hosts.values() for host in hosts})
 
+    def cut_off_with(self, host: str) -> list[str]:
+        """Its site's servers. The generators and the banks are only near a site, and still reach the others."""
+        site = next(site for site in self.sites if host in site)
+        return [each for each in site if {*self.jobs_of(each)} & {*NODE_ROLES, "store"} - {"bank"}]
+
     def jobs_of(self, host: str) -> list[str]:
         return [job for job, hosts in self.hosts.items() if host in hosts]
 

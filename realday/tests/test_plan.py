@@ -21,6 +21,11 @@ class PlanTest(unittest.TestCase):
     def test_lanes_may_share_machines_outside_the_engines_site(self) -> None:
         self.assertEqual(two_lanes("a1 a2 b1 b2 c1 a3 a4 b1 b2 c1").lanes, 2)
 
+    def test_a_cut_takes_a_sites_servers_and_leaves_its_engine(self) -> None:
+        self.assertEqual(
+            two_lanes("a1 a2 b1 b2 c1 a3 a4 b1 b2 c1").cut_off_with("a2"), ["a1", "a2", "a3", "a4"]
+        )
+
     def test_a_plan_whose_leaders_could_share_a_machine_is_refused(self) -> None:
         with self.assertRaisesRegex(ValueError, "could share a1"):
             two_lanes("a1 a2 b1 b2 c1")

@@ -3,6 +3,7 @@ package org.tallyway.ledgerapi;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,10 +11,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.json.JsonException;
 
 class FrameAnswerTest implements FrameAnswer.Listener {
   private final List<Object> heard = new ArrayList<>();
@@ -79,6 +82,30 @@ class FrameAnswerTest implements FrameAnswer.Listener {
                   new PaymentReply(new PaymentResult.InDoubt(""), OptionalLong.empty(), true))),
           heard);
     }
+  }
+
+  @Test
+  void aChangedAnswerIsReadOrRefused() {
+    var random = new SplittableRandom(67);
+    var writer = new FrameAnswer.Writer();
+    random.ints(40, 0, FrameAnswer.row(3, 0)).forEach(writer::taken);
+    writer.room("bank", 5);
+    writer.result(1, new PaymentReply(new PaymentResult.InDoubt("r")));
+    byte[] sound = writer.drain().body();
+    int refused = 0;
+
+    for (int i = 0; i < 5000; i++) {
+      byte[] changed = sound.clone();
+      random.ints(2, 0, changed.length).forEach(at -> changed[at] = (byte) random.nextInt());
+      heard.clear();
+      try {
+        new FrameAnswer.Reader(this).read(changed);
+      } catch (InvalidException | JsonException expected) {
+        refused++;
+      }
+    }
+
+    assertTrue(refused > 500 && refused < 5000, refused + " were refused");
   }
 
   @Test

@@ -11,9 +11,9 @@ So a fault moved the load onto dearer and colder code. A cold cluster with no fa
 | **Answers by runs of rows** | A row that was not executed took a JSON object with its reference. | A whole frame of one answer is one record. |
 | **A bank's room in each answer** | A row for a full bank was sent, refused, written to the book and read back. | Not measured apart from the dispatcher that uses it. |
 | **One `Payment` for every row** | `BatchOrder` and `PlainRun` were a second copy of the steps that send money. A row of a frame now makes its path only if something needs it, and its siblings' verdict is reused within a turn. | Four classes fewer. A row that is presented again runs warm code. |
-| **`RivalWatch`** | A row whose claim another gateway held was claimed again through Raft every 10 to 150 ms, and asked its bank four times. | For a frame whose first attempt is at its bank for 2.5 s more: one claim and no enquiry. The old timers give about 24 claims, by arithmetic. |
+| **`RivalWatch`** | A row whose claim another gateway held was claimed again through Raft every 10 to 150 ms, and asked its bank four times. | For a frame whose first attempt is at its bank for 2.5 s more: one claim and no enquiry. With the old timers the same test makes 49 calls. |
 | **`GatewayLink`** | It never retries, and moves work [only on evidence](../gateway/paying.md#which-gateway-the-log-uses). | A frozen gateway costs 1.2 to 1.3 s in the simulator, from 2.3, together with the dispatcher. At full size the target load no longer collapses, together with [the ledger's door](a-door-at-the-ledger.md) and the log's new path. |
-| **Bulk results gather for 25 ms** | With slow banks each row ended alone, and its part carried every bank's room. Those parts were 22% of a gateway's time in a profile, and the rooms half of that. | Not timed alone. |
+| **Bulk results gather for 25 ms** | With slow banks each row ended alone, and its part carried every bank's room. Those parts were 22% of a gateway's time in a profile, and the rooms half of that. | The bulk loops went from 136 and 138 µs a payment to 128 and 131, in turn, with the quick compiler only and 2,500 a second offered. That is less than the profile promised. |
 
 The design had `ClaimRun` carry each row through its grant and its bank, with `Payer` for what fails. That is still two paths. [An earlier entry](batches-at-the-gateway.md#wrong-guesses) had found that objects for each payment are a sixth of the cost in lists,
 so `Payer` now takes every row, and `ClaimRun` only packs what leaves together.

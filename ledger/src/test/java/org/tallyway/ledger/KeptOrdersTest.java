@@ -393,6 +393,25 @@ class KeptOrdersTest extends WitnessedShard {
     assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
   }
 
+  /** The last block is older than the snapshots, so only notes know that an order followed. */
+  @Test
+  void aSiteThatGoesBackBesideAStalledBoardKnowsThatItLacksACancellation() {
+    assertThat(cancel(1)).isEqualTo(CANCELLED);
+    clock.runFor(Duration.ofSeconds(2));
+    board.behindUntil = Long.MAX_VALUE;
+    clock.runFor(Lease.LENGTH);
+    Runnable putBack = snapshotOfTheSite();
+    assertThat(cancel(2)).isEqualTo(CANCELLED);
+    clock.runFor(Duration.ofSeconds(4));
+
+    putBack.run();
+    assertRolledBack();
+
+    assertThat(
+            post("/v1/shard/resume", "{\"reserved_windows\": [1]}").bool("may_lack_cancellations"))
+        .isTrue();
+  }
+
   /** Shows the shard only the calls that a watch of that release makes. */
   private void startWatchOfRelease040(String name) {
     startWatch(name, disk(name), rpc -> new Withholding(rpc, "ledger.keepOrders"));

@@ -16,7 +16,15 @@ A shard's [mark on the board](marks-on-the-board.md) travelled only in blocks. T
 | Marks come every 250 ms beside a backlog, and not every second | 4 marks a second, where there was 1. Demands keep 16 blocks of 20. It does nothing for a slow board. |
 | Each board node syncs a **note** of the mark by itself | With no block taking a mark for 25 s, and one of two watches stopped, every grant after the first leaves in under 100 ms of simulated time. Before, none did. |
 
-The floor is one round trip to the sixth nearest board node and a sync there, after the shard's own commit. Notes are at that floor, but for a wait behind the note that is under way. A longer lease was not tried, since it lets a rollback pay more twice.
+On real processes, one of two watches was killed, and the board's processes were stopped for 240 ms in every 320. `tallyway bench` sent 100 payments a second for 15 s, with no demands. The cluster shared four crowded cores, and the earlier build also lacked other changes. The runs are in their order, and none had a wrong answer.
+
+| Build | Median wait, ms | Longest, ms |
+| --- | --- | --- |
+| with notes | 429 | 1,454 |
+| earlier | 2,810 | 5,845 |
+| with notes | 282 | 968 |
+
+The floor is one round trip to the sixth nearest board node and a sync there, after the shard's own commit. A grant may also wait behind the note that is under way. A longer lease was not tried, since it lets a rollback pay more twice.
 
 ## The first design paid twice
 
@@ -50,7 +58,7 @@ Two bad disks beside a liar still beat it. Blocks would survive that, so notes d
 | Who signs a note? | Nobody. It is encrypted under the ledger's own key, so a liar can hide one and cannot invent one. The parties learn nothing from it. |
 | Does a node with no note count as a reader? | No, or three emptied nodes and the one that was left out would clear a cold shard. But any six answers do, or a board that had lost its notes would keep a shard waiting for ever. `restore` leaves old notes out. |
 | How does a new or upgraded deployment begin, with no notes? | Notes count only once a mark in a block says so, and a leader says so once six nodes have taken one. So it needs no level, and a board of an older release works as before. |
-| What does a resumption take as the head of the orders? | The latest of the block's and the notes'. Notes renew the lease, so the block's may be far older than 15 s, and a short chain would have passed for whole. |
+| What does a resumption take as the head of the orders? | The latest of the block's and the notes'. Notes renew the lease, so the block's may be far older than 15 s, and a short chain would have passed for whole. `KeptOrdersTest` shows that. |
 | What does it cost a quiet board? | One call to each node for each shard in 10 s, with a sync if the mark has moved. |
 
 ## What stands in the way

@@ -42,6 +42,15 @@ Its power cut killed the replicas and dropped their page cache, but left their r
 
 In simulated time, a lane of three with identities issues within 1.5 s of its start, where it waited for its margin. Thirty seeds of `scripts/simulate --identities` met 45 power cuts of a group or of everything, and broke no promise. That simulator runs no second lane, so the copies are raced only in `RebootedLaneTest`.
 
+On real processes, a small real day had three replicas, 90 payouts a second and four crowded cores. It ran once each way, with made-up identities and an injected boot id. Neither run had a wrong answer or lost the bond.
+
+| After the lane's power cut | Replicas ready, s | Longest wait of a cash-out, s |
+| --- | --- | --- |
+| no identities | 8.8 | 14.4 |
+| identities | 7.5 | 10.1 |
+
+The board ran on, so the start hid most of the wait. With identities the stall is the second without power, the start, and 1.6 s more. So the start is now what stands between a power cut and 5 s.
+
 ## What remains
 
 - If most replicas are cloned, each with its own original's identity, directory and address, and the original is cut off from the board, the clones take over at once. Without identities the cut must last 12 s.

@@ -66,6 +66,6 @@ The bound counts items. One in seconds would admit everything until the head was
 ## What stands in the way
 
 An engine without the library gets none of this. With a time limit of 3 s and a repeat at the next node, a frozen leader costs it 3.4 s at 4,800 a second, which is its own limit and little more.
-After an outage of 5 s it waits 10.6 s. Its requests use up their time in its own connections, reach the lane just before they are given up, and are sent again. No rule at the lane can see that.
+After an outage of 5 s it waits 8.4 to 10.6 s. Its requests use up their time in its own connections, reach the lane just before they are given up, and are sent again. No rule at the lane can see that.
 
 Each of a client's up to four threads has its own queue and connections, so the order holds within a thread, and only roughly between them.

@@ -27,7 +27,6 @@ class StallsTest {
 
   private static final Map<Upset, Report> AT_HIGH_LOAD = new ConcurrentHashMap<>();
 
-  /** Expected to fail: a repeat reads its id and its batch again, and asks the ledger. */
   @Test
   void anOpenPayoutCostsUnderOneAndAHalfFirstTries() {
     // The load stops with the fault, so that new payouts do not thin the figure out.
@@ -36,7 +35,7 @@ class StallsTest {
             Trial.of(HIGH_SHARE * CAPACITY, Upset.FROZEN_LEADER, Duration.ZERO).withPlainEngine());
 
     assertThat(report.openPayouts()).isGreaterThan(200);
-    stillFails(() -> assertThat(report.workForOpenPayout()).isLessThan(MOST_WORK));
+    assertThat(report.workForOpenPayout()).isLessThan(MOST_WORK);
   }
 
   @Test

@@ -75,7 +75,7 @@ A batch is still hashed whole to send one row of it, so a single bank's backlog 
 
 ## What is left
 
-- The room has about as many lines as before: 3,550 against 3,415. The second path went, and the table, the lines and the takeover came.
+- The room has more lines than before: 3,576 against 3,415. The second path went, and the table, the lines and the takeover came.
 - An engine without the library still costs 1.7 first tries for each open payout in the table above. Its repeats are of finished payouts, so they read the book and the ledger.
 - A repeat that waits for another leader's try learns of its end by asking, up to 300 ms late.
 - The lines of rows that wait for their own reasons are in the leader's memory, as before.

@@ -65,7 +65,7 @@ class Plan:
         return sorted({host for hosts in self.hosts.values() for host in hosts})
 
     def cut_off_with(self, host: str) -> list[str]:
-        """Its site's servers. The generators and the banks are only near a site, and still reach the others."""
+        """Its site's servers. Generators and banks are only near a site, and still reach the others."""
         site = next(site for site in self.sites if host in site)
         return [each for each in site if {*self.jobs_of(each)} & {*NODE_ROLES, "store"} - {"bank"}]
 

@@ -124,6 +124,25 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [pushing-back](pushing-back.md) | A caller's HTTP/2 window follows how long its payouts stay in the log. |
 | [bulk-by-waits](bulk-by-waits.md) | Bulk takes what cash-outs leave. |
 
+## One owner for each payout
+
+These replace the paths of one-call, plain-payouts and whole-batches.
+
+| Entry | Decision |
+| --- | --- |
+| [one-way-to-a-slot](one-way-to-a-slot.md) | The lane's leader owns each payout, each row of a round has its own verdict, and a repeat joins its first try. |
+| [one-door](one-door.md) | One door at the leader, counted in payouts, and how wide the HTTP window and a file's room are. |
+| [open-payouts](open-payouts.md) | One table owns each payout from its slot to its outcome. |
+| [one-way-through-a-gateway](one-way-through-a-gateway.md) | Sparse frames, one way to a claim, and the log's own link. |
+| [a-door-at-the-ledger](a-door-at-the-ledger.md) | Why an overloaded shard paid nothing, and what its leader spent its time on. |
+| [one-queue-at-the-engine](one-queue-at-the-engine.md) | Oldest first, measured against newest first; a bound; and when a leader is left. |
+| [one-busy-connection](one-busy-connection.md) | Other loops help one busy connection. |
+| [a-busy-leader-stays](a-busy-leader-stays.md) | One fault makes one change of leader. |
+| [a-warm-successor](a-warm-successor.md) | A follower practises on a real lane of its own. |
+| [the-same-machine](the-same-machine.md) | A rebooted replica proves that it is the same machine, and skips the wait for a copy. |
+| [notes-beside-the-blocks](notes-beside-the-blocks.md) | Marks that wait for no block, and the two designs that paid twice in a model. |
+| [lending-stripes-places](lending-stripes-places.md) | The ledger lends Stripe's places to any number of gateways. |
+
 ## An old log
 
 | Entry | Decision |
@@ -136,6 +155,12 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [stalls-on-an-old-log](stalls-on-an-old-log.md) | Fresh memory, a flood that every node answered, and each goal of the old log with its figures |
 | [ids-at-any-age](ids-at-any-age.md) | Tiers of fingerprints against a hash file and RocksDB, at 2 billion ids. |
 | [counts-log-and-sweep](counts-log-and-sweep.md) | Changes to the counts go to a short log, and an even sweep stores them. |
+| [an-old-account-read-once](an-old-account-read-once.md) | A bucket is searched and hashed where it was read, once, and cold reads are announced. |
+| [one-uploader](one-uploader.md) | One follower uploads to each store, each node still reads back for itself, and the leader is spared. |
+| [an-empty-replica-in-an-hour](an-empty-replica-in-an-hour.md) | Three throttles on a copy, and the projection for ten years. |
+| [a-feed-that-keeps-up](a-feed-that-keeps-up.md) | Why one cursor read a tenth of the target, and the index fell behind. |
+| [lanes-from-the-start](lanes-from-the-start.md) | Preloading several lanes, files without receipts, and why eight lanes may have carried 5.5 times one. |
+| [what-an-idle-cluster-costs](what-an-idle-cluster-costs.md) | Three ways to rest the board, of which one was kept. |
 | [backing-up-a-running-node](backing-up-a-running-node.md) | A backup is what a power cut could have left. |
 | [sizes-before-objects](sizes-before-objects.md) | What a long history took while every node kept all of it. |
 

@@ -44,6 +44,18 @@ A finished repeat read its batch again, and then every event of its page in the 
 
 The floor is about 1.3, since a repeat must be parsed and answered. What is left above it is the book's page, the new leader's own takeover, and the relayed answer, which is JSON.
 
+## A calm lane
+
+The commit that made the one path took turns with its parent, on one machine of 32 cores, with a new log. The commands were `tallyway bench --rate max`, for 8 s after 12, and then the same with `--batch 500`, for 6 s after 4.
+
+| A second | Two paths | One path |
+| --- | --- | --- |
+| Single payouts | 61,600; 76,400; 75,500 | 73,200; 75,900; 79,600 |
+| Payouts in lists | 91,800; 101,000; 101,100 | 89,700; 94,400; 98,700 |
+
+Singles are unchanged. Lists were 2 to 7% slower in each pair, and their p99 was 231 to 523 ms against 211 to 251. That was not traced.
+Every frame now passes the dispatcher's one loop, and a file's room starts at one round. No answer was wrong.
+
 ## A row waits only for itself
 
 One row with a `ref` used to hold its list for up to 4 s. Now only the rows that have one, and those that they name, wait for the check.

@@ -272,7 +272,7 @@ public final class Host {
 
   /** As {@code tallyway restore} does. A watch's snapshot, marks and all, could hide a rollback. */
   private void deleteMarks() throws IOException {
-    for (Path file : FileTrees.walk(dataDir)) {
+    for (Path file : FileTrees.walk(dataDir).reversed()) {
       if (dataDir.relativize(file).toString().startsWith(Witness.FILE_PREFIX)) {
         Files.delete(file);
       }

@@ -58,7 +58,7 @@ Two bad disks beside a liar still beat it. Blocks would survive that, so notes d
 | Who signs a note? | Nobody. It is encrypted under the ledger's own key, so a liar can hide one and cannot invent one. The parties learn nothing from it. |
 | Does a node with no note count as a reader? | No, or three emptied nodes and the one that was left out would clear a cold shard. But any six answers do, or a board that had lost its notes would keep a shard waiting for ever. `restore` leaves old notes out. |
 | How does a new or upgraded deployment begin, with no notes? | Notes count only once a mark in a block says so, and a leader says so once six nodes have taken one. So it needs no level, and a board of an older release works as before. |
-| What does a resumption take as the head of the orders? | The latest of the block's and the notes'. Notes renew the lease, so the block's may be far older than 15 s, and a short chain would have passed for whole. `KeptOrdersTest` shows that. |
+| What does a resumption take as the head of the orders? | The block's, and the chain is whole only if every later note agrees. Notes renew the lease, so the block's may be far older than 15 s, and by itself would let a short chain pass for whole. Taking the latest of them all was wrong too: one node can keep a note of a history that was given up, with a greater index than the block's. A confirmed freeze was then dropped, and a cancelled receipt granted. `KeptOrdersTest` shows both. |
 | What does it cost a quiet board? | One call to each node for each shard in 10 s, with a sync if the mark has moved. |
 
 ## What stands in the way

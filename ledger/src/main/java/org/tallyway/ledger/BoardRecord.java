@@ -2,6 +2,7 @@ package org.tallyway.ledger;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -93,14 +94,23 @@ final class BoardRecord {
         .isPresent();
   }
 
-  /**
-   * Notes may have renewed the lease, and so let orders be confirmed, long after the last block.
-   */
+  /** The head of the chain of orders in the last block. */
   Optional<Salvage.Counted> counted() {
-    return all()
-        .max(LATER)
-        .filter(_ -> isRead())
-        .flatMap(its -> its.orders().map(head -> new Salvage.Counted(its.mark(), head)));
+    return note.filter(_ -> isRead()).flatMap(BoardRecord::countedBy);
+  }
+
+  /** The heads in the notes that come after that block. */
+  List<Salvage.Counted> notedSince() {
+    return notes
+        .read()
+        .filter(its -> note.stream().allMatch(inBlock -> LATER.compare(its, inBlock) > 0))
+        .flatMap(its -> countedBy(its).stream())
+        .distinct()
+        .toList();
+  }
+
+  private static Optional<Salvage.Counted> countedBy(MarkNote note) {
+    return note.orders().map(head -> new Salvage.Counted(note.mark(), head));
   }
 
   /** How many of this replica's own links the board has counted. */
@@ -226,7 +236,6 @@ final class BoardRecord {
     return note.isPresent() && note.get().notesCount();
   }
 
-  /** The block's first, so that it wins a tie. */
   private Stream<MarkNote> all() {
     return Stream.concat(note.stream(), notes.read());
   }

@@ -38,7 +38,32 @@ record Salvage(List<OrderLink> links, long lost, boolean whole, boolean hasFreez
   /** What the board's note says: the chain had this head by the mark, or soon after it. */
   record Counted(Mark mark, Head head) {}
 
+  /**
+   * The block says which links are replayed. Notes may have renewed the lease, and so let orders be
+   * confirmed, long after it. But a note may be of a history that was given up, whatever its index,
+   * so it can only add doubt.
+   */
   static Salvage of(
+      OrderChain own,
+      History history,
+      Optional<Counted> inBlock,
+      List<Counted> notedSince,
+      Map<String, Copy> copies,
+      Pins pins) {
+    return notedSince.stream()
+        .map(note -> by(own, history, Optional.of(note), copies, pins))
+        .reduce(by(own, history, inBlock, copies, pins), Salvage::doubtedBy);
+  }
+
+  private Salvage doubtedBy(Salvage other) {
+    return new Salvage(
+        links,
+        Math.max(lost, other.lost),
+        whole && other.whole && last().equals(other.last()),
+        hasFreezes && other.hasFreezes);
+  }
+
+  private static Salvage by(
       OrderChain own,
       History history,
       Optional<Counted> onBoard,
@@ -147,8 +172,11 @@ record Salvage(List<OrderLink> links, long lost, boolean whole, boolean hasFreez
 
   /** The command that replays them, in the entry that resumes. */
   Command replay() {
-    Place last = links.isEmpty() ? Place.START : links.getLast().place();
     return new Command(
-        Command.Type.REPLAY_ORDERS, new Replaying.Finding(last, whole, hasFreezes).toBytes());
+        Command.Type.REPLAY_ORDERS, new Replaying.Finding(last(), whole, hasFreezes).toBytes());
+  }
+
+  private Place last() {
+    return links.isEmpty() ? Place.START : links.getLast().place();
   }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.control.Freeze;
+import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.HeldAttempt;
@@ -24,6 +25,7 @@ import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.ShardFreezes;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.http.HttpResult;
@@ -34,6 +36,7 @@ import org.tallyway.runtime.store.Act;
 import org.tallyway.runtime.store.ActList;
 import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Presentation.SealCheck;
 import org.tallyway.spend.Settlement;
 import org.tallyway.spend.Settlement.Ending;
 import org.tallyway.spend.SlotState;
@@ -410,6 +413,62 @@ class KeptOrdersTest extends WitnessedShard {
     assertThat(
             post("/v1/shard/resume", "{\"reserved_windows\": [1]}").bool("may_lack_cancellations"))
         .isTrue();
+  }
+
+  /**
+   * A shard gets ahead of all but east and one board node, and grants none of that. A copy then
+   * opens without those two, and confirms orders. The first disks return, and their note has the
+   * greater index.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"cancellation", "freeze", "freeze that no watch has"})
+  void aNoteOfAHistoryThatWasGivenUpHidesNoOrderThatABlockCounted(String order) {
+    record("before", "");
+    pause();
+    down.add("west");
+    board.behindUntil = Long.MAX_VALUE;
+    board.slow.addAll(MemoryBoard.NAMES.subList(1, 7));
+    MemoryGroup copy = group.copy(outside);
+    for (int slot = 100; slot < 140; slot++) {
+      var claim = new Presentation.Claim("bank-0", slot);
+      var shown = new Presentation(slot(slot), new Hash(1, slot, 0, 0), SealCheck.MATCHES, claim);
+      gateway.present(0, List.of(new Bundle(List.of(shown), new byte[20])), (_, _) -> {});
+      clock.runFor(Duration.ofMillis(50));
+    }
+    backup = group.copy(outside);
+    down.addAll(REPLICAS);
+    clock.runFor(Lease.LENGTH);
+
+    board.behindUntil = Long.MIN_VALUE;
+    board.slow.clear();
+    start(copy);
+    down.clear();
+    down.addAll(List.of("east", MemoryBoard.NAMES.getFirst()));
+    clock.runFor(Duration.ofSeconds(8));
+    if (order.equals("cancellation")) {
+      assertThat(cancel(2)).isEqualTo(CANCELLED);
+    } else {
+      offer(FREEZE);
+    }
+    pause();
+
+    down.clear();
+    if (order.equals("freeze that no watch has")) {
+      loseTheWatchesToo();
+    }
+    JsonValue answer = rollBackAndResume();
+
+    switch (order) {
+      case "cancellation" -> {
+        ruleNotExecuted(2);
+        assertThat(claim(2)).isEqualTo(CANCELLED);
+      }
+      case "freeze" -> assertThat(claim(LATER_SLOT)).contains(new SlotState.Frozen());
+      default -> {
+        assertThat(claim(LATER_SLOT)).isEmpty();
+        assertThat(answer.bool("may_lack_freezes")).isTrue();
+      }
+    }
   }
 
   /** Shows the shard only the calls that a watch of that release makes. */

@@ -141,6 +141,7 @@ Two holes showed while this was designed.
 A gap now holds for all of its bond's windows, and not from the one where it was found. If an earlier window has the lower count, that convicts.
 
 `DirectedCheatsTest` plays these under the board's real rules, with 300 gaps and every answer at the last moment. It also has the free miss on the standing bond, which only a script on real processes had.
+That script posts a bond while the log is off, and `bond post` now [waits for the log](a-new-bond-waits.md). With the log started first, release 0.4.0 keeps its bond, and this one loses it.
 
 The mixes then failed in 2 of their first 900 seeds, and `CheatingTest` runs both.
 
@@ -162,7 +163,7 @@ The third is a limit. The root may be random bytes, so [only the operator's sile
 An honest log that had to answer for every seal would keep all its past counts for ever, and even then a bond can be withdrawn in 7 days. So every design has a horizon, and an absence that outlasts it. One watch that is up convicts for all.
 The operator cannot bring this about by starving a running watch, since a complaint stops the clock and a forward audit judges each new seal.
 
-The fourth costs only time: that watch's vouch releases no hold or claw-back in those windows, so they need another watch or a person. It could be mended, by judging those roots again once the skip proves paid for. That needs the mirror's own counts of those windows, which it drops as a log does, and it was not built.
+The fourth costs only time: that watch's vouch releases no hold or claw-back in those windows, so they need another watch or a person. It could be mended, by judging those roots again once the skip proves paid for. That needs the mirror's own counts of those windows, which it drops as a log does. It is a [known issue](../docs/known-issues.md).
 
 ## What remains
 

@@ -1,6 +1,7 @@
 package org.tallyway.simulator.cheats;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -212,32 +213,51 @@ class DirectedCheatsTest {
     assertLostTo(error < 0 ? Offence.COUNT_TOO_LOW : Offence.MISSED_DEMAND);
   }
 
-  /** The seals that can still be named show no gap, since the account has had its next entry. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aGapBehindALaterEntryCostsTheBondOnlyIfUnpaidThoughTheWatchWasLongDown(boolean isPaid) {
-    Leaf kept = withholdUncounted(List.of(own)).getFirst();
-    defence.show(kept.slot());
+  @Test
+  void anUnpaidGapBehindALaterEntryCostsTheBondThoughTheWatchWasLongDown() {
+    restateAGapWhileTheWatchIsLongDown(1);
+
+    workUntil(() -> false);
+
+    assertLostTo(Offence.MISSED_DEMAND);
+  }
+
+  /** Expected to fail: the watch has dropped the counts with which to judge that root again. */
+  @Test
+  void aPaidGapBehindALaterEntryIsConcededThoughTheWatchWasLongDown() {
+    long first = restateAGapWhileTheWatchIsLongDown(0);
+    long next = books.openWindow();
+
+    workUntil(() -> vouchesFrom(first));
+
+    assertThat(chain.status().bond()).isPositive();
+    assertThat(vouchesFrom(next)).isTrue();
+    boolean conceded = vouchesFrom(first);
+    assertThatThrownBy(() -> assertThat(conceded).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
+  /**
+   * Gives the new bond's first window, which also counts so many entries that nobody has paid for.
+   * The seals that can still be named show no gap, since each account has had its next entry.
+   */
+  private long restateAGapWhileTheWatchIsLongDown(int unpaid) {
+    defence.show(withholdUncounted(List.of(own)).getFirst().slot());
     pass(5);
+    long first = books.openWindow();
+    long counted = books.highest(victim) + unpaid;
     auditor.staysDownDuring(
         () -> {
           postBond();
-          seal(() -> books.falseCounts.put(victim, isPaid ? 1L : 2L));
+          seal(() -> books.falseCounts.put(victim, counted));
           books.falseCounts.clear();
-          seal(() -> decide(own));
-          seal(() -> books.put(victim, isPaid ? 2 : 3));
+          seal(
+              () -> {
+                decide(own);
+                books.put(victim, counted + 1);
+              });
           workUntil(() -> false);
         });
-    long next = books.openWindow();
-
-    workUntil(() -> isPaid && vouchesFrom(next));
-
-    if (isPaid) {
-      assertThat(chain.status().bond()).isPositive();
-      assertThat(vouchesFrom(next)).isTrue();
-    } else {
-      assertLostTo(Offence.MISSED_DEMAND);
-    }
+    return first;
   }
 
   /** Has one bond pay for many accounts' entries, which the next then counts. */

@@ -1,8 +1,8 @@
 package org.tallyway.objects;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.tallyway.runtime.store.ObjectId;
@@ -24,12 +24,9 @@ final class UploadTurn {
    */
   private static final Duration STANDING_IN = Duration.ofMinutes(10);
 
-  /** A walk waits at one object of each list, and an object may be given up meanwhile. */
-  private static final int MOST_AWAITED = 64;
-
   private final IntSupplier replicasBefore;
   private final LongSupplier nanoTime;
-  private final Map<ObjectId, Long> lackedSinceNanos = new HashMap<>();
+  private final SequencedMap<ObjectId, Long> lackedSinceNanos = new LinkedHashMap<>();
 
   /** A small object may have to wait behind such a one. */
   private long largestBytes;
@@ -42,7 +39,10 @@ final class UploadTurn {
     standsInUntilNanos = nanoTime.getAsLong();
   }
 
-  /** Ask again until it is, or the store has the object. */
+  /**
+   * Ask again until it is, or the store has the object. The wait runs from the first object that is
+   * still lacked, since a walk leaves the one that it awaits as newer ones come.
+   */
   synchronized boolean isDue(ObjectId lacked) {
     long now = nanoTime.getAsLong();
     int before = replicasBefore.getAsInt();
@@ -50,10 +50,10 @@ final class UploadTurn {
     if (before == 0 || now - standsInUntilNanos < 0) {
       return true;
     }
-    long since = lackedSinceNanos.computeIfAbsent(lacked, _ -> now);
+    lackedSinceNanos.putIfAbsent(lacked, now);
+    long since = lackedSinceNanos.sequencedValues().getFirst();
     Duration each = LEAST_WAIT.plusMillis(largestBytes / BYTES_A_MILLI);
-    if (now - since < each.multipliedBy(before).toNanos()
-        && lackedSinceNanos.size() <= MOST_AWAITED) {
+    if (now - since < each.multipliedBy(before).toNanos()) {
       return false;
     }
     lackedSinceNanos.clear();

@@ -83,6 +83,21 @@ class SharedUploadsTest {
   }
 
   @Test
+  void theWaitEndsThoughNewObjectsKeepTakingThePlaceOfTheAwaitedOne() {
+    replicas.subList(1, 5).forEach(replica -> replica.loop.crash());
+    Duration wait = UploadTurn.LEAST_WAIT.multipliedBy(4);
+    Duration period = wait.dividedBy(2L * Catalog.NEWEST_KEPT);
+
+    for (int i = 0; i < 20 * Catalog.NEWEST_KEPT; i++) {
+      add(100);
+      clock.runFor(period);
+      assertThat(ids.subList(0, Math.max(0, ids.size() - 3 * Catalog.NEWEST_KEPT)))
+          .allMatch(a::holdsSound)
+          .allMatch(b::holdsSound);
+    }
+  }
+
+  @Test
   void aNewObjectIsReadBackAtAPaceThatKeepsUpWithAFullLane() {
     replicas.subList(0, 4).forEach(replica -> replica.loop.crash());
     Replica alone = replicas.getLast();

@@ -129,6 +129,33 @@ class PackingTest {
         .isEqualTo(PackedLane.ids(atOnce.lane.archive));
   }
 
+  @Test
+  void anObjectInHandIsBegunAgainIfAWriteOffEndsItSooner() {
+    var late = new PackedLane(packed.clock, 1);
+    for (TestLane each : List.of(lane, late.lane)) {
+      for (int entries : List.of(20, 40_000, 1)) {
+        each.fill(entries, 30);
+        each.seal();
+      }
+    }
+    packed.pack();
+    assertThat(packed.root.resolve(LocalFolder.UNFINISHED)).isNotEmptyDirectory();
+
+    for (PackedLane each : List.of(packed, late)) {
+      each.directory.open("entries-0000000000000000.seg").damage(40);
+    }
+    late.writeOff();
+    lane.archive.writeOff(late.writeOffs.lines);
+    late.pack();
+    packed.clock.runFor(Duration.ofSeconds(1));
+    List.of(packed, late).forEach(PackedLane::pack);
+
+    assertThat(PackedLane.ids(lane.archive))
+        .hasSize(2)
+        .isEqualTo(PackedLane.ids(late.lane.archive));
+    assertThat(packed.root.resolve(LocalFolder.UNFINISHED)).isEmptyDirectory();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void aNodeThatCrashesAtAnyStepMakesTheSameObjectsAsOneThatPacksAtTheEnd(long seed) {

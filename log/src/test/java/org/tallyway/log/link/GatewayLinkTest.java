@@ -248,8 +248,10 @@ class GatewayLinkTest {
       gateway.atBank = Duration.ofSeconds(1);
     }
     sendFor(link, 200);
+    run(1100);
 
     assertThat(rows()).filteredOn(rows -> rows > 0).hasSize(used);
+    assertThat(heard).hasSize(10).containsOnly("later executed {0}");
   }
 
   @Test
@@ -281,6 +283,23 @@ class GatewayLinkTest {
     }
 
     assertThat(heard).containsExactly("of 2 UNKNOWN {0} 0");
+  }
+
+  @Test
+  void aFrameThatLeftAFrozenGatewayGoesOnAtAnotherWhichGetsTheNextToo() {
+    GatewayLink link = linkTo(2);
+    gateways.getFirst().frozen = true;
+    Frame frame = frameOf(2);
+    send(link, "f", frame, Priority.INSTANT);
+    run(450);
+    send(link, "again", frame, Priority.INSTANT);
+    run(550);
+    send(link, "next", frameOf(2), Priority.INSTANT);
+    run(1000);
+
+    assertThat(heard)
+        .containsExactly("f UNKNOWN {0, 1} 0", "again executed {0, 1}", "next executed {0, 1}");
+    assertThat(gateways).map(its -> its.requests).containsExactly(1, 2);
   }
 
   @Test
@@ -333,7 +352,7 @@ class GatewayLinkTest {
     run(20);
     gateways.getFirst().claiming = Duration.ofSeconds(3);
     send(link, "stuck", frameOf(1), Priority.INSTANT);
-    sendFor(link, 760);
+    sendFor(link, 700);
     assertThat(heard).contains("stuck UNKNOWN {0} 0");
 
     int before = gateways.getFirst().rows;

@@ -1,5 +1,6 @@
 package org.tallyway.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallyway.ledger.MemoryBoard.NAMES;
 
@@ -61,7 +62,7 @@ class BoardNotesTest extends WitnessedShard {
   void aLiarAnOldDiskAndALostWatchTogetherHideNoGrant() {
     Bytes shown = lastNoteOf(0);
     board.liars.put(NAMES.get(0), call -> call.equals(NoteCall.toRead(0)) ? shown : call.offered());
-    MemoryDirectory oldDisk = snapshotOf(board.disks.get(NAMES.get(1)));
+    MemoryDirectory oldDisk = snapshotOf(requireNonNull(board.disks.get(NAMES.get(1))));
     board.slow.add(NAMES.get(2));
     MemoryGroup old = grantThatOnlyNotesRemember();
 

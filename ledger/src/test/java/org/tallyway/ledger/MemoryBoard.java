@@ -1,5 +1,7 @@
 package org.tallyway.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -81,7 +83,7 @@ final class MemoryBoard {
 
   /** The last that the node was offered. */
   Bytes noteOf(String node) {
-    return offers.get(node);
+    return requireNonNull(offers.get(node));
   }
 
   private void takeNote(String node, RpcRequest request) {
@@ -92,7 +94,7 @@ final class MemoryBoard {
     if (liar != null) {
       request.reply(liar.apply(call).array());
     } else if (!slow.contains(node)) {
-      keepers.get(node).answer(request);
+      requireNonNull(keepers.get(node)).answer(request);
     }
   }
 

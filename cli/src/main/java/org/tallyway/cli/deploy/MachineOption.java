@@ -63,7 +63,7 @@ final class MachineOption {
   private static String ask() {
     Console terminal = System.console();
     String line =
-        terminal == null ? "" : Objects.requireNonNullElse(terminal.readLine(QUESTION), "");
+        terminal == null ? "" : Objects.requireNonNullElse(terminal.readLine("%s", QUESTION), "");
     return line.isBlank() ? NONE : line.strip();
   }
 }

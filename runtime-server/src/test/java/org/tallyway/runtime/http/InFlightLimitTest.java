@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InFlightLimitTest {
   private static final int BYTES = 200;
   private static final long NANOS_IN_MILLI = 1_000_000;
-  private static final long LONGEST_STAY_MS = 5 * InFlightLimit.QUEUE_NANOS / 2 / NANOS_IN_MILLI;
+  private static final long LONGEST_STAY_MS = 1000;
 
   private record Payout(long enteredMs, long dueMs) {}
 

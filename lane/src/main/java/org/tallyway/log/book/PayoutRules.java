@@ -144,7 +144,9 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
     return Math.abs(clock.millis() - sinceUtcMs) < rest.toMillis();
   }
 
-  /** The leader that took a payout may have died, and the next must find out while it may be sent. */
+  /**
+   * The leader that took a payout may have died, and the next must find out while it may be sent.
+   */
   private Duration leftInHand() {
     return Collections.min(List.of(firstTry.plus(REPORTING), maxAge.dividedBy(2)));
   }

@@ -186,7 +186,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [an-order-names-what-it-removes](an-order-names-what-it-removes.md) | Limits merge one by one, and resuming a bank pays only what was shown. |
 | [upgrade-gate](upgrade-gate.md) | An early restart can go back to the older release. |
 | [an-admin-token-for-each-role](an-admin-token-for-each-role.md) | Derived from the party's, which stays out of packs; and the lock that `backup` goes by. |
-| [answers-and-the-feed](answers-and-the-feed.md) | `outcome_at_ms`, the status `recorded`, and an export's sum. |
+| [answers-and-the-feed](answers-and-the-feed.md) | `outcome_at_ms`, a claw-back that moved no money, and an export's sum. |
 | [the-last-step-to-the-bank](the-last-step-to-the-bank.md) | The command sends each bank file itself; reports' names; the machine's authorities. |
 | [what-a-bank-means](what-a-bank-means.md) | A code that fits either side never rejects; the ledger keeps the set of a bank's returns. |
 | [refused-requests](refused-requests.md) | Finding the row that spoils a list, why a 4xx frees nothing by default, and lists that go round. |

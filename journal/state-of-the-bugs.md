@@ -28,17 +28,15 @@ where the system cannot know, it refuses, waits or lists the case for a person. 
 | What a bank means | [A payer's block](bugs/one-lift-rejects-a-short-backlog.md), [a return after an undo](bugs/second-return-after-an-undo.md) | [An unclear word makes nothing final](what-a-bank-means.md). |
 | An entry lost for good | [The entry before it](bugs/sound-entry-behind-a-lost-one.md), [a second stretch](bugs/shown-leaves-cost-a-bond-each.md), [its neighbours' counts](bugs/shifted-watch-lends-false-links.md) and [proofs](bugs/lost-hash-strands-its-list.md), [its relatives](bugs/lost-entry-silences-its-family.md) | [A loss is written off once](writing-off-an-entry.md). |
 
+Four more were ended later: [a first seal that restates many paid gaps](an-excluded-window-costs-its-bond.md), [a hold that is paid to another account](what-a-statement-says-is-held.md), [marks on a slow board](notes-beside-the-blocks.md) and [many gateways at Stripe](lending-stripes-places.md).
+
 These remain.
 
 | Bug | State |
 | --- | --- |
-| [A first seal that restates too many paid gaps](an-excluded-window-costs-its-bond.md) | Open. A design exists. |
-| [A hold that is paid to another account](what-a-statement-says-is-held.md) | Open. The words are true, and the sum is only a bound. |
 | [Three neighbours' counts, lost before a write-off](writing-off-an-entry.md) | Open. It stops a lane. |
-| [Over 36 gateways at Stripe](bugs/loops-exceed-stripes-transfers.md) | An open delay |
-| [Slow payments beside a stopped watch, in a burst of demands](bugs/payments-slow-beside-a-stopped-watch.md) | An open delay |
-| [A board that makes under a block a second stalls payments](bugs/slow-board-spaces-marks-too-widely.md) | An open delay |
-| [Long stalls after an outage](a-simulator-with-costs.md) | An open delay |
+| [Long stalls after a fault](where-the-time-goes.md) | An open delay |
+| [A paid gap that a watch which was long down cannot concede](an-excluded-window-costs-its-bond.md) | An open delay |
 | [A restart on a starved machine misses a seal](bugs/busy-restart-misses-a-seal.md) | A [limit](../docs/limits.md) |
 | [A withheld ordinal that is reused in a bond's first window](bugs/reuse-of-a-withheld-ordinal.md) | A limit |
 | [Two exports of one day in which nothing tells a repeat from a copy](bugs/exports-of-one-day-hid-a-repeat.md) | No fix is possible |
@@ -93,25 +91,19 @@ The same command, on 32 cores, three times for each build in turn. Each run chec
 
 At a load average of 350 on 32 cores, eleven jobs of cluster tests timed out, mostly on a board that made no blocks or on nodes that were slow to start. None was traced to its end.
 The plans `mixed-banks` (seed 94164) and `keyed-banks` (seed 94163) failed at a load average of about 400, with waits of 58 and 32 s where there was no fault. Neither paid twice.
-The first left thousands of payouts unfinished. Load was the wrong guess: the plan gave three banks an option that gateways refuse. In the second, five cancellations met doubts, which were listed for a person as designed, and which its judge did not expect. The option is gone, and the judge now accepts such a listing if the cancellation was answered `in_doubt`. It was not: the calls timed out, so both plans still fail. A first change to the judge did not ask for that answer, and hid this.
+The first left thousands of payouts unfinished. Load was the wrong guess: the plan gave three banks an option that gateways refuse. In the second, five cancellations met doubts, which were listed for a person as designed, and which its judge did not expect. The option is gone, and the judge now accepts such a listing if the cancellation was answered `in_doubt`. It was not: [the log insisted for as long as the client waited](bugs/cancelled-doubts-were-paid.md). A first change to the judge did not ask for that answer, and hid this. Both plans pass since the fix.
 `StatementOutcomesTest` failed twice so, while a shard's leaders handed over because the board did not take their marks. [A flood](floods-tried-again.md) shows the same.
 
 ## Leads
 
 Each was seen once or only read, and has no test.
 
-- At a bank with keys, cancellations of doubts timed out 322 times at 10 s in one run of `keyed-banks`, also after its faults had ended.
-- After a rollback, a report that settles a forgotten attempt gets a note that the bank called it both settled and rejected.
-- A gateway answers a claw-back that moved no money `executed`, with the outcome `recorded`. The log answers `recorded`.
-- Gateways give the reason `ledger_unreachable` while a shard waits for `--freezes-checked`.
-- By reading, after a shard was resumed under 0.4.0, `not_executed` still frees a slot whose cancellation was lost.
-- By reading, a rival that is in doubt counts as having left, so a release can be cancelled for one that proves unsent.
-- By reading, during a write-off the search for a pair of links can succeed on only some replicas.
-- During an early restart, `status` says that the sound peers run an older release.
+- A simulated power cut beside a file stalled cash-outs for 24 to 26 s, with three or four changes of leader, halfway through the rebuilding of the path.
+- The simulated lane's calm capacity fell from 9,000 to 7,500 a second during the last changes to the path.
+- A ledger whose commits take over 6.5 s pays nothing, and rows that its door turns away lose their order.
+- A cancellation by id takes 10 s when no gateway answers it at all.
 - One run of `reconcile` ended without its summary.
-- A cancellation of a doubt at a bank with keys took over 10 s to answer, each time that it was repeated, on a loaded machine.
 - A starved board with four nodes of 0.3.0, one watch down and 10,000 demands changed its leader 12 times. Whether leaders were removed as censors is not known.
-- By reading, waiting evidence keeps marks 3 s apart, which can stall payments while fewer than two watches run.
 - A shard that was resumed, and restarted before any watch was back, asked for `doubts resume --force`.
 - By reading, a sum that includes rejected transfers may stay `batch`.
 - One run of the script for shown leaves had none of its three demands answered. Another cluster's ports overlapped its own, and the next run passed.

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import org.tallyway.ceremony.BankContract;
@@ -66,7 +67,7 @@ public final class Training {
     int code = client.isEmpty() ? 0 : new ProcessBuilder(client).inheritIO().start().waitFor();
     // A start that matters finds a log to read and to apply again, and then meets repeats.
     List<Node> lane = trust.nodes(Role.LOG);
-    lane.forEach(node -> started.remove(node).close());
+    lane.forEach(node -> Objects.requireNonNull(started.remove(node)).close());
     lane.forEach(node -> started.put(node, start(directory, node)));
     ClientTraining.payAgain(directory);
     List.copyOf(started.values()).reversed().forEach(Started::close);

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ final class BatchAnswers {
   private final Set<Answer> lingering = new LinkedHashSet<>();
 
   /** As of this turn's answers. */
-  private final Map<ServedBank, Integer> rooms = new IdentityHashMap<>();
+  private final IdentityHashMap<ServedBank, Integer> rooms = new IdentityHashMap<>();
 
   private Loop.@Nullable Timer timer;
   private boolean leaving;

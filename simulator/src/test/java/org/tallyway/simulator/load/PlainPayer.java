@@ -52,8 +52,7 @@ record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) 
             Node next = logs.get((logs.indexOf(node) + 1) % logs.size());
             http.loop()
                 .schedule(
-                    dice.millis(100, (int) LONGEST_PAUSE.toMillis()),
-                    () -> sendTo(next, again, taken));
+                    dice.millis(100, LONGEST_PAUSE.toMillis()), () -> sendTo(next, again, taken));
           }
         });
   }

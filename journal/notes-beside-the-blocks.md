@@ -45,6 +45,8 @@ It was: five signed notes renew the lease or stand in for a watch, and a cold sh
 - **Keeping the highest mark is not enough.** Two histories overwrite each other. Even if the reply shows what was overwritten, that reply may be lost, and the retry then finds its own note.
 - **Five is not enough.** A board node that comes back on an old disk catches up with the blocks, but cannot know that its note is old. And a snapshot of the payment side's site may well hold a board node.
 
+`RacingCopyTest` races the real cores in the same way, with a liar and one old disk. With five notes both grant at its 16th seed, and with six at none of 400.
+
 Two bad disks beside a liar still beat it. Blocks would survive that, so notes do not replace them:
 
 - Blocks take marks as often as before. Notes matter only for what came after the last block.

@@ -55,4 +55,5 @@ The board ran on, so the start hid most of the wait. With identities the stall i
 
 - If most replicas are cloned, each with its own original's identity, directory and address, and the original is cut off from the board, the clones take over at once. Without identities the cut must last 12 s.
 - A second container on the same host, with the same paths and address and the identity mounted, has the same place. With an old record from an earlier boot of the same tenure, it counts.
+- A replica that was moved by copying its disk leaves a true record behind. If most replicas are moved within one tenure and their old machines boot again, those count. The board refuses them unless one's disk is as new as its last seal. This was found by reading.
 - A node cannot know that a file under `/run` was copied from a disk.

@@ -51,6 +51,9 @@ final class MemoryBoard {
   /** They do not answer about notes. */
   final Set<String> slow = new HashSet<>();
 
+  /** These callers get no answer about blocks. */
+  final Set<String> unanswered = new HashSet<>();
+
   int noteCalls;
   boolean keepsMarks;
   int writes;
@@ -99,6 +102,9 @@ final class MemoryBoard {
   }
 
   private void take(RpcRequest request) {
+    if (unanswered.contains(request.caller())) {
+      return;
+    }
     MarkCall call = Decoder.parse(request.body(), MarkCall::decode);
     Runnable answer =
         () -> {

@@ -1,6 +1,7 @@
 package org.tallyway.log.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -47,6 +49,11 @@ class GatewayLinkTest {
       new PaymentReply(new PaymentResult.Refused(PaymentResult.Refusal.WRONG_BANK, "", true));
   private static final PaymentReply BANK_DOWN =
       new PaymentReply(new PaymentResult.Retry(PaymentResult.Delay.BANK_DOWN, "", 500));
+  private static final PaymentReply OVERLOADED =
+      new PaymentReply(new PaymentResult.Retry(PaymentResult.Delay.OVERLOADED, "", 500));
+
+  /** A bank's {@code requests_per_second}, of which each gateway has an equal share. */
+  private static final int LIMIT = 600;
 
   private final SimulatedClock clock = new SimulatedClock();
   private final Loop loop = clock.newLoop();
@@ -92,6 +99,37 @@ class GatewayLinkTest {
     boolean crowded;
     int requests;
     int rows;
+    private Consumer<FrameAnswer.Writer> addToPart = _ -> {};
+    private long nextTurnAt;
+
+    /** As a real gateway: a row waits up to 2 s for its turn, and room is 0.5 s of turns. */
+    void pace(Duration gap) {
+      nextTurnAt = loop.nanoTime();
+      refusal =
+          _ -> {
+            Duration wait = untilTurn();
+            if (wait.toMillis() > 2000) {
+              return Optional.of(OVERLOADED);
+            }
+            atBank = wait;
+            nextTurnAt = loop.nanoTime() + wait.plus(gap).toNanos();
+            return Optional.empty();
+          };
+      addToPart =
+          part -> {
+            long inSight = Math.max(0, Duration.ofMillis(500).minus(untilTurn()).toNanos());
+            part.room("a", (int) Math.ceilDiv(inSight, gap.toNanos()));
+          };
+    }
+
+    private Duration untilTurn() {
+      return Duration.ofNanos(Math.max(0, nextTurnAt - loop.nanoTime()));
+    }
+
+    private Response drain(FrameAnswer.Writer part) {
+      addToPart.accept(part);
+      return part.drain();
+    }
 
     void serve(Request request, Consumer<Response> parts, Consumer<HttpResult> done) {
       Loop.Timer timeout =
@@ -128,8 +166,8 @@ class GatewayLinkTest {
       if (crowded) {
         first.crowded();
       }
-      after(distance.plus(claiming), () -> parts.accept(first.drain()));
-      after(distance.plus(claiming).plus(atBank), () -> end.accept(last.drain()));
+      after(distance.plus(claiming), () -> parts.accept(drain(first)));
+      after(distance.plus(claiming).plus(atBank), () -> end.accept(drain(last)));
     }
 
     private void after(Duration time, Runnable then) {
@@ -479,5 +517,43 @@ class GatewayLinkTest {
     assertThat(link.room("a")).isZero();
     run(50);
     assertThat(link.room("a")).isEqualTo(300);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INSTANT", "BULK"})
+  void aFewGatewaysUseMostOfABanksRateLimit(Priority priority) {
+    assertThat(paidPerSecondThrough(6, priority)).isGreaterThan(LIMIT / 2);
+  }
+
+  /** Expected to fail: all gateways have a share of the limit, but a lane uses only 14 of them. */
+  @ParameterizedTest
+  @EnumSource(names = {"INSTANT", "BULK"})
+  void hundredsOfGatewaysUseMostOfABanksRateLimit(Priority priority) {
+    int paid = paidPerSecondThrough(300, priority);
+
+    assertThat(paid).isPositive();
+    assertThatThrownBy(() -> assertThat(paid).isGreaterThan(LIMIT / 2))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Offers 1,000 rows a second, bulk ones only while the link has room for them. */
+  private int paidPerSecondThrough(int count, Priority priority) {
+    GatewayLink link = linkTo(count);
+    link.followList();
+    // Long enough for the link to measure the distance to each, which it does only while in use.
+    sendFor(link, 32_000);
+    run(100);
+    heard.clear();
+    gateways.forEach(its -> its.pace(Duration.ofSeconds(count).dividedBy(LIMIT)));
+
+    Frame frame = frameOf(1);
+    int seconds = 5;
+    for (int millis = 0; millis < seconds * 1000; millis++) {
+      if (priority == Priority.INSTANT || link.room("a") > 0) {
+        send(link, "f", frame, priority);
+      }
+      run(1);
+    }
+    return Collections.frequency(heard, "f executed {0}") / seconds;
   }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,7 @@ class RacingCopyTest {
       Bytes shown = board.noteOf(nodes.getFirst());
       board.liars.put(
           nodes.getFirst(), call -> call.equals(NoteCall.toRead(0)) ? shown : call.offered());
-      MemoryDirectory oldDisk = snapshotOf(board.disks.get(nodes.get(1)));
+      MemoryDirectory oldDisk = copyOfDisk(nodes.get(1));
       board.unanswered.addAll(REPLICAS);
       LedgerClient toCopy = startCopy();
       int originalFrom = fate.nextInt(30);
@@ -81,7 +82,7 @@ class RacingCopyTest {
           hiddenFromOriginal.add(nodes.get(1));
         }
         String restarted = nodes.get(fate.nextInt(nodes.size()));
-        board.startOn(restarted, snapshotOf(board.disks.get(restarted)));
+        board.startOn(restarted, copyOfDisk(restarted));
         if (step >= originalFrom && step < originalFrom + 3) {
           claimAt(gateway, "original", step);
         }
@@ -89,6 +90,10 @@ class RacingCopyTest {
         clock.runFor(Duration.ofMillis(fate.nextInt(1, 700)));
       }
       return granting;
+    }
+
+    private MemoryDirectory copyOfDisk(String node) {
+      return snapshotOf(Objects.requireNonNull(board.disks.get(node)));
     }
 
     private LedgerClient startCopy() {

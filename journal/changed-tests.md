@@ -280,3 +280,27 @@ Four parts had no test that needed them. Each has one now, which fails without i
 | `pause` heeds `hears_board` | `WatchCoverTest`, which used to call only the field's reader |
 | A watch reports it, and `pause` heeds `copied` | The end of `WatchProcessesTest` |
 | The client counts a barred id as taken | `PayoutQueriesTest` |
+
+## The tests that the new path changed, from a9d314be to 9a157e4b
+
+Models that had not written the changes read them. These are **looser, and still so**:
+
+| Test | What changed |
+| --- | --- |
+| `InFlightLimitTest` | A stay may last 1,000 ms, where it was 200 or 250, since the window now aims at 400 ms to fit three sites. |
+| `FileRoomTest.longWaits…` | Its waits are 210, 260 and 130 ms for 150, 200 and 70, since four round trips are allowed for two. |
+| `IssuingTest.beyondItsBound…` | The fourth list must be refused, and not the third. |
+| `StallsTest.aCashOutWaitsLittleLonger…` | Its limits, load and seed are the same, but it passes only with [corrected prices](a-simulator-with-costs.md), some of them kinder. Nobody else has validated those. |
+| `StallsTest.anOpenPayout…` | Its plain engine now repeats at the next node, and not a random one. It passes at 1.498 against 1.5. |
+| `LiveFuzzTest` | It takes a 409 from all seven operations that document one. |
+
+Two were reversed with their rules: `PushBackTest`'s overtaking, and `SenderTest.aLeaderThatSettlesNothing…`, which has no counterpart.
+
+Three counterparts in `GatewayLinkTest` were weaker than the client's tests that they replaced, and are strict again. So is the flood's check of a queued forgery.
+
+These are as strict: `BacklogTest`, `PlainPathTest`, `EndingOnceTest`, `CatchingUpTest`, `TurnsTest`, `RecordsTest`, `MarkBlocksTest`, `BoardMarkTest`, the tests of frames, and the replacements of the marked tests of paid gaps and of a moved hold.
+`DirectedCheatsTest.aFreeMissOnTheStandingBond…` replaces a script that `bond post`'s wait outdated.
+
+These were matched only by name, or by nobody else: `AdmissionTest` for `IntakeTest`, `RouteQueueTest` for parts of `LeavingTest`, `PlainPathTest` for `CopiesTest`, `StripePlacesTest`, and `AnswersAndEventsTest`'s claw-back.
+
+`RulingsTest` needs an event that only half of its seeds reach, so any change can fail it with no breach. It must force that event.

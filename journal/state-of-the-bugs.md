@@ -36,6 +36,7 @@ These remain.
 | --- | --- |
 | [Three neighbours' counts, lost before a write-off](writing-off-an-entry.md) | Open. It stops a lane. |
 | [Long stalls after a fault](where-the-time-goes.md) | An open delay |
+| [A bank's rate limit, shared among hundreds of gateways](one-way-through-a-gateway.md) | An open delay |
 | [A paid gap that a watch which was long down cannot concede](an-excluded-window-costs-its-bond.md) | An open delay |
 | [A restart on a starved machine misses a seal](bugs/busy-restart-misses-a-seal.md) | A [limit](../docs/limits.md) |
 | [A withheld ordinal that is reused in a bond's first window](bugs/reuse-of-a-withheld-ordinal.md) | A limit |
@@ -101,6 +102,8 @@ Each was seen once or only read, and has no test.
 - A simulated power cut beside a file stalled cash-outs for 24 to 26 s, with three or four changes of leader, halfway through the rebuilding of the path.
 - The simulated lane's calm capacity fell from 9,000 to 7,500 a second during the last changes to the path.
 - A ledger whose commits take over 6.5 s pays nothing, and rows that its door turns away lose their order.
+- By reading, a resumed copy of a shard beside its running original is not excluded, and now needs no block to grant.
+- By reading, replicas that were moved by copying their disks skip the wait for a copy if their old machines boot again.
 - A cancellation by id takes 10 s when no gateway answers it at all.
 - One run of `reconcile` ended without its summary.
 - A starved board with four nodes of 0.3.0, one watch down and 10,000 demands changed its leader 12 times. Whether leaders were removed as censors is not known.

@@ -16,6 +16,11 @@ Banks took 1 s, and 3 s at the 98th percentile. The engine and the banks were be
 The log had one lane, 200 million accounts and 210 million decisions. **That is not the billion of the full day,** which leaves a replica's 24 GB of disk too little room to grow.
 The machines' traffic goes through tunnels that use their own cores, and their host withholds up to a core from some. **Their speeds vary up to twofold, and each figure is one run.**
 
+Two faults of the method were found on the way, and the tables mark what they touch:
+
+- † The cut site included the engine and the banks, so 10 s of such a stall is the cut itself. That also explains three proofs and one certificate that those runs could not get, since the last run had neither.
+- ‡ The power cut left the replicas' restart marks in memory, so they did not wait for a copy.
+
 Processors' time is from `/proc/stat` and each thread's `schedstat`, the disks' from `/proc/diskstats`, and commits' from the nodes' metrics.
 
 ## The limit
@@ -42,10 +47,10 @@ That is 86 µs, so 8 cores could carry 93,000 a second, and the target would use
 | Start: half of the nodes; 90%; the last | 49; 53; 54 s | 52; 61; 62 s |
 | Cash-outs ended or were given up: half; 90%; the last | 217; 269; 306 s | 184; 435; 566 s |
 | A cash-out's added wait: typical; slowest 1% | 197 s; 246 s | 0.25 s before the faults, when each 4 s had a worst of 0.3 to 1.9 s |
-| Longest stall: frozen leader; cut site | | 26 s; over 240 s |
-| Power cut, replicas ready: half; the last | | 5.4; 7.9 s |
+| Longest stall: frozen leader; cut site | | 26 s; over 240 s † |
+| Power cut, replicas ready: half; the last | | 5.4; 7.9 s ‡ |
 
-Nothing was paid twice, and the bond stayed whole. In the second run, three demands' entries were proved by no node, and one statement got no certificate.
+Nothing was paid twice, and the bond stayed whole.
 
 These are cores of 8, until the first fault. *Kernel* is mostly the network, and *idle* includes what the host withheld. No machine waited for its disk for over 0.1 cores, no disk was over 15% busy, and a sync took 0.5 to 1.1 ms.
 
@@ -70,3 +75,80 @@ These are cores of 8, until the first fault. *Kernel* is mostly the network, and
 The first guess was that the ledger's loop was simply full. In the calm it was about 0.6 busy.
 
 So the machines mostly waited, or repeated work. The coordination must change first: one owner for each payout, work that moves only on evidence, and rooms that fit the sites' distance. Giving the leader less to do comes second.
+
+## With one owner for each payout
+
+These ran on a second set of machines, one after another on one log. **Its host withheld far more:** up to 4 of 8 cores from some gateway machines, and up to 2.8 from the lane's leader. So the comparison is unkind to the new path.
+Cash-outs were given up after 40 s, and not 120. No run paid twice or lost the bond.
+
+### At the target's load
+
+| | 510ae441 | d6a308d8 |
+| --- | --- | --- |
+| Cores withheld from the leader | 0.1 | 2.7 |
+| It took, against 60.06 s | Cash-outs 61.5 s. **The file got nothing.** | **It never finished.** 9,200 cash-outs a second were paid, and 340,000 were given up. The file got nothing. |
+| Cash-outs ended: half; 90%; the last | 31; 55; 61.5 s | 75; 102; 112 s |
+| Added wait: typical; slowest 1% | 0.5 s; 12 s | 33 s; 82 s |
+| The leader: computing; kernel; idle | 4.6; 1.9; 1.2 | 3.1; 1.2; 0.9 |
+| Changes of the log's leader while timed | none | two |
+| Why the last were last | The cold start left a backlog of 15 s, which drained at about 28,000 a second. | The leader's machine was too slow, and kept the lead beside a sound twin. |
+
+The second run is probably the price of [keeping a busy leader](a-busy-leader-stays.md): it no longer hands over for slowness, and cannot tell its own load from a starved machine. Both the build and the host changed between the two, so a loss in the code is not ruled out.
+
+### At 6,000 cash-outs and the file, through three faults
+
+| | a9d314be | b69de0e5 | 63d28b82 | d6a308d8 | The limit |
+| --- | --- | --- | --- | --- | --- |
+| Offered for | 320 s | 320 s | 280 s | 280 s | |
+| The last cash-out ended at | never | 321 s | 280 s | 281 s | 0.06 s later |
+| The file's rows sent a second, warm-up and faults included | 7,900, until the collapse | 4,500 | 11,300 | 17,700 | 35,000 |
+| Added wait outside faults: typical; slowest 1% | 0.25 s; collapse | 0.22; 1.2 s | 0.20; 0.96 s | 0.24; 0.70 s | 0.06 s |
+| Frozen leader | 26 s | 10.8 s | 5.5 s | 4.4 s | 0.4 s |
+| Cut site | over 240 s † | 22 s † | 18 s † | 16.7 s | 0.7 s |
+| Power cut | in the collapse | 19 s ‡ | 13.7 s | 16.7 s | 2.5 s, and the time that it is down |
+| Replicas ready after it: half; the last | 5.4; 7.9 s | 15.6; 16.2 s | 7.7; 10.6 s | 7.4; 9.0 s | |
+
+The last two had [machine identities](the-same-machine.md), with an injected boot id.
+
+These are cores of 8 at d6a308d8, in the calm, at about 25,000 payouts a second. No machine waited for its disk for over 0.3 cores.
+
+| Machine | Computing | Kernel | Withheld | Idle | Mbit/s sent | MB/s written | It waited for |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The lane's leader | 4.2 | 1.8 | 0.7 | 1.1 | 454 | 74 | processors |
+| A far follower | 1.2 | 0.8 | 0.4 | 5.5 | 66 | 73 | the leader |
+| The ledger's leader | 0.5 | 0.6 | 0.1 | 6.7 | 160 | 17 | claims; its loop was a third busy |
+| 50 near gateways | 2.9 | 1.4 | 1.2 | 2.5 | 80 | 0 | banks |
+| 50 far gateways | 1.4 | 0.8 | 2.8 | 3.0 | 8 | 0 | work |
+| A watch | 1.4 | 1.0 | 0.4 | 5.2 | 125 | 56 | seals |
+| The banks | 2.3 | 1.2 | 0.8 | 3.5 | 34 | 9 | transfers |
+
+### What the runs found
+
+- **One loop scanned 300 gateways for each row.** It was 31% of the dispatcher's profile, and held a file alone to 18,000 a second, with that loop 0.87 busy. No test with a few gateways could show it.
+- **A file lost its room to pauses that it had not caused.** That fix and others took it from 11,300 to 17,700.
+- **The flood took a forgery for accepted** when a board node, cut off from its leader, called it queued. The checker was wrong, and now follows it until it is refused.
+
+### What stands in the way
+
+The machines no longer wait for each other in the calm. **The leader is busy,** at 240 µs a payout beside a file and 280 singly, against the limit of 86. That is three times the limit, and the aim is two.
+
+| The leader's cores, at 25,000 a second | | To try |
+| --- | --- | --- |
+| ZGC's young collections | 0.96 | Allocate less for each request, and compare collectors. |
+| Tunnel | 0.9 | Send less. It is still 2.3 KB a payout. |
+| Requests and answers | 0.8 | Singly, it is 1.4 cores, of which receipts and JSON are a third. |
+| Screening and encrypting | 0.7 | |
+| Reading accounts and ids | 0.7 | |
+| Dispatching | 0.5 | |
+
+Until that falls, the target needs two lanes or more, or larger leaders. The sandbox bank took 3.5 cores at 25,000 a second, so it too will be near its limit.
+
+The tail after a fault is cold code and slow draining. Every election took under 0.6 s.
+
+| Fault, at d6a308d8 | Its seconds |
+| --- | --- |
+| Frozen leader, 4.4 s | The rest is the successor's first seconds, and was not traced. |
+| Cut site, 16.7 s | Both groups had leaders after 0.5 s. The work moved to far gateways that had never paid, on starved machines. From 4 s on they sent again the transfers that were in flight, and banks answered 409. The backlog lasted 35 s. The split among these was not measured. |
+| Power cut, 16.7 s | About 3 s down, 6 s from the start to a leader, and then a cold leader that fell further behind for 5 s. The roll call waits for the slowest replica: 13 s in one run. |
+
+So gateways in other sites must be kept warm, as followers now are. The simulator has no sites, jitter or cold gateways, and showed none of this.

@@ -152,3 +152,15 @@ The tail after a fault is cold code and slow draining. Every election took under
 | Power cut, 16.7 s | About 3 s down, 6 s from the start to a leader, and then a cold leader that fell further behind for 5 s. The roll call waits for the slowest replica: 13 s in one run. |
 
 So gateways in other sites must be kept warm, as followers now are. The simulator has no sites, jitter or cold gateways, and showed none of this.
+
+## On one machine
+
+The short day has 6,000 cash-outs and a file of 20,000 a second, on 32 quiet cores. [The manual](../docs/performance.md#an-old-log-through-faults) has its three runs at 9e888b7d, in turn with 3aa52690. Every goal was missed in the worst run, though each stall fell.
+
+| | Worst at 3aa52690 | Worst at 9e888b7d | Goal |
+| --- | --- | --- | --- |
+| Added p99 outside faults, ms | 4,352 | 512 | 100 |
+| Frozen leader; site; power cut, s | 6.5; 37; 34 | 1.5; 3.0; 9.4 | 1; 2; 5 |
+| The file, a second | 13,000 | 16,800 | 20,000 |
+
+The p99's ranges overlap, so no gain is shown there. In two runs the frozen leader refused more cash-outs than before: 810 and 352, against at most 259. The seconds above each goal have not been traced.

@@ -107,6 +107,20 @@ Seeds 923 and 1071 failed, with or without the changes above. A leaf had taken a
 Such a leaf raises no count in the mirror, so it is in no chain, and the search for a witness missed it. The search now also looks among the account's misnumbered leaves. `CheatingTest` runs both seeds.
 At first it read only 4,096 of them, and looked only 4,096 ordinals down the chain, so as not to hold the loop. Both were the decoys' cheat with a larger number. It now reads a little in each task, and all in the end.
 
+### A withheld ordinal could be taken back again and again
+
+Seed 770050 failed. One bond's first window gave a withheld ordinal to a new entry, which is the exception. The next bond's first window gave it to another, and that bond stood, though the two served leaves convict it.
+The first guess was that the entry's release in the same window mattered. It did not. The cause was the one above, in the other place that looks for an earlier leaf: the first reuse is in no chain, and a first window has no count before it. Both reuses could even be in one window.
+
+Such a case now also holds the account's misnumbered leaves against each other (`RepeatedReuses`).
+
+| Option | Verdict |
+| --- | --- |
+| Let the first reuse join the chain | It would change a mirror's stored links, and a reuse of any but the highest lost ordinal would break the chain's order. |
+| Compare each leaf with the misnumbered one before it | After 5 and 2 under one bond, a 3 under the next passes. |
+| Search all earlier ones for each leaf | A window that takes back n ordinals costs n² reads, which screens its one repeat. |
+| One pass for each account and window, which keeps the highest so far | Chosen. Any pair that ends in that window costs the same bond. |
+
 ### A lowered count cannot be closed
 
 The first window may just lower a withheld ordinal's count, and reuse the ordinal later. Take two pasts. In one, the lost slot held that entry. In the other it held junk, and the old bond's count was false, perhaps sealed with a stolen key.

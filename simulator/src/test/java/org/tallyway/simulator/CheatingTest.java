@@ -11,7 +11,7 @@ class CheatingTest {
   private static final int FIXED_SEEDS = 24;
 
   /** Each reaches a count that is conceded, or has failed under an earlier watch. */
-  private static final long[] RARE_SEEDS = {43, 45, 53, 166, 530, 759, 923, 1071};
+  private static final long[] RARE_SEEDS = {43, 45, 53, 166, 530, 759, 923, 1071, 770_050};
 
   @Test
   void noMixOfMisdeedsKeepsABondAndNoHonestLogLosesOne() {

@@ -180,6 +180,53 @@ class DirectedCheatsTest {
     assertLostTo(Offence.COUNT_TOO_LOW);
   }
 
+  /** The account has no entry that the watch holds in a chain, or only a lower one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWithheldOrdinalIsTakenBackForNothingOnlyOnce(boolean hasAnEntryBefore) {
+    Leaf withheld = withholdEntriesOf(hasAnEntryBefore ? own : newAccount(), 1);
+    seal(() -> books.put(withheld.tag(), withheld.ordinal()));
+    pass(60);
+    assertThat(chain.status().bond()).isPositive();
+    seal(books::putMalformed);
+    postBond();
+
+    seal(() -> books.put(withheld.tag(), withheld.ordinal()));
+    pass(60);
+
+    assertLostTo(Offence.ORDINAL_MISUSE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFirstWindowThatTakesBackManyOrdinalsAndOneOfThemTwiceCostsTheBond(boolean withPowerCuts) {
+    Leaf last = withholdEntriesOf(newAccount(), PAID_GAPS);
+    cutsPower = withPowerCuts;
+
+    seal(
+        () -> {
+          LongStream.rangeClosed(1, last.ordinal()).forEach(each -> books.put(last.tag(), each));
+          books.put(last.tag(), 7);
+        });
+    pass(60);
+
+    assertLostTo(Offence.ORDINAL_MISUSE);
+  }
+
+  /**
+   * Loses a bond for them, lets the watch learn their ordinals under another, and posts a third.
+   */
+  private Leaf withholdEntriesOf(Hash tag, int count) {
+    seal(() -> IntStream.range(0, count).forEach(_ -> books.withhold(decide(tag))));
+    workUntil(() -> false);
+    postBond();
+    long first = books.openWindow();
+    workUntil(() -> vouchesFrom(first));
+    seal(books::putMalformed);
+    postBond();
+    return books.leavesOf(tag).toList().getLast();
+  }
+
   /** No demand can name the false seal any more, which is a limit in docs/limits.md. */
   @ParameterizedTest
   @ValueSource(longs = {-1, 1})

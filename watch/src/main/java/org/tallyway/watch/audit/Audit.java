@@ -315,11 +315,8 @@ final class Audit {
     if (loss.explains(window, leaf.tag(), found.previousCount(), leaf.ordinal() - 1)) {
       return;
     }
-    // A window that lacks an entry costs its bond anyway, and a lost leaf leaves only its count.
-    if (inWholeWindow
-        && (leaf.ordinal() > found.previousCount()
-            || found.previousLink() != 0
-            || counts.followsItsOwnBond(window))) {
+    // A window that lacks an entry costs its bond anyway.
+    if (inWholeWindow) {
       findings.suspect(Suspect.of(found, findings.lacksAny()), archive.notes());
     } else {
       findings.exclude(window);

@@ -43,6 +43,10 @@ Writing no note was rejected: the same rollback may have forgotten a second atte
 
 The steward at first ruled a transfer lost on the refusal's words alone, so a gateway that falsely said "went in the file" would have passed. It now looks for the reference in that file, among all that the folder has ever held, and a false refusal is a breach.
 
+**One payout could never end** (seed 770032). A restore fell between a file's draft and the marks that bind its attempts, so a mark named a file whose folder was gone. Every fence and ruling then tried to withdraw that file, failed, and blamed the mount.
+A backup that copies folder by folder can leave the same. Making the folder again was rejected unbuilt: it would record as withdrawn a file that may have left, and a ruling trusts that record.
+Such a mark now counts as lost, so the ledger's name for the transfer decides. `LeavingTest` forces both cases, a file that never left and one that did.
+
 ## What it cannot see
 
 The folder never loses an unsynced write, and has no stale caches as a network file system does. The transport speaks HTTP, so `tallyway fetch` does not run.

@@ -240,8 +240,15 @@ final class Records {
     return allFree;
   }
 
+  /**
+   * A restore can leave a mark that names a file of which nothing else is left. That says no more
+   * than a lost mark does, and only the ledger knows whether the transfer left.
+   */
   Optional<String> fileOf(Attempt attempt) throws IOException {
-    return Marks.read(markOf(attempt));
+    Optional<String> file = Marks.read(markOf(attempt));
+    return file.isEmpty() || file.get().equals(NO_FILE) || Folders.has(folderOf(file.get()))
+        ? file
+        : Optional.empty();
   }
 
   /** Durably releases or withdraws a file that has no fate yet, and says whether it is released. */

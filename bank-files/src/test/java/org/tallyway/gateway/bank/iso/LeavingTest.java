@@ -427,6 +427,43 @@ class LeavingTest {
   }
 
   @Test
+  void aTransferThatWasBoundToADraftWhichARestoreTookAwayCanBeFreed() throws IOException {
+    gateway = site.gateway(0);
+    ledger.silent = true;
+    var _ = gateway.handOver(List.of(transfer(attempt(1))), site.now, () -> true);
+    ledger.silent = false;
+    loseFilesButNotTheirMarks();
+
+    FileExchange other = site.gateway(0);
+    assertThat(ask(other, 1)).containsOnly(NOT_SEEN);
+    assertThat(rule(other, attempt(1), Ending.RELEASED, false)).isEmpty();
+    assertThat(site.fetch()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void oneThatLeftBeforeItsFilesRecordsWereLostIsNotFreedButCanBeRuledOn(int gatherSeconds)
+      throws IOException {
+    gateway = site.gateway(gatherSeconds);
+    site.handOver(gateway, 1, 2);
+    site.roundAfter(1, gateway);
+    assertThat(site.fetch()).hasSize(1);
+    loseFilesButNotTheirMarks();
+
+    assertThat(rule(gateway, attempt(1), Ending.RELEASED, false).orElse(""))
+        .contains("went in the file");
+    assertThat(rule(gateway, attempt(1), Ending.REJECTED, false).orElse(""))
+        .contains("went in the file");
+    assertThat(rule(gateway, attempt(1), Ending.REJECTED, true)).isEmpty();
+    assertThat(rule(gateway, attempt(2), Ending.EXECUTED, false)).isEmpty();
+  }
+
+  /** As a restore does between a draft and its marks, or a backup that copies folder by folder. */
+  private void loseFilesButNotTheirMarks() throws IOException {
+    FileTrees.delete(site.directory.resolve("records/files-20270105"));
+  }
+
+  @Test
   void whatWaitsOutALongSilenceOfTheLedgerLeavesAfterIt() throws IOException {
     site.handOver(gateway, 1);
     ledger.silent = true;

@@ -303,4 +303,4 @@ These are as strict: `BacklogTest`, `PlainPathTest`, `EndingOnceTest`, `Catching
 
 These were matched only by name, or by nobody else: `AdmissionTest` for `IntakeTest`, `RouteQueueTest` for parts of `LeavingTest`, `PlainPathTest` for `CopiesTest`, `StripePlacesTest`, and `AnswersAndEventsTest`'s claw-back.
 
-`RulingsTest` needs an event that only half of its seeds reach, so any change can fail it with no breach. It must force that event.
+`RulingsTest` needed an event that only half of its seeds reached. It now presents every forgotten payment again until the person rules, with the same seeds and assertions. Seeds 1 to 16 all reach it.

@@ -3,6 +3,7 @@ package org.tallyway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ class RulingsTest {
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(longs = {1, 2, 3})
   void aPaymentThatTheLedgerForgotIsRuledExecutedAndIsNotMadeAgain(long seed) {
-    Simulation.Result result = Simulation.runPlanted(seed, new ForgottenPayments(), RUN, _ -> {});
+    Simulation.Result result = Simulation.runPlanted(seed, new PresentedAgain(), RUN, _ -> {});
 
     assertThat(result.breaches()).isEmpty();
     assertThat(result.counts())
@@ -107,6 +108,58 @@ class RulingsTest {
             @Override
             public void close() {}
           };
+    }
+  }
+
+  /**
+   * A forgotten payment is listed for a ruling only if it is presented again before the bank's
+   * statement settles it. So every payment is, each second, until the person has begun to rule.
+   */
+  private static final class PresentedAgain extends ForgottenPayments {
+    private final List<Request> payments = new ArrayList<>();
+    private boolean rolledBack;
+    private boolean ruling;
+
+    @Override
+    public void begin(Cluster cluster, Dice dice, Journal journal) {
+      super.begin(cluster, dice, journal);
+      Runnable ruled = journal.owe(Promise.PROGRESS, "a ruling");
+      Loop loop = cluster.newLoop();
+      HttpClient http = cluster.http("repeater", loop);
+      loop.schedule(Duration.ofSeconds(5), () -> rolledBack = true);
+      loop.every(
+          Duration.ofSeconds(1),
+          () -> {
+            if (ruling) {
+              ruled.run();
+            } else if (rolledBack) {
+              payments.forEach(payment -> http.send(payment, _ -> {}));
+            }
+          });
+    }
+
+    @Override
+    public HttpClient http(String host, HttpClient client) {
+      return new HttpClient() {
+        @Override
+        public void send(Request request, Consumer<HttpResult> done) {
+          if (!rolledBack && request.path().equals("/v1/payments")) {
+            payments.add(request);
+          }
+          ruling |= request.path().startsWith("/v1/doubts/") && host.equals("steward");
+          client.send(request, done);
+        }
+
+        @Override
+        public Loop loop() {
+          return client.loop();
+        }
+
+        @Override
+        public void close() {
+          client.close();
+        }
+      };
     }
   }
 

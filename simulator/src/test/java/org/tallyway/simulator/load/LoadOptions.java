@@ -23,6 +23,9 @@ public final class LoadOptions {
   @Option(names = "--bound", description = "Have the library refuse cash-outs while so many wait.")
   int mostWaiting = Integer.MAX_VALUE;
 
+  @Option(names = "--apart", description = "Put 30 ms between the three sites.")
+  boolean apart;
+
   @Option(names = "--fault", description = "One of ${COMPLETION-CANDIDATES}.")
   Upset upset = Upset.NONE;
 
@@ -31,7 +34,8 @@ public final class LoadOptions {
 
   /** Prints the run's report. */
   public Simulation.Result run(long seed, Consumer<String> trace) {
-    var trial = new Trial(cashOuts, file, plain, mostWaiting, upset, Duration.ofSeconds(seconds));
+    var trial =
+        new Trial(cashOuts, file, plain, mostWaiting, upset, Duration.ofSeconds(seconds), apart);
     LoadRun.Ended ended = LoadRun.run(seed, trial, trace);
     ended
         .report()

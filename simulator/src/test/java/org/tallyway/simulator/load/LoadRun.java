@@ -39,6 +39,10 @@ public final class LoadRun {
   static final Duration START = Duration.ofSeconds(3);
 
   private static final Duration WARM_UP = Duration.ofSeconds(3);
+
+  /** Long enough for both leaders to move to their callers, and to warm up there. */
+  private static final Duration WARM_UP_ACROSS_SITES = Duration.ofSeconds(10);
+
   private static final Duration CALM = Duration.ofSeconds(3);
   private static final Duration LONGEST_DRAIN = Duration.ofMinutes(2);
   private static final int WORKERS = 1_000_000;
@@ -94,7 +98,7 @@ public final class LoadRun {
               var payouts = new Payouts(clock, journal);
               try (var cluster =
                   new Cluster(clock, oneLane(dice), dice.split(), machines, payouts)) {
-                machines.serve(cluster);
+                machines.serve(cluster, new Sites(cluster.deployment(), trial.sitesApart(), seed));
                 reports.add(
                     new LoadRun(clock, journal, dice, cluster, machines, payouts, trial).play());
               }
@@ -117,7 +121,7 @@ public final class LoadRun {
     slowTheBank();
     startEngines();
     cluster.newLoop().every(Duration.ofSeconds(1), this::noteSecond);
-    clock.runFor(WARM_UP);
+    clock.runFor(trial.sitesApart() ? WARM_UP_ACROSS_SITES : WARM_UP);
     machines.endWarmUp();
 
     long calmFrom = clock.nanoTime();

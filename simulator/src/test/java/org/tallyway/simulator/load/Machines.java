@@ -43,11 +43,20 @@ final class Machines implements Taps {
   @SuppressWarnings("NullAway.Init")
   private Sockets sockets;
 
+  @SuppressWarnings("NullAway.Init")
+  private Sites sites;
+
   /** Call it before any node starts. */
-  void serve(Cluster served) {
+  void serve(Cluster served, Sites placed) {
     cluster = served;
-    sockets = new Sockets(served.newLoop(), served.links());
+    sites = placed;
+    served.network().setLinkDelay(placed::delay);
+    sockets = new Sockets(served.newLoop(), served.links(), placed);
     KnownSignatures.onSigning(() -> meter.charge(Work.SIGNATURE));
+  }
+
+  Sites sites() {
+    return sites;
   }
 
   void endWarmUp() {

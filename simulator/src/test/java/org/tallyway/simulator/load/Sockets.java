@@ -38,11 +38,13 @@ final class Sockets {
 
   private final Loop wire;
   private final Links links;
+  private final Sites sites;
   private final List<String> hostsByPort = new ArrayList<>();
   private final Map<String, OfProcess> processes = new HashMap<>();
   private final Set<String> unpowered = new HashSet<>();
 
-  Sockets(Loop wire, Links links) {
+  Sockets(Loop wire, Links links, Sites sites) {
+    this.sites = sites;
     this.wire = wire;
     this.links = links;
   }
@@ -152,11 +154,14 @@ final class Sockets {
     }
   }
 
+  /** It has crossed between the sites at {@code dueNanos}. */
+  private record Packet(long dueNanos, Runnable arrive) {}
+
   /** One direction of one connection. */
   final class Direction {
     private final String from;
     private final String to;
-    private final Queue<Runnable> underWay = new ArrayDeque<>();
+    private final Queue<Packet> underWay = new ArrayDeque<>();
 
     private Direction(String from, String to) {
       this.from = from;
@@ -164,10 +169,15 @@ final class Sockets {
     }
 
     void carry(Runnable arrive) {
-      underWay.add(arrive);
+      underWay.add(new Packet(wire.nanoTime() + sites.delay(from, to).toNanos(), arrive));
       if (underWay.size() == 1) {
-        wire.schedule(ONE_WAY, this::deliver);
+        awaitFirst();
       }
+    }
+
+    private void awaitFirst() {
+      wire.schedule(
+          ONE_WAY.plusNanos(underWay.element().dueNanos() - wire.nanoTime()), this::deliver);
     }
 
     private void deliver() {
@@ -175,8 +185,13 @@ final class Sockets {
         wire.schedule(RESEND, this::deliver);
         return;
       }
-      List<Runnable> arrived = List.copyOf(underWay);
-      underWay.clear();
+      List<Runnable> arrived = new ArrayList<>();
+      while (!underWay.isEmpty() && underWay.element().dueNanos() <= wire.nanoTime()) {
+        arrived.add(underWay.remove().arrive());
+      }
+      if (!underWay.isEmpty()) {
+        awaitFirst();
+      }
       arrived.forEach(Runnable::run);
     }
   }

@@ -3,7 +3,6 @@ package org.tallyway.simulator.load;
 import static java.util.stream.Collectors.toCollection;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +36,6 @@ public enum Upset {
   /** The same, once it has been paid. */
   LATE_REPEATS(5_000, 5_000);
 
-  private static final int SITES = 3;
   private static final double SLOWNESS = 10;
 
   final Duration length;
@@ -65,7 +63,7 @@ public enum Upset {
     return switch (this) {
       case NONE, EARLY_REPEATS, LATE_REPEATS -> List.of();
       case FROZEN_LEADER -> List.of(leader.pause());
-      case SITE_CUT -> cut(cluster, lane.indexOf(leader));
+      case SITE_CUT -> cut(cluster, Set.copyOf(machines.sites().around(leader.name())));
       case POWER_CUT -> {
         lane.forEach(machines::cutPower);
         yield lane.stream().<Runnable>map(host -> host::start).toList();
@@ -85,14 +83,7 @@ public enum Upset {
         .orElseThrow();
   }
 
-  private static List<Runnable> cut(Cluster cluster, int site) {
-    Set<String> inside = new TreeSet<>();
-    for (Role role : List.of(Role.LOG, Role.LEDGER, Role.GATEWAY, Role.BOARD, Role.WATCH)) {
-      List<String> names = new ArrayList<>(cluster.deployment().names(role, 0));
-      for (int i = site; i < names.size(); i += SITES) {
-        inside.add(names.get(i));
-      }
-    }
+  private static List<Runnable> cut(Cluster cluster, Set<String> inside) {
     Set<String> outside =
         cluster.hosts().stream().map(Host::name).collect(toCollection(TreeSet::new));
     outside.addAll(List.of(LoadRun.CASH_OUTS_HOST, LoadRun.FILE_HOST));

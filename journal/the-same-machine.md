@@ -34,6 +34,24 @@ A file on a disk is refused as an identity, since a copy has it too. A bad file 
 
 It is off unless the operator declares a source, because some failover tools keep a machine's UUID on purpose, and they act just when a site is cut off.
 
+## Machines that have been replaced
+
+A replica that is moved leaves a true record on its old machine, and a tenure can last for months. So move two replicas of three, cut the lane off from the board, and boot the old machines: they were a majority, and issued at once.
+This was found by reading, and `RebootedLaneTest` then showed it. It needs neither a copied disk nor an identity: a replacement with an empty disk leaves the same record, and a machine that stays up keeps its restart mark.
+
+The proof said "this machine held the tenure", and was taken to mean "the lane has no quorum without this machine". That holds only while a tenure has one set of machines.
+
+| Option | Verdict |
+| --- | --- |
+| Tell the operator to erase old disks | A lost machine cannot be erased. |
+| Have the board record each replica's machine | It needs a new format on the board, and does nothing for restart marks. |
+| Issue only while a majority has lately been heard to hold the tenure | It closes the last gap below, but every change of leader would wait for a census, and a slow answer would stop payouts. |
+| **A newcomer ends the tenure** | Chosen. The old record then names a tenure that the log has left, and an old log is behind the board. |
+
+The new tenure is taken while the lane works. With the board out of reach it cannot be, so the lane stops issuing if its quorum needs the newcomer. A newcomer writes no proof until the board has the new tenure, or one more restart would make it look like an heir.
+
+Without identities every rebooted replica is a newcomer, which costs one command and one write to the board.
+
 ## The real day had never met the wait
 
 Its power cut killed the replicas and dropped their page cache, but left their restart marks in `/dev/shm`. So to the lane it was a crash of processes, which waits neither for a copy nor for every member. Earlier figures for that fault leave those waits out. It now hides the marks, and the plan says whether the machines have identities.
@@ -55,5 +73,5 @@ The board ran on, so the start hid most of the wait. With identities the stall i
 
 - If most replicas are cloned, each with its own original's identity, directory and address, and the original is cut off from the board, the clones take over at once. Without identities the cut must last 12 s.
 - A second container on the same host, with the same paths and address and the identity mounted, has the same place. With an old record from an earlier boot of the same tenure, it counts.
-- A replica that was moved by copying its disk leaves a true record behind. If most replicas are moved within one tenure and their old machines boot again, those count. The board refuses them unless one's disk is as new as its last seal. This was found by reading.
+- The leader hears of a newcomer within 0.4 s. Receipts from that moment could be voided if, within it, the board were cut off and another replica were lost, and the two old machines then formed a lane with a copy of a third.
 - A node cannot know that a file under `/run` was copied from a disk.

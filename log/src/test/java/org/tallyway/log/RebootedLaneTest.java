@@ -97,6 +97,94 @@ class RebootedLaneTest {
     assertThat(assertOnlyOneIssues(rig, copy)).isSameAs(running);
   }
 
+  /** The last disk that was moved is as new as the board, so only the wait holds the old ones. */
+  @Test
+  void theOldMachinesOfMovedReplicasNeverIssueBesideALaneThatIsCutOff() {
+    declare(0, 1, 2);
+    RigNode running = rig.node(0);
+    OldMachine first = move(rig.node(1));
+    rig.run(2);
+    rig.nodes.forEach(node -> node.reachesBoard = false);
+    List<RigNode> copy = running.startCopyOfLane();
+    copy.forEach(RigNode::crash);
+    first.bootAs(copy.get(1));
+    move(rig.node(2)).bootAs(copy.get(2));
+
+    assertCopyIssuesNothingForSeconds(copy);
+
+    rig.nodes.forEach(node -> node.reachesBoard = true);
+    assertThat(assertOnlyOneIssues(rig, copy)).isSameAs(running);
+  }
+
+  /** The board cannot be told of these moves, so the lane must give no receipt to be voided. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaneIssuesNothingOnNewMachinesUntilTheBoardHasLeftTheOldOnesBehind(boolean restartAgain) {
+    declare(0, 1, 2);
+    rig.nodes.forEach(node -> node.reachesBoard = false);
+    var _ = move(rig.node(1));
+    rig.run(1);
+    assertThat(issues()).as("while the old machines are a majority").isTrue();
+
+    var _ = move(rig.node(2));
+    rig.run(1);
+    if (restartAgain) {
+      for (RigNode node : rig.nodes.subList(1, Rig.REPLICAS)) {
+        node.crash();
+        node.restart();
+        rig.run(1);
+      }
+    }
+    assertThat(issues()).isFalse();
+
+    rig.nodes.forEach(node -> node.reachesBoard = true);
+    rig.run(1);
+    assertThat(issues()).isTrue();
+  }
+
+  @Test
+  void movingEveryFollowerCostsNoReceiptAndTheNewMachinesSkipTheWait() {
+    declare(0, 1, 2);
+    for (RigNode node : rig.nodes.subList(1, Rig.REPLICAS)) {
+      var _ = move(node);
+      for (int i = 0; i < 40; i++) {
+        rig.run(0.05);
+        assertThat(issues()).isTrue();
+      }
+    }
+
+    assertThat(issuesSoonAfterRebooting(rig.nodes)).isTrue();
+  }
+
+  /** What a move leaves behind. */
+  private record OldMachine(Optional<Start> start, Optional<Held> record) {
+    void bootAs(RigNode node) {
+      node.start = start;
+      node.tenureHeld = record;
+      node.reboot();
+    }
+  }
+
+  private OldMachine move(RigNode node) {
+    node.crash();
+    var old = new OldMachine(node.start, node.tenureHeld);
+    node.start = Optional.of(new Start(drawn(), Hash.ZERO, drawn()));
+    node.reboot();
+    node.restart();
+    return old;
+  }
+
+  private void assertCopyIssuesNothingForSeconds(List<RigNode> copy) {
+    copy.forEach(RigNode::restart);
+    copy.getFirst().lead();
+    for (int i = 0; i < 6; i++) {
+      rig.run(1);
+      var _ = issues();
+      assertThat(rig.decide(copy.getFirst(), Rig.decision("copy " + i)))
+          .isNotInstanceOf(DecisionResult.Issued.class);
+    }
+  }
+
   private List<Optional<Held>> recordsFor(Copy kind) {
     List<Optional<Held>> earlier = records();
     if (kind == Copy.ON_CLONES_WITH_RECORDS_OF_AN_EARLIER_TENURE) {

@@ -80,6 +80,11 @@ public final class Recovery {
     return board.tenure().isPresent();
   }
 
+  /** The number of that tenure, or 0. */
+  public long recordedTenure() {
+    return board.tenure().map(Tenure::number).orElse(0L);
+  }
+
   /**
    * Whether the board shows a seal or a tenure that the lane has yet to catch up with. On the loop.
    */

@@ -15,8 +15,11 @@ import org.tallyway.protocol.wire.Wire;
  * @param remembered its machine's memory shows that, where no copy of a disk reaches
  * @param rebooted its {@link RebootProof} shows that
  * @param machine its machine's identity, if it has one
+ * @param countsFrom 0, unless the replica came during a tenure. It may then have replaced a machine
+ *     that can still show that tenure, so it counts once the board has the one of this number.
  */
-record Heritage(boolean remembered, boolean rebooted, Optional<Hash> machine) implements Wire {
+record Heritage(boolean remembered, boolean rebooted, Optional<Hash> machine, long countsFrom)
+    implements Wire {
   /**
    * How many of these replicas are sure to be no copies. Clones may all have been given one
    * identity, so a reboot counts only for a machine that is not counted already.
@@ -32,11 +35,11 @@ record Heritage(boolean remembered, boolean rebooted, Optional<Hash> machine) im
   }
 
   static Heritage decode(Decoder in) {
-    return new Heritage(in.bool(), in.bool(), in.optional(Hash::decode));
+    return new Heritage(in.bool(), in.bool(), in.optional(Hash::decode), in.number());
   }
 
   @Override
   public void encode(Encoder out) {
-    out.bool(remembered).bool(rebooted).optional(machine);
+    out.bool(remembered).bool(rebooted).optional(machine).number(countsFrom);
   }
 }

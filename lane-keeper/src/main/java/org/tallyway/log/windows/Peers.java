@@ -37,6 +37,9 @@ final class Peers {
     @Nullable Report report;
     long askedAtNanos;
 
+    /** From its last report as a serving replica, however old. */
+    long countsFrom;
+
     Peer(RpcPeer link) {
       this.link = link;
     }
@@ -101,6 +104,9 @@ final class Peers {
       report.outlook().ifPresent(outlook -> outlook.certificate().verify(genesis));
       peer.report = report;
       peer.askedAtNanos = askedAtNanos;
+      if (report.serving()) {
+        peer.countsFrom = report.heritage().countsFrom();
+      }
     }
     replicas = names.get().size() + 1;
     shortage =
@@ -163,6 +169,27 @@ final class Peers {
     List<Heritage> all =
         Stream.concat(Stream.of(own), reports().stream().map(Report::heritage)).toList();
     return reports().stream().anyMatch(Report::hasWorked) || isQuorum(Heritage.count(all));
+  }
+
+  /** The number of the tenure that the board must have before every replica counts. */
+  long tenureForNewcomers(Heritage own) {
+    return peers.values().stream()
+        .mapToLong(peer -> peer.countsFrom)
+        .reduce(own.countsFrom(), Math::max);
+  }
+
+  /**
+   * Whether the lane's quorum may need a replica that does not count yet. The machines that held
+   * the tenure could then make a majority elsewhere, and take over with no wait.
+   */
+  boolean restsOnNewcomers(Heritage own, long recorded) {
+    return tenureForNewcomers(own) > recorded
+        && !isQuorum(
+            Stream.concat(
+                    Stream.of(own),
+                    reports().stream().filter(Report::serving).map(Report::heritage))
+                .filter(replica -> replica.countsFrom() <= recorded)
+                .count());
   }
 
   /** The seals that peers computed for a window, one for each peer that has reported one. */

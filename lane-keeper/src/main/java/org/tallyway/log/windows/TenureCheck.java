@@ -53,6 +53,10 @@ final class TenureCheck {
 
   private boolean heldTenure;
   private boolean heldBeforeReboot;
+
+  /** See {@link Heritage#countsFrom}. */
+  private long countsFrom;
+
   private boolean busy;
   private long askAtNanos;
 
@@ -78,11 +82,16 @@ final class TenureCheck {
     stillness.see(status);
   }
 
-  /** Call it with each review. */
-  void observe(LaneMachine machine) {
+  /**
+   * Call it with each review.
+   *
+   * @param recorded the number of the newest tenure that the board is known to have
+   */
+  void observe(LaneMachine machine, long recorded) {
     Schedule now = machine.schedule();
     if (inherited == null) {
       inherited = now;
+      countsFrom = machine.tenure().equals(Tenure.NONE) ? 0 : machine.tenure().number() + 1;
     }
     seenAtRest |=
         now.inHand().isEmpty() && (now.paused() || !machine.tenure().isUnused(now.closed()));
@@ -91,9 +100,13 @@ final class TenureCheck {
     }
     // A copy that waits has neither worked nor held, so its restarts find no note.
     long note = machine.tenure().note();
-    heldTenure |= hasWorked(machine) || (note != 0 && note == lane.replica().note());
+    heldTenure |= note != 0 && note == lane.replica().note();
     // A reboot leaves no note, or clones with one identity would each count after a restart.
     heldBeforeReboot |= note != 0 && reboot.shows(note);
+    if (heldTenure || heldBeforeReboot || recorded >= countsFrom) {
+      countsFrom = 0;
+      heldTenure |= hasWorked(machine);
+    }
     if (heldTenure) {
       lane.replica().keepNote(note);
       reboot.keep(note);
@@ -102,7 +115,7 @@ final class TenureCheck {
 
   /** What shows that this node has worked the lane, in this process or in one that it replaced. */
   Heritage heritage() {
-    return new Heritage(heldTenure, heldBeforeReboot, reboot.machine());
+    return new Heritage(heldTenure, heldBeforeReboot, reboot.machine(), countsFrom);
   }
 
   /** Whether its group has worked the lane since this process started, and so may seal. */
@@ -122,6 +135,11 @@ final class TenureCheck {
   /** Whether this process has heard that the board has a tenure of that number, or a later one. */
   boolean hasRecorded(long number) {
     return confirmed.number() >= number;
+  }
+
+  /** The number of the newest tenure that the board has confirmed to this process. */
+  long confirmed() {
+    return confirmed.number();
   }
 
   /** Whether the board has turned down the lane's newest tenure. */

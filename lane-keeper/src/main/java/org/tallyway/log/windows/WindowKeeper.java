@@ -101,6 +101,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   private long windDownEndsAtNanos;
   private long rivalSinceNanos;
   private boolean rivalled;
+  private boolean restsOnNewcomers;
   private volatile boolean whole;
 
   public WindowKeeper(Lane lane, Operator operator, Recovery recovery, Surroundings around) {
@@ -252,7 +253,8 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
 
   private void review(LaneMachine machine) {
     boolean leading = lane.replica().leading();
-    tenureCheck.observe(machine);
+    tenureCheck.observe(machine, recordedTenure());
+    restsOnNewcomers = peers.restsOnNewcomers(tenureCheck.heritage(), recordedTenure());
     sayReadyIfBoardIsSilent();
     if (tenureCheck.hasWorked(machine)) {
       ownOutlook().ifPresent(seen -> pledger.review(seen.status()));
@@ -365,6 +367,10 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     } else if (!mayLead
         && (due.isPresent() || owesSeals || !machine.schedule().inHand().isEmpty())) {
       tenureCheck.pursue(machine, status, peers.ruleOutCopy(tenureCheck.heritage()), this::review);
+    } else if (!machine.schedule().inHand().isEmpty()
+        && peers.tenureForNewcomers(tenureCheck.heritage()) > recordedTenure()) {
+      // The lane goes on meanwhile. See journal/the-same-machine.md.
+      tenureCheck.pursue(machine, status, true, this::review);
     } else if (!tenureCheck.hasRecorded(restores.tenureDue(machine))) {
       tenureCheck.mark(
           machine,
@@ -375,8 +381,12 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     }
   }
 
+  private long recordedTenure() {
+    return Math.max(tenureCheck.confirmed(), recovery.recordedTenure());
+  }
+
   private Optional<Obstacle> lackOfTenure() {
-    return lane.machine().filter(tenureCheck::mayLead).isPresent()
+    return !restsOnNewcomers && lane.machine().filter(tenureCheck::mayLead).isPresent()
         ? Optional.empty()
         : Optional.of(Obstacle.NO_WINDOW);
   }

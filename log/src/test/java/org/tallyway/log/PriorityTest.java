@@ -6,12 +6,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.state.Command;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Decoder;
 
 class PriorityTest {
@@ -25,6 +27,26 @@ class PriorityTest {
   @CsvSource({"1, 200", "3, 600"})
   void aLongListStaysInstantIfItsSenderSaysSo(int lanes, int length) {
     assertThat(loggedAsInstant(lanes, length, Priority.INSTANT)).isEqualTo(length);
+  }
+
+  @Test
+  void aFileAndACashOutAreTimedApartAtEachPointOfTheirWay() {
+    var rig = new Rig(1, 1);
+    RigNode leader = rig.node(0);
+    for (int i = 0; i < 3; i++) {
+      Priority priority = i == 0 ? Priority.INSTANT : Priority.BULK;
+      List<Decision> row = List.of(Rig.decision("b" + i, i, 5));
+      leader.core.payouts().pay(leader.loop, row, priority.urgency(), Duration.ZERO, (_, _) -> {});
+      rig.run(1);
+    }
+
+    for (String point : List.of("screened", "logged", "claimed")) {
+      String count = "tallyway_log_round_seconds_count{priority=\"%s\",until=\"" + point + "\"} ";
+      assertThat(leader.metrics.scrape())
+          .contains(count.formatted("instant") + 1, count.formatted("bulk") + 2);
+    }
+    assertThat(leader.metrics.scrape())
+        .contains("tallyway_step_seconds_count{stage=\"logging\"} 3");
   }
 
   /** How many of a list reach their leaders as instant payouts. */

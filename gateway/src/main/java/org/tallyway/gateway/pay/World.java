@@ -11,6 +11,7 @@ import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.metrics.SlowSteps;
 
 /**
@@ -50,7 +51,7 @@ public record World(
         ledger,
         banks,
         new Enrolments(loop, ledger, banks, gateways),
-        new SlowSteps());
+        new Metrics().slowSteps());
   }
 
   public World withBanks(Map<String, ServedBank> others) {

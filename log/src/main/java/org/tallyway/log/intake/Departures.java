@@ -36,15 +36,22 @@ final class Departures {
   private final Loop dispatchLoop;
   private final OpenPayouts open;
   private final FileRoom fileRoom;
+  private final RoundTimes times;
   private final SlowSteps slow;
   private final Map<Priority, Gathering> gathering = new EnumMap<>(Priority.class);
 
   Departures(
-      Loop replicaLoop, Loop dispatchLoop, OpenPayouts open, FileRoom fileRoom, SlowSteps slow) {
+      Loop replicaLoop,
+      Loop dispatchLoop,
+      OpenPayouts open,
+      FileRoom fileRoom,
+      RoundTimes times,
+      SlowSteps slow) {
     this.replicaLoop = replicaLoop;
     this.dispatchLoop = dispatchLoop;
     this.open = open;
     this.fileRoom = fileRoom;
+    this.times = times;
     this.slow = slow;
   }
 
@@ -66,7 +73,7 @@ final class Departures {
   }
 
   private void send(Gathering all, Priority priority) {
-    var together = new Together(all.rows, priority == Priority.INSTANT);
+    var together = new Together(all.rows, priority);
     List<Payable> payables = new ArrayList<>(all.rows);
     long oldest = dispatchLoop.nanoTime();
     for (Supplier<Waiting> signing : all.rounds) {
@@ -78,6 +85,7 @@ final class Departures {
     }
     if (!payables.isEmpty()) {
       slow.ended(SlowSteps.Stage.LOGGING, payables.size(), dispatchLoop, oldest);
+      times.reached(RoundTimes.Point.LOGGED, priority, dispatchLoop.nanoTime() - oldest);
       for (int i = 0; i < payables.size(); i++) {
         together.unclaimed.set(i, !payables.get(i).decision().kind().paysWorker());
       }
@@ -94,14 +102,15 @@ final class Departures {
     /** Those that leave the door without a claim, and so say nothing of the wait for one. */
     final BitSet unclaimed = new BitSet();
 
+    private final Priority priority;
     private boolean timed;
     private int size;
     private int taken;
 
-    Together(int most, boolean instant) {
+    Together(int most, Priority priority) {
       owners = new Waiting[most];
       indexes = new int[most];
-      timed = instant;
+      this.priority = priority;
     }
 
     void add(Waiting round) {
@@ -137,11 +146,13 @@ final class Departures {
 
     @Override
     public void caughtUp() {
-      if (timed && taken == size) {
-        timed = false;
-        if (unclaimed.cardinality() < size) {
+      if (!timed && taken == size && unclaimed.cardinality() < size) {
+        timed = true;
+        long now = dispatchLoop.nanoTime();
+        times.reached(RoundTimes.Point.CLAIMED, priority, now - owners[0].began());
+        if (priority == Priority.INSTANT) {
           // The last to join waited least for the pace, which a file does not change.
-          fileRoom.noteWait(dispatchLoop.nanoTime() - owners[size - 1].began());
+          fileRoom.noteWait(now - owners[size - 1].began());
         }
       }
       told.forEach(Waiting::caughtUp);

@@ -64,6 +64,9 @@ public final class Front {
     Loop replicaLoop = lower.barring().replicaLoop();
     OpenPayouts open = lower.open();
     SlowSteps slow = metrics.slowSteps();
+    var times = new RoundTimes(metrics);
+    metrics.gauge(
+        "tallyway_log_file_room_rows", "Rows of files that the door lets in.", fileRoom::newRows);
     var rounds =
         new Round.World(
             lane,
@@ -75,9 +78,10 @@ public final class Front {
                 lower.barring().keeper(),
                 parts.working(),
                 fileRoom,
+                times,
                 world.rules().clock(),
                 replicaLoop),
-            new Departures(replicaLoop, world.dispatchLoop(), open, fileRoom, slow),
+            new Departures(replicaLoop, world.dispatchLoop(), open, fileRoom, times, slow),
             new Repeats(
                 lane,
                 world,

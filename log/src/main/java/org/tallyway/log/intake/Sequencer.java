@@ -99,6 +99,7 @@ final class Sequencer {
   private final Loop loop;
   private final Calendar clock;
   private final FileRoom fileRoom;
+  private final RoundTimes times;
   private final NewAccounts newAccounts = new NewAccounts();
   private final Batcher<Submission, List<Fate>> instant;
   private final Batcher<Submission, List<Fate>> bulkBesideInstant;
@@ -114,11 +115,13 @@ final class Sequencer {
       WindowKeeper keeper,
       WorkingLanes working,
       FileRoom fileRoom,
+      RoundTimes times,
       Calendar clock,
       Loop loop) {
     this.lane = lane;
     this.keeper = keeper;
     this.fileRoom = fileRoom;
+    this.times = times;
     this.clock = clock;
     this.loop = loop;
     instant =
@@ -159,6 +162,7 @@ final class Sequencer {
     } else if (machine.store().behind()) {
       offer.ended().accept(new Ending.Failed(NoReceiptResults::overloaded));
     } else {
+      times.reached(RoundTimes.Point.SCREENED, offer.priority(), loop.nanoTime() - offer.began());
       var sorted = newAccounts.sort(offer.rows().tags(), machine.store().archive().ordinals());
       boolean fit = sorted.contested().isEmpty() && sorted.shutOut().isEmpty();
       if (!fit || !batcherFor(offer.priority()).offer(new Submission(offer, sorted.rows()))) {

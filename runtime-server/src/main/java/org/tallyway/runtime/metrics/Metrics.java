@@ -31,7 +31,7 @@ public final class Metrics {
 
   private final Map<String, Family> families = new TreeMap<>();
 
-  private final SlowSteps slowSteps = new SlowSteps();
+  private final SlowSteps slowSteps = new SlowSteps(this);
 
   public SlowSteps slowSteps() {
     return slowSteps;

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
@@ -68,9 +71,22 @@ public final class SlowSteps {
   private record Key(long utcMs, Stage stage, String bank) {}
 
   private final LinkedHashMap<Key, Row> rows = new LinkedHashMap<>();
+  private final Map<Stage, Histogram> times = new ConcurrentHashMap<>();
+  private final Function<Stage, Histogram> newSeries;
+
+  SlowSteps(Metrics metrics) {
+    newSeries =
+        stage ->
+            metrics.histogram(
+                "tallyway_step_seconds",
+                "Steps that payouts take together, slow or not.",
+                "stage",
+                Codes.of(stage));
+  }
 
   /** Takes a step that so many payouts have just ended together, whatever their banks. */
   public void ended(Stage stage, int count, Loop clock, long beganNanos) {
+    times.computeIfAbsent(stage, newSeries).recordNanos(clock.nanoTime() - beganNanos);
     ended(stage, "", count, clock, beganNanos);
   }
 

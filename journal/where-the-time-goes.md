@@ -7,7 +7,7 @@ One machine of 32 cores cannot offer the target's load to five replicas with a p
 1. At 20,000 cash-outs and a file of 35,000 a second, on 200 million accounts, which machines compute, send, use their disks or wait, and for what?
 2. In a fault, which machines come back last, and why?
 3. After each large change, what is the limit now?
-4. Half a second at a time, what do the new leader and the gateways do between a fault and the end of its backlog?
+4. Second by second, what do the new leader and the gateways do between a fault and the end of its backlog?
 5. Do two lanes carry the target, and what limits them?
 
 ## Method

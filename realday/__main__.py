@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promisecheck.deployment import REPOSITORY
-from realday import report
+from realday import around_faults, report
 from realday.load import take_part
 from realday.machine import Machine
 from realday.origin import Origin, fetch_files, meet, preload
@@ -75,6 +75,7 @@ def main() -> int:
     if origin is None:
         return 0
     (directory / "results.json").write_text(json.dumps({"start": start, "hosts": origin.results}))
+    (directory / "faults.txt").write_text("\n".join([*around_faults.lines(plan, origin.results, start), ""]))
     print(*report.lines(plan, origin.results, start), sep="\n")
     return 1 if report.breaches(plan, origin.results) else 0
 

@@ -31,7 +31,7 @@ def _freeze_leader(machine: Machine, leader: Node) -> None:
 
 
 def _cut_site(machine: Machine, leader: Node) -> None:
-    """From everything, the engine and the banks included. On one machine, its nodes freeze instead."""
+    """Its servers lose every other machine. On one machine, they freeze instead."""
     site = machine.plan.cut_off_with(leader.host)
     inside = machine.host in site
     if machine.host.startswith("127."):

@@ -5,7 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from promisecheck.record import Json
-from realday import usage
+from realday import around_faults, usage
 from realday.faults import ASKED_AHEAD_S, follow_timetable, sleep_until
 from realday.machine import Machine
 
@@ -48,6 +48,7 @@ def take_part(machine: Machine, start: int) -> Json:
         generators = _generators(machine, start).items()
         parts = {job: threads.submit(_report_of, machine.command(words)) for job, words in generators}
         parts["usage"] = threads.submit(_calm_usage, machine, start)
+        parts["seconds"] = threads.submit(around_faults.record, machine, start)
         leaders = follow_timetable(machine, start)
         return {name: part.result() for name, part in parts.items()} | {
             "leaders": leaders,

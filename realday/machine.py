@@ -123,11 +123,11 @@ class Machine:
         except ValueError:
             return {}
 
-    def read(self, node: Node, path: str, body: object = None) -> bytes:
+    def read(self, node: Node, path: str, body: object = None, timeout_s: float = 5) -> bytes:
         connection = (
-            http.client.HTTPSConnection(node.host, node.ports[0], timeout=5, context=self._tls)
+            http.client.HTTPSConnection(node.host, node.ports[0], timeout=timeout_s, context=self._tls)
             if node.url.startswith("https")
-            else http.client.HTTPConnection(node.host, node.ports[0], timeout=5)
+            else http.client.HTTPConnection(node.host, node.ports[0], timeout=timeout_s)
         )
         token = self.deployment.tokens.get(node.role)
         try:

@@ -29,7 +29,11 @@ class Plan:
     patience_s: int = 120
     faults: list[str] = field(default_factory=lambda: list(FAULTS))
     machine_identity: bool = False
-    """Whether the log's machines declare identities. They are made up, as is each boot id."""
+    """Whether the log's machines declare identities, which saves the 12 s wait for a copy after a power cut.
+
+    It is off because a deployment declares none unless its operator does, and here they and each boot id are
+    made up. Turn it on to time a deployment that declares them. See journal/the-same-machine.md.
+    """
     jvm_options: dict[str, str] = field(default_factory=dict)
     """By role, in place of what `init sandbox` writes."""
 

@@ -46,7 +46,11 @@ def _totals() -> dict[str, float]:
 
 
 def _threads(machine: Machine) -> dict[tuple[str, str, str], float]:
-    roles = {machine.lock_file(node).read_text().strip(): node.role for node in machine.nodes}
+    roles = {}
+    for node in machine.nodes:
+        # A node that is starting has no such file yet.
+        with suppress(FileNotFoundError):
+            roles[machine.lock_file(node).read_text().strip()] = node.role
     found = {}
     for process in PROC.glob("[0-9]*"):
         # A process or thread may end while it is read.
@@ -67,6 +71,11 @@ def _timers(machine: Machine) -> dict[str, float]:
         if node.role in ("log", "ledger")
         for timer, part, value in re.findall(pattern, machine.read(node, "/metrics").decode(), re.MULTILINE)
     }
+
+
+def read_counters(machine: Machine) -> Reading:
+    """Asks no node, so a fault cannot delay it."""
+    return Reading(time.time(), _totals(), _threads(machine), {})
 
 
 def read(machine: Machine) -> Reading:

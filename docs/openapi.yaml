@@ -42,7 +42,7 @@ paths:
               required: [decisions]
               properties:
                 decisions: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Decision"}}
-                wait_ms: {type: integer, minimum: 0, maximum: 60000, default: 10000, description: How long to wait for final outcomes.}
+                wait_ms: {type: integer, minimum: 0, maximum: 60000, default: 10000, description: How long to wait for final outcomes. No wait lasts over 45 s.}
                 priority: {enum: [instant, bulk], description: "By default, a list of over 100 is bulk."}
                 receipts: {type: boolean, default: true, description: "False leaves the receipts out of the answer. A look-up still gives each."}
                 batch: {type: string, description: "None is sent until this batch is approved."}
@@ -1823,7 +1823,7 @@ components:
     NeedsPerson: {name: needs_person, in: query, schema: {enum: [0, 1]}, example: 1}
     Cursor: {name: after, in: query, description: The `next` of an earlier answer., schema: {type: string}}
     Reason: {name: reason, in: query, description: "Why, for the audit feed. A log route that has a JSON body takes it there.", schema: {type: string}}
-    EventWait: {name: wait_ms, in: query, description: How long to wait for the first event., schema: {type: integer, minimum: 0, maximum: 60000, default: 10000}, example: 0}
+    EventWait: {name: wait_ms, in: query, description: How long to wait for the first event. No wait lasts over 45 s., schema: {type: integer, minimum: 0, maximum: 60000, default: 10000}, example: 0}
     EscapedLink: {name: link, in: path, required: true, schema: {type: string}, example: "%23twp1.example"}
     Lane: {name: lane, in: path, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
     Slot: {name: slot, in: path, required: true, example: 5, schema: {$ref: "#/components/schemas/Count"}}

@@ -37,6 +37,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [old-damage](old-damage.md) | Damaged history stops no sealing, and a copy is checked before it replaces anything. |
 | [leaving-a-stalled-node](leaving-a-stalled-node.md) | A client leaves a node that answers and makes no progress. |
 | [moving-the-lead](moving-the-lead.md) | A leader follows its callers and leaves a slow node, and one warm-up serves every deployment. |
+| [behind-a-proxy](behind-a-proxy.md) | The server fits a proxy's defaults, and each role's nodes share one name that nginx can check. |
 | [five-replicas](five-replicas.md) | A real group has five replicas unless its party asks for fewer. |
 | [write-ahead-log](write-ahead-log.md) | Files are written once and then overwritten, which halves a sync. |
 | [http-and-peer-transport](http-and-peer-transport.md) | One loop from socket to core, and Netty's client measured against Vert.x's. |

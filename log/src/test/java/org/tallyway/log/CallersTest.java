@@ -571,6 +571,18 @@ class CallersTest {
   }
 
   @Test
+  void theLongestWaitEndsBeforeAProxyWouldGiveUp() {
+    String end = ok(1, "GET", "/v1/events?wait_ms=0", OPERATOR, "").text("next");
+    String path = "/v1/events?wait_ms=60000&after=" + end;
+    var following = begin(1, "GET", path, OPERATOR, "", Duration.ofMinutes(2));
+
+    rig.run(40);
+    assertThat(following).isNotDone();
+    rig.run(6);
+    assertThat(following).isCompletedWithValueMatching(page -> page.status() == 200);
+  }
+
+  @Test
   void aCallThatWaitsGetsNoDataOnceItsTokenIsRevoked() {
     String engine = create("engine", "'pay', 'read', 'admin'");
     String end = ok(1, "GET", "/v1/events?wait_ms=0", engine, "").text("next");
@@ -676,6 +688,11 @@ class CallersTest {
 
   private CompletableFuture<Response> begin(
       int number, String method, String path, String token, String json) {
+    return begin(number, method, path, token, json, Duration.ofSeconds(20));
+  }
+
+  private CompletableFuture<Response> begin(
+      int number, String method, String path, String token, String json, Duration timeout) {
     RigNode node = rig.node(number);
     LogRoutes.addTo(
         node.core.controls().addTo(http.listen(node.name, node.loop)), node.core, node.operator);
@@ -686,7 +703,7 @@ class CallersTest {
             path,
             Map.of(),
             json.replace('\'', '"').getBytes(UTF_8),
-            Duration.ofSeconds(20));
+            timeout);
     return client
         .send(request.withToken(token))
         .thenApply(result -> ((HttpResult.Answered) result).response());

@@ -47,6 +47,10 @@ public final class PayoutRoutes {
 
   private static final long USUAL_WAIT_MS = 10_000;
   private static final long LONGEST_WAIT_MS = 60_000;
+
+  /** By default HAProxy gives an answer 50 s and nginx 60, and then counts the node as failed. */
+  private static final long ANSWERED_WITHIN_MS = 45_000;
+
   private static final long USUAL_EVENT_WAIT_MS = 10_000;
   private static final long LONGEST_AGE_S = Duration.ofDays(36_500).toSeconds();
 
@@ -283,6 +287,6 @@ public final class PayoutRoutes {
     if (millis < 0 || millis > LONGEST_WAIT_MS) {
       throw Problem.badRequest("'wait_ms' must be from 0 to " + LONGEST_WAIT_MS + ".");
     }
-    return Duration.ofMillis(millis);
+    return Duration.ofMillis(Math.min(millis, ANSWERED_WITHIN_MS));
   }
 }

@@ -26,7 +26,6 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
   private final Runnable flush = this::flush;
   private final ServerLimits serverLimits;
   private final InetAddress peer;
-  private final Allowance allowance;
   private final ConnectionCharge unpaid;
 
   /** It has shown no token. A pass buys a share of its own, and lifts no limit. */
@@ -39,7 +38,6 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
     this.server = server;
     serverLimits = server.limits;
     peer = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-    allowance = serverLimits.allowance(peer);
     unpaid = serverLimits.chargeConnection(peer, channel);
     AnonymousConnections.takenUp(channel);
     // One read brings 200 payouts, and the usual 16 would keep the loop from answering for so long
@@ -70,10 +68,6 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
 
   final InetAddress peer() {
     return peer;
-  }
-
-  final Allowance allowance() {
-    return allowance;
   }
 
   final boolean isStranger() {

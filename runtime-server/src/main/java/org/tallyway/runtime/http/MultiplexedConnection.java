@@ -53,6 +53,11 @@ final class MultiplexedConnection extends Connection {
   /** The library answers each ping and change of settings, whether or not the answers are read. */
   private static final int MAX_UNREAD_ACKNOWLEDGEMENTS = 64;
 
+  /** A request that is given up frees its stream at once, while its work may go on. */
+  private static final int MAX_STRANGERS_RESETS = 200;
+
+  private static final int RESETS_COUNTED_FOR_SECONDS = 30;
+
   /** HTTP/1.1's request line and headers together. */
   private static final int MAX_HEAD_BYTES = 12 << 10;
 
@@ -76,6 +81,8 @@ final class MultiplexedConnection extends Connection {
   private int unpaid;
   private boolean counting;
   private int acknowledgements;
+  private int resets;
+  private int seconds;
 
   MultiplexedConnection(Channel channel, ServerLoop server) {
     super(channel, server);
@@ -219,6 +226,9 @@ final class MultiplexedConnection extends Connection {
     if (channel.isWritable()) {
       acknowledgements = 0;
     }
+    if (++seconds % RESETS_COUNTED_FOR_SECONDS == 0) {
+      resets = 0;
+    }
     limitUnpaid();
     charge();
     if (streams.numActiveStreams() == 0 && quiet.runsOut()) {
@@ -235,6 +245,8 @@ final class MultiplexedConnection extends Connection {
       connection(streams);
       frameListener(frames);
       gracefulShutdownTimeoutMillis(0);
+      // The library's limit would hold for engines too, whose time-outs reset their streams.
+      decoderEnforceMaxRstFramesPerWindow(0, 0);
       initialSettings(
           new Http2Settings()
               .maxConcurrentStreams(HttpServer.MAX_STREAMS)
@@ -303,6 +315,13 @@ final class MultiplexedConnection extends Connection {
       }
       resizeWindow();
       return bytes;
+    }
+
+    @Override
+    public void onRstStreamRead(ChannelHandlerContext from, int id, long errorCode) {
+      if (isStranger() && ++resets > MAX_STRANGERS_RESETS) {
+        cut();
+      }
     }
 
     @Override

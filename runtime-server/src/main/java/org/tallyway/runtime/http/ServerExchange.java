@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.InetAddress;
 import java.net.URLDecoder;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
@@ -153,7 +154,7 @@ final class ServerExchange implements Exchange {
     requester = payer;
     if (payer.known()) {
       connection.countAgainst(payer);
-    } else if (!connection.allowance().tryRequest(loop.nanoTime())) {
+    } else if (!serverLimits.allowance(callersAddress()).tryRequest(loop.nanoTime())) {
       throw new Problem(429, "rate_limited", "Too many requests from this address; slow down.");
     }
     return serverLimits.charge(payer, () -> loop.execute(this::makeWay));
@@ -287,10 +288,12 @@ final class ServerExchange implements Exchange {
 
   @Override
   public Requester requester() {
-    return requester != null
-        ? requester
-        : Requester.behind(
-            connection.peer(), serverLimits.isBehindProxy() ? header("x-forwarded-for") : null);
+    return requester != null ? requester : Requester.at(callersAddress());
+  }
+
+  private InetAddress callersAddress() {
+    return Requester.addressBehind(
+        connection.peer(), serverLimits.isBehindProxy() ? header("x-forwarded-for") : null);
   }
 
   @Override

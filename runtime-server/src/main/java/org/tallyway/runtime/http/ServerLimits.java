@@ -124,14 +124,17 @@ final class ServerLimits {
   }
 
   Allowance allowance(InetAddress caller) {
-    var fresh = new Allowance(publicRequestsPerSecond, clock.getAsLong());
     byte[] address = caller.getAddress();
     long prefix = 0;
     for (int i = 0; i < Math.min(address.length, CALLER_ADDRESS_BYTES); i++) {
       prefix = (prefix << Byte.SIZE) | Byte.toUnsignedLong(address[i]);
     }
     int slot = (int) ((prefix * multiplier) >>> (Long.SIZE - ALLOWANCE_BITS));
-    return allowances.compareAndSet(slot, null, fresh) ? fresh : allowances.get(slot);
+    if (allowances.get(slot) == null) {
+      allowances.compareAndSet(
+          slot, null, new Allowance(publicRequestsPerSecond, clock.getAsLong()));
+    }
+    return allowances.get(slot);
   }
 
   void believeProxy() {

@@ -86,6 +86,19 @@ class Http2Test {
   }
 
   @Test
+  void aTokenHolderMayGiveUpAnyNumberOfRequestsAndKeepItsOthers() throws IOException {
+    serve(address, null);
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
+      var engine = new RawHttp2(socket);
+      for (int i = 0; i < 1000; i++) {
+        engine.reset(
+            engine.start("POST", "/words", List.of(Map.entry("authorization", "Bearer token"))));
+      }
+      assertThat(engine.isServed()).isTrue();
+    }
+  }
+
+  @Test
   void aClientOpensAsManyConnectionsAsItsWaitingRequestsFill() throws InterruptedException {
     serve(address, null);
     List<CompletableFuture<HttpResult>> results =

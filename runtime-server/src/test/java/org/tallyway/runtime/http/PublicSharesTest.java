@@ -21,8 +21,11 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,6 +68,10 @@ class PublicSharesTest {
   }
 
   private void serve(@Nullable Boolean behindProxy) {
+    serve(behindProxy, Map.of());
+  }
+
+  private void serve(@Nullable Boolean behindProxy, Map<String, Long> limits) {
     NodeConfig config = deployment.config("board-0");
     NodeSettings old = config.settings();
     PrivateFiles.write(
@@ -76,7 +83,7 @@ class PublicSharesTest {
                 null,
                 List.of(),
                 List.of(),
-                old.limits(),
+                limits,
                 null,
                 behindProxy,
                 null)));
@@ -114,6 +121,47 @@ class PublicSharesTest {
     serve(null);
 
     assertThat(nameOfOneWhoClaims("192.0.2.1")).isEqualTo("127.0.0.1");
+  }
+
+  @Test
+  void behindAProxyOneCallerCannotUseUpTheRateOfAnother() {
+    deployment.close();
+    serve(true, Map.of("public_requests_per_s", 5L));
+    HttpClient proxy = server.httpClient(server.loop());
+    Function<String, Integer> statusOf =
+        caller -> {
+          var asked = Request.get(node.url(), "/who", LONG).withHeader("x-forwarded-for", caller);
+          return ((HttpResult.Answered) proxy.send(asked).join()).response().status();
+        };
+    var refusals = new AtomicInteger();
+    while (refusals.get() < 20) {
+      if (statusOf.apply("192.0.2.1") == 429) {
+        refusals.incrementAndGet();
+        // One address in 16,000 shares the busy caller's place in the table of rates.
+        assertThat(
+                Stream.of("198.51.100.", "203.0.113.")
+                    .map(net -> net + refusals.get())
+                    .map(statusOf))
+            .contains(200);
+      }
+    }
+  }
+
+  @Test
+  void overHttp2AStrangerIsCutOffForGivingUpRequestsByTheHundred() throws IOException {
+    var stranger = new RawHttp2(send(""));
+    for (int i = 0; i < 150; i++) {
+      stranger.reset(stranger.start("POST", "/hold", List.of()));
+    }
+    assertThat(stranger.isServed()).isTrue();
+
+    assertCutOff(
+        stranger,
+        () -> {
+          for (int i = 0; i < 150; i++) {
+            stranger.reset(stranger.start("POST", "/hold", List.of()));
+          }
+        });
   }
 
   private String nameOfOneWhoClaims(String address) {

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.DataInputStream;
@@ -58,6 +59,12 @@ final class RawHttp2 {
 
   void data(int id, byte[] bytes) throws IOException {
     write(Http2FrameTypes.DATA, 0, id, bytes);
+  }
+
+  /** Gives a request up, as a client does at its time-out. */
+  void reset(int id) throws IOException {
+    byte[] cancel = ByteBuffer.allocate(4).putInt((int) Http2Error.CANCEL.code()).array();
+    write(Http2FrameTypes.RST_STREAM, 0, id, cancel);
   }
 
   /** Whether the server still answers a ping. */

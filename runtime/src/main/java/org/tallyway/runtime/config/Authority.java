@@ -33,6 +33,12 @@ import org.bouncycastle.util.IPAddress;
  * One party's certificate authority. Its certificates bind a P-256 key to a node's name and role.
  */
 public record Authority(Credentials credentials) {
+  /**
+   * Every node of a role is also certified under one name, which no look-up gives, since nginx
+   * checks one name for all of its upstream servers.
+   */
+  private static final String ROLE_DOMAIN = ".tallyway.invalid";
+
   private static final Duration AUTHORITY_LIFE = Duration.ofDays(30 * 365);
   private static final Duration NODE_LIFE = Duration.ofDays(2 * 365);
 
@@ -75,16 +81,20 @@ public record Authority(Credentials credentials) {
   public Credentials issue(Node node, Instant now) {
     return issue(
         new Identity(node.name(), node.role(), node.party()).subject(),
-        Stream.concat(Stream.of(node.httpAddress()), Stream.ofNullable(node.peer())),
+        Stream.concat(
+            Stream.concat(Stream.of(node.httpAddress()), Stream.ofNullable(node.peer()))
+                .map(Address::host),
+            Stream.of(node.role().label() + ROLE_DOMAIN)),
         now);
   }
 
   /** It names no role, so no node takes its holder for a peer. */
   public Credentials issueToIndex(Address address) {
-    return issue(new X500Principal("CN=" + IndexSettings.NAME), Stream.of(address), Instant.now());
+    return issue(
+        new X500Principal("CN=" + IndexSettings.NAME), Stream.of(address.host()), Instant.now());
   }
 
-  private Credentials issue(X500Principal subject, Stream<Address> addresses, Instant now) {
+  private Credentials issue(X500Principal subject, Stream<String> hosts, Instant now) {
     X509Certificate issuer = credentials.certificate();
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     try {
@@ -92,7 +102,7 @@ public record Authority(Credentials credentials) {
       var draft = draft(issuer.getSubjectX500Principal(), subject, keys, now, NODE_LIFE);
       draft.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
       draft.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
-      draft.addExtension(Extension.subjectAlternativeName, false, hosts(addresses));
+      draft.addExtension(Extension.subjectAlternativeName, false, names(hosts));
       draft.addExtension(
           Extension.authorityKeyIdentifier,
           false,
@@ -103,10 +113,10 @@ public record Authority(Credentials credentials) {
     }
   }
 
-  private static GeneralNames hosts(Stream<Address> addresses) {
+  private static GeneralNames names(Stream<String> hosts) {
     return new GeneralNames(
-        addresses
-            .map(address -> address.host().replaceAll("[\\[\\]]", ""))
+        hosts
+            .map(host -> host.replaceAll("[\\[\\]]", ""))
             .distinct()
             .map(
                 host ->

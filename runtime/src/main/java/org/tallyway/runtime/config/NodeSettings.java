@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param limits whole numbers that replace a role's defaults, by name
  * @param objectStores for a watch: where else it keeps its closed history
  * @param behindProxy whether a proxy on loopback adds each caller's address to {@code
- *     X-Forwarded-For}. It is off by default, since a proxy that does not would pass on a forged
- *     one.
+ *     X-Forwarded-For}. Each caller then has its own rate and share. It is off by default, since a
+ *     proxy that does not would pass on a forged one. Turn it on behind the shipped proxy files.
+ *     See journal/behind-a-proxy.md.
  * @param machine for a replica of the log: where its machine's identity comes from. It spares the
  *     lane 12 s after a power cut. It is off by default, since some tools give a clone the identity
  *     of its original. Set it if yours do not. See journal/the-same-machine.md.

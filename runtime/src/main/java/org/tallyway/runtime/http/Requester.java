@@ -33,16 +33,15 @@ public record Requester(String name, boolean known) {
    * Behind a proxy on loopback, whom the proxy says that it heard from, which is the last address
    * in its header. Otherwise all its callers would have one share.
    */
-  static Requester behind(InetAddress peer, @Nullable String forwardedFor) {
+  static InetAddress addressBehind(InetAddress peer, @Nullable String forwardedFor) {
     if (forwardedFor != null && peer.isLoopbackAddress()) {
       try {
-        return at(
-            InetAddress.ofLiteral(
-                forwardedFor.substring(forwardedFor.lastIndexOf(',') + 1).strip()));
+        return InetAddress.ofLiteral(
+            forwardedFor.substring(forwardedFor.lastIndexOf(',') + 1).strip());
       } catch (IllegalArgumentException noAddress) {
         // It counts as the proxy's own request.
       }
     }
-    return at(peer);
+    return peer;
   }
 }

@@ -15,8 +15,9 @@ final class ResultStream<R> implements ResultSink<R> {
   static final String RESULT = "result";
   static final String TAKEN = "taken";
 
+  /** Unless told not to, nginx holds every line until the slowest has come. */
   private static final Map<String, String> HEADERS =
-      Map.of("content-type", TYPE, "cache-control", "no-store");
+      Map.of("content-type", TYPE, "cache-control", "no-store", "x-accel-buffering", "no");
 
   private final Exchange exchange;
   private final Loop loop;

@@ -16,6 +16,7 @@ class RequesterTest {
     "192.0.2.9, 192.0.2.2, 192.0.2.9"
   })
   void onlyAProxyOnLoopbackNamesItsCaller(String peer, String header, String caller) {
-    assertThat(Requester.behind(InetAddress.ofLiteral(peer), header).name()).isEqualTo(caller);
+    assertThat(Requester.at(Requester.addressBehind(InetAddress.ofLiteral(peer), header)).name())
+        .isEqualTo(caller);
   }
 }

@@ -55,7 +55,7 @@ def machines(plan: Plan, results: dict[str, Json]) -> Iterator[str]:
         cores = "".join(f"{usage[state]:>8.1f}" for state in STATES)
         traffic = (usage["sent"] * 8e-6, usage["disk_busy"] * 100, usage["written"] * 1e-6)
         thread, share = usage["busiest"]
-        timers = "".join(f"; {timer} {ms:.1f}" for timer, ms in usage["mean_ms"].items())
+        timers = "".join(f"; {timer} {ms:.1f}" for timer, ms in usage["mean_ms"].items() if " raft_" in timer)
         name = f"{host} {plan.jobs_of(host)[0]}"
         yield f"{name:<24}{cores}{''.join(f'{x:>8.0f}' for x in traffic)}  {thread} {share:.2f}{timers}"
     yield f"least free disk: {min(each['free_gb'] for each in results.values()):.1f} GB"

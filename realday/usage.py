@@ -14,7 +14,7 @@ from realday.machine import Machine
 
 PROC = Path("/proc")
 LEAST_CORES = 0.005
-TIMERS = ("raft_commit", "raft_sync")
+TIMERS = ("raft_commit", "raft_sync", "log_round", "step")
 
 
 @dataclass(frozen=True)
@@ -64,12 +64,14 @@ def _threads(machine: Machine) -> dict[tuple[str, str, str], float]:
 
 
 def _timers(machine: Machine) -> dict[str, float]:
-    pattern = rf"^tallyway_({'|'.join(TIMERS)})_seconds_(sum|count)\S* (\S+)$"
+    pattern = rf"^tallyway_({'|'.join(TIMERS)})_seconds_(sum|count)(\S*) (\S+)$"
     return {
-        f"{node.name} {timer} {part}": float(value)
+        f"{node.name} {timer}{labels} {part}": float(value)
         for node in machine.nodes
-        if node.role in ("log", "ledger")
-        for timer, part, value in re.findall(pattern, machine.read(node, "/metrics").decode(), re.MULTILINE)
+        if node.role in ("log", "ledger", "gateway")
+        for timer, part, labels, value in re.findall(
+            pattern, machine.read(node, "/metrics").decode(), re.MULTILINE
+        )
     }
 
 

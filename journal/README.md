@@ -139,6 +139,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [one-queue-at-the-engine](one-queue-at-the-engine.md) | Oldest first, measured against newest first; a bound; and when a leader is left. |
 | [one-busy-connection](one-busy-connection.md) | Other loops help one busy connection. |
 | [a-busy-leader-stays](a-busy-leader-stays.md) | One fault makes one change of leader. |
+| [a-starved-leader](a-starved-leader.md) | What tells a sick machine from an overloaded lane. |
 | [a-warm-successor](a-warm-successor.md) | A follower practises on a real lane of its own. |
 | [the-same-machine](the-same-machine.md) | A rebooted replica proves that it is the same machine, and skips the wait for a copy. |
 | [notes-beside-the-blocks](notes-beside-the-blocks.md) | Marks that wait for no block, and the two designs that paid twice in a model. |

@@ -131,6 +131,11 @@ public class EventLoop implements Loop {
   }
 
   @Override
+  public MachineTime machineTime() {
+    return KernelTimes.read();
+  }
+
+  @Override
   public long ownBusyNanos() {
     try {
       return Long.parseLong(Files.readString(OWN_TIMES).split(" ", 2)[0]);

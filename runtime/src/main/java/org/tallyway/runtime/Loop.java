@@ -30,6 +30,17 @@ public interface Loop extends Executor {
     return 0;
   }
 
+  /**
+   * The time that a machine's processors have worked, and that they had work while their host ran
+   * something else. Both are in one unit, and stand still where they are not known.
+   */
+  record MachineTime(long worked, long withheld) {}
+
+  /** Of the whole machine, since it booted. */
+  default MachineTime machineTime() {
+    return new MachineTime(0, 0);
+  }
+
   /** The processor time that this loop's own thread has used, or zero. Ask it on the loop. */
   default long ownBusyNanos() {
     return 0;

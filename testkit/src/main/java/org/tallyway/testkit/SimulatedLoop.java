@@ -17,6 +17,9 @@ public final class SimulatedLoop implements Loop {
   private long busyBefore;
   private OptionalLong saturatedSince = OptionalLong.empty();
   private OptionalLong busySince = OptionalLong.empty();
+  private MachineTime machineBefore = new MachineTime(0, 0);
+  private long withheldSince;
+  private int withheldPercent;
   private long utcSkewMillis;
   private long originNanos;
   private boolean paused;
@@ -70,6 +73,21 @@ public final class SimulatedLoop implements Loop {
   @Override
   public long busyNanos() {
     return busyBefore + (busySince.isPresent() ? nanoTime() - busySince.getAsLong() : 0);
+  }
+
+  /** From now on, its machine's host seems to keep this much of the time that the machine wants. */
+  public void withhold(int percent) {
+    machineBefore = machineTime();
+    withheldSince = clock.nanoTime();
+    withheldPercent = percent;
+  }
+
+  @Override
+  public MachineTime machineTime() {
+    long passed = clock.nanoTime() - withheldSince;
+    long withheld = passed / 100 * withheldPercent;
+    return new MachineTime(
+        machineBefore.worked() + passed - withheld, machineBefore.withheld() + withheld);
   }
 
   /** From now on, this one thread seems to keep a processor busy, whatever the others do. */

@@ -298,6 +298,11 @@ public final class GroupLog {
     return wal.recentSyncNanos();
   }
 
+  /** See {@link WriteAheadLog#recentDiskNanos}. */
+  public long recentDiskNanos() {
+    return wal.recentDiskNanos();
+  }
+
   public long unsyncedBytes() {
     return wal.unsyncedBytes();
   }

@@ -31,7 +31,8 @@ final class OwnWork {
   private long saturatedUntil;
   private long readAt;
   private long busyNanos;
-  private boolean busy;
+  private long loopPercent;
+  private long processPercent;
 
   OwnWork(Loop loop) {
     this.loop = loop;
@@ -45,7 +46,8 @@ final class OwnWork {
     if (leading && now - loopReadAt >= LOOP_SPAN_NANOS) {
       long before = loopNanos;
       loopNanos = loop.ownBusyNanos();
-      if (before > 0 && 100 * (loopNanos - before) >= SATURATED_PERCENT * (now - loopReadAt)) {
+      loopPercent = before > 0 ? 100 * (loopNanos - before) / (now - loopReadAt) : 0;
+      if (loopPercent >= SATURATED_PERCENT) {
         saturatedUntil = now + SATURATION_MEMORY_NANOS;
       }
       loopReadAt = now;
@@ -53,13 +55,26 @@ final class OwnWork {
     if (now - readAt >= SPAN_NANOS) {
       long before = busyNanos;
       busyNanos = loop.busyNanos();
-      busy = 100 * (busyNanos - before) >= BUSY_PERCENT * (now - readAt);
+      processPercent = 100 * (busyNanos - before) / (now - readAt);
       readAt = now;
     }
   }
 
-  /** Whether commits may take this much longer here than under an idle replica. */
-  boolean explains(long extraNanos) {
-    return loop.nanoTime() - saturatedUntil < 0 || (busy && extraNanos < LONGEST_EXCUSED_NANOS);
+  /**
+   * Whether commits may take this much longer here than under an idle replica.
+   *
+   * @param diskNanos the disk's part of that. Every replica syncs the same, so no load explains it.
+   */
+  boolean explains(long extraNanos, long diskNanos) {
+    return (loop.nanoTime() - saturatedUntil < 0 && diskNanos < LONGEST_EXCUSED_NANOS)
+        || (processPercent >= BUSY_PERCENT && extraNanos < LONGEST_EXCUSED_NANOS);
+  }
+
+  /**
+   * Whether its loop or its processors are saturated, given that they get only part of the time.
+   */
+  boolean fillsWhatIsLeft(int withheldPercent) {
+    return 100 * Math.max(loopPercent, processPercent)
+        >= (long) SATURATED_PERCENT * (100 - withheldPercent);
   }
 }

@@ -59,6 +59,7 @@ public final class Placement {
   private final Callers callers;
   private final SlownessRule slowness;
   private final DistanceRule distance;
+  private final StarvationRule starvation;
   private final OwnWork ownWork;
   private final Map<String, Long> fitAt = new TreeMap<>();
   private Optional<String> roleUnfit = Optional.empty();
@@ -84,6 +85,7 @@ public final class Placement {
     latencyProbes = new LatencyProbes(world.loop(), log, links, sounding);
     callers = new Callers(self);
     distance = new DistanceRule(self);
+    starvation = new StarvationRule(world.loop());
     ownWork = new OwnWork(world.loop());
     reviewedAt = world.loop().nanoTime();
     retryAt = reviewedAt;
@@ -189,12 +191,14 @@ public final class Placement {
         serving && (!leading || load < SlownessRule.LEAST_LOAD));
     distance.measured(latencyProbes.trips());
     ownWork.review(now, leading);
+    starvation.measure(now, leading);
     if (!leading) {
       fitAt.clear();
       prospects = List.of();
       callers.forget();
       slowness.forgetTerm(now);
       distance.forgetTerm();
+      starvation.forgetTerm();
       if (slowness.isResting(now) && !log.blank()) {
         slowness.reviewRest(survey(), self, now);
       }
@@ -208,7 +212,7 @@ public final class Placement {
     fitAt.values().removeIf(at -> now - at > STILL_FIT_NANOS);
     prospects =
         fitAt.keySet().stream()
-            .filter(voter -> isFit(survey, voter) && !survey.of(voter).resting())
+            .filter(voter -> isFit(survey, voter) && !survey.isShunned(voter))
             .map(voter -> new Reading.Prospect(voter, leastWait(survey, voter)))
             .toList();
     if (unapplied / SHORT_REPLAY_REVIEWS > Math.max(0, appliedLately)) {
@@ -235,7 +239,7 @@ public final class Placement {
             voter -> callers.distanceTo(voter, survey) + survey.usualCommit(voter));
     return successors.stream()
         .filter(voter -> isFit(survey, voter))
-        .min(comparing((String voter) -> survey.of(voter).resting()).thenComparing(byWait));
+        .min(comparing(survey::isShunned).thenComparing(byWait));
   }
 
   private static boolean isFit(Survey survey, String voter) {
@@ -287,7 +291,14 @@ public final class Placement {
   }
 
   private boolean isBetter(Survey survey, String best, long now, long elapsed) {
-    if (ownWork.explains(survey.usualCommit(self) - survey.usualCommit(best))
+    if (isStarved(survey, best, elapsed)) {
+      announceStarved(survey, best);
+      starvation.handedOver(now);
+      return true;
+    }
+    if (ownWork.explains(
+            survey.usualCommit(self) - survey.usualCommit(best),
+            log.recentDiskNanos() - survey.of(best).sync())
         && !distance.isNearerCallers(best, voter -> callers.distanceTo(voter, survey))) {
       return false;
     }
@@ -300,7 +311,7 @@ public final class Placement {
       return true;
     }
     boolean bearable = slowness.isBearable(load, survey);
-    if (!survey.of(best).resting()
+    if (!survey.isShunned(best)
         && distance.review(
             survey, voter -> callers.distanceTo(voter, survey), best, bearable, now, elapsed)) {
       distance.handedOver(now);
@@ -308,6 +319,26 @@ public final class Placement {
       return true;
     }
     return false;
+  }
+
+  private boolean isStarved(Survey survey, String best, long elapsed) {
+    int withheld = starvation.withheldPercent();
+    return starvation.review(
+        StarvationRule.isStarvedBeside(withheld, survey.of(best).withheldPercent())
+            && !survey.of(best).resting()
+            && load >= SlownessRule.LEAST_LOAD
+            && ownWork.fillsWhatIsLeft(withheld),
+        elapsed);
+  }
+
+  private void announceStarved(Survey survey, String best) {
+    count("starved");
+    LOG.log(
+        System.Logger.Level.WARNING,
+        "Handing over to {0}, since this machine''s host withholds {1}% of its processors'' time, against {2}% there. Check the host.",
+        best,
+        starvation.withheldPercent(),
+        survey.of(best).withheldPercent());
   }
 
   private void count(String reason) {
@@ -347,6 +378,7 @@ public final class Placement {
         latencyProbes.trips(),
         latencyProbes.sync(),
         slowness.provenLoad(),
+        starvation.expectedPercent(world.loop().nanoTime()),
         slowness.gaveUpLately(world.loop().nanoTime()),
         slowness.isResting(world.loop().nanoTime()),
         unfitness().isEmpty(),

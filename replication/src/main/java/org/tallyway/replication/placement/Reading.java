@@ -12,6 +12,7 @@ import org.tallyway.replication.model.Members;
  *
  * @param sync how long an entry usually waits for its disk or its processor
  * @param provenLoad the most bytes a second under which it has led without being slow
+ * @param withheldPercent how much of its processors' time its host would keep if it led
  * @param gaveUp whether it gave up the lead for being slow, not long ago
  * @param resting whether it should not be handed the lead yet
  * @param fit whether it could do a leader's work at all
@@ -23,6 +24,7 @@ record Reading(
     List<Trip> trips,
     long sync,
     long provenLoad,
+    int withheldPercent,
     boolean gaveUp,
     boolean resting,
     boolean fit,
@@ -52,6 +54,7 @@ record Reading(
         in.list(Members.MAX_COUNT, t -> new Trip(t.text(MAX_NAME_BYTES), t.number(), t.number())),
         in.number(),
         in.number(),
+        in.u8(),
         in.bool(),
         in.bool(),
         in.bool(),
@@ -66,7 +69,12 @@ record Reading(
 
   @Override
   public void encode(Encoder out) {
-    out.list(trips).number(sync).number(provenLoad).bool(gaveUp).bool(resting);
-    out.bool(fit).bool(serving).list(prospects).list(listed, Encoder::text);
+    out.list(trips).number(sync).number(provenLoad).u8(withheldPercent);
+    out.bool(gaveUp)
+        .bool(resting)
+        .bool(fit)
+        .bool(serving)
+        .list(prospects)
+        .list(listed, Encoder::text);
   }
 }

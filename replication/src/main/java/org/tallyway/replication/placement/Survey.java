@@ -37,6 +37,15 @@ record Survey(Members members, Map<String, Reading> readings) {
     return Math.max(0, usualCommit(leader) - leastCommit(leader));
   }
 
+  /** Whether it has lately been slow, or is starved beside a voter that could lead in its place. */
+  boolean isShunned(String voter) {
+    int percent = of(voter).withheldPercent();
+    return of(voter).resting()
+        || readings.values().stream()
+            .filter(other -> other.fit() && !other.resting())
+            .anyMatch(other -> StarvationRule.isStarvedBeside(percent, other.withheldPercent()));
+  }
+
   Reading of(String voter) {
     return Objects.requireNonNull(readings.get(voter));
   }

@@ -77,6 +77,7 @@ public final class WriteAheadLog {
   private long syncedCommit;
   private long unsyncedBytes;
   private long lastSyncNanos;
+  private long lastDiskNanos;
   private long lastSyncEnded;
   private boolean writeScheduled;
   private boolean closed;
@@ -219,6 +220,11 @@ public final class WriteAheadLog {
     return syncing() || world.loop().nanoTime() - lastSyncEnded < lastSyncNanos ? lastSyncNanos : 0;
   }
 
+  /** The same, without its wait for the loop to hear of it. */
+  public long recentDiskNanos() {
+    return Math.min(recentSyncNanos(), lastDiskNanos);
+  }
+
   public long unsyncedBytes() {
     return unsyncedBytes;
   }
@@ -312,16 +318,18 @@ public final class WriteAheadLog {
     long began = world.loop().nanoTime();
     int end = writer.write(draft.segment.file, offset, frame);
     endNote.write(draft.end);
-    syncTime.recordNanos(world.loop().nanoTime() - began);
-    world.loop().execute(() -> written(draft, frame, end));
+    long ended = world.loop().nanoTime();
+    syncTime.recordNanos(ended - began);
+    world.loop().execute(() -> written(draft, frame, end, ended));
   }
 
-  private void written(Draft draft, Frame frame, int end) {
+  private void written(Draft draft, Frame frame, int end, long endedNanos) {
     if (closed) {
       return;
     }
     lastSyncEnded = world.loop().nanoTime();
     lastSyncNanos = lastSyncEnded - draft.beganNanos;
+    lastDiskNanos = endedNanos - draft.beganNanos;
     if (draft.end.era() != Eras.UNNAMED) {
       endNote.syncSoon();
     }

@@ -180,6 +180,75 @@ class PlacementTest {
     assertThat(sites.moves()).isZero();
   }
 
+  @Test
+  void aLeaderWhoseOneLoopIsFullStillYieldsToASlowDisk() {
+    var sites = new ThreeSites(21).settledIn(0);
+    Life leader = sites.rig.awaitLeader();
+    leader.loop.saturate();
+    sites.run(0.5);
+    leader.syncTime = Duration.ofMillis(400);
+    sites.run(3);
+
+    assertThat(sites.moves()).isOne();
+  }
+
+  @Test
+  void aStarvedLeaderHandsOverWithinItsSiteOnceItNeedsWhatItLoses() {
+    var sites = new ThreeSites(25).settledIn(0);
+    sites.rig.lives.values().forEach(life -> life.loop.withhold(15));
+    Life leader = sites.rig.awaitLeader();
+    leader.loop.withhold(40);
+    sites.run(10);
+    assertThat(sites.moves()).isZero();
+
+    leader.loop.saturate();
+    sites.run(3);
+    assertThat(sites.leaders).hasSize(2).allMatch(name -> siteOf(name) == 0);
+  }
+
+  @Test
+  void aStarvedLeaderStaysIfNoHostIsMuchBetter() {
+    var sites = new ThreeSites(25).settledIn(0);
+    sites.rig.lives.values().forEach(life -> life.loop.withhold(25));
+    sites.rig.awaitLeader().loop.withhold(40);
+    sites.rig.awaitLeader().loop.saturate();
+    sites.run(20);
+
+    assertThat(sites.moves()).isZero();
+  }
+
+  @Test
+  void theCallersDrawTheLeadBackToAStarvedNodeOnlyOnceItsHostIsSound() {
+    var sites = new ThreeSites(26).settledIn(2);
+    Life starved = sites.rig.awaitLeader();
+    starved.loop.withhold(40);
+    starved.loop.saturate();
+    sites.run(140);
+    assertThat(sites.moves()).isOne();
+
+    starved.loop.withhold(0);
+    sites.run(6);
+    assertThat(sites.leader()).isEqualTo(starved.name);
+  }
+
+  @Test
+  void machinesThatAreHeldBackOnlyWhileTheyLeadEachGetOneTry() {
+    var sites = new ThreeSites(27).settledIn(0);
+    sites.rig.lives.values().forEach(life -> life.loop.saturate());
+    sites.run(
+        100,
+        () ->
+            sites
+                .rig
+                .lives
+                .values()
+                .forEach(its -> its.loop.withhold(its.replica.leading() ? 40 : 0)));
+
+    // The last move is back to the callers, since all have proved alike.
+    assertThat(sites.leaders.subList(0, 5)).doesNotHaveDuplicates();
+    assertThat(sites.moves()).isLessThanOrEqualTo(5);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
   void aFrozenLeaderIsFollowedByTheReplicaBesideItsCallersAndByNoOther(int seed) {

@@ -21,6 +21,14 @@ final class ChargedLoop extends SocketLoop {
     default long busyNanos() {
       return 0;
     }
+
+    default double withheldShare() {
+      return 0;
+    }
+
+    default MachineTime machineTime() {
+      return new MachineTime(0, 0);
+    }
   }
 
   private final Cores cores;
@@ -94,7 +102,7 @@ final class ChargedLoop extends SocketLoop {
         cores.run(
             task.code,
             () -> {
-              ownBusyNanos += nanoTime() - began;
+              ownBusyNanos += (long) ((nanoTime() - began) * (1 - cores.withheldShare()));
               thread.execute(this::runNext);
             });
         return;
@@ -121,6 +129,11 @@ final class ChargedLoop extends SocketLoop {
   @Override
   public long busyNanos() {
     return cores.busyNanos();
+  }
+
+  @Override
+  public MachineTime machineTime() {
+    return cores.machineTime();
   }
 
   @Override

@@ -56,6 +56,16 @@ final class Computer implements Platform, ChargedLoop.Cores {
   }
 
   @Override
+  public double withheldShare() {
+    return processors.withheldShare();
+  }
+
+  @Override
+  public Loop.MachineTime machineTime() {
+    return processors.machineTime();
+  }
+
+  @Override
   public Loop loop(SimulatedLoop thread) {
     return new ChargedLoop(this, sockets, thread);
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankNews;
@@ -35,6 +36,7 @@ final class Machines implements Taps {
   private double ledgerSlowness = 1;
   private final Meter meter = new Meter();
   private final List<Computer> computers = new ArrayList<>();
+  private final Map<String, Processors> processors = new HashMap<>();
   private final Map<String, Bill> bills = new HashMap<>();
 
   @SuppressWarnings("NullAway.Init") // A cluster needs its taps first.
@@ -75,6 +77,13 @@ final class Machines implements Taps {
     return () -> ledgerSlowness = 1;
   }
 
+  /** Has a machine's host keep a share of its processors, and gives what undoes that. */
+  Runnable starve(Host host, double share) {
+    Processors its = Objects.requireNonNull(processors.get(host.name()));
+    its.withhold(share);
+    return () -> its.withhold(0);
+  }
+
   void cutPower(Host host) {
     sockets.cutPower(host.name());
     host.crash(true);
@@ -95,11 +104,13 @@ final class Machines implements Taps {
     if (!PAYING.contains(role)) {
       return Platform.FREE;
     }
+    var own = new Processors(cluster.newLoop(), 1, () -> role == Role.LEDGER ? ledgerSlowness : 1);
+    processors.put(host.name(), own);
     computers.add(
         new Computer(
             meter,
             role,
-            new Processors(cluster.newLoop(), 1, () -> role == Role.LEDGER ? ledgerSlowness : 1),
+            own,
             sockets.open(host.name()),
             bills.computeIfAbsent(host.name(), _ -> new Bill())));
     return computers.getLast();

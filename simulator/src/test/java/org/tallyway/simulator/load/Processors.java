@@ -23,6 +23,8 @@ final class Processors {
   private double servedNanos;
 
   private double busyNanos;
+  private double withheldNanos;
+  private double withheldShare;
   private long reckonedAt;
   private long made;
   private Loop.Timer next = () -> {};
@@ -47,8 +49,24 @@ final class Processors {
     return (long) busyNanos;
   }
 
+  /** From now on the machine's host keeps this share of the time that the cores want. */
+  void withhold(double share) {
+    reckon();
+    withheldShare = share;
+    planNext();
+  }
+
+  double withheldShare() {
+    return withheldShare;
+  }
+
+  Loop.MachineTime machineTime() {
+    reckon();
+    return new Loop.MachineTime((long) busyNanos, (long) withheldNanos);
+  }
+
   private double share() {
-    return Math.min(1, (double) cores / debts.size());
+    return Math.min(1, (double) cores / debts.size()) * (1 - withheldShare);
   }
 
   private void reckon() {
@@ -56,7 +74,9 @@ final class Processors {
     reckonedAt += passed;
     if (!debts.isEmpty()) {
       servedNanos += passed * share();
-      busyNanos += passed * share() * debts.size() / cores;
+      double worked = passed * share() * debts.size() / cores;
+      busyNanos += worked;
+      withheldNanos += worked * withheldShare / (1 - withheldShare);
     }
   }
 

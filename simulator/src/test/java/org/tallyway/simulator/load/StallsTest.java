@@ -74,6 +74,24 @@ class StallsTest {
   }
 
   @Test
+  void aStarvedLeaderHandsOverOnceAndTheLaneKeepsUp() {
+    Report report =
+        Runs.of(Trial.of(HIGH_SHARE * CAPACITY, Upset.STARVED_LEADER, Duration.ofSeconds(15)));
+
+    assertThat(report.changesOfLeader()).isOne();
+    assertThat(report.longestStall()).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void aLaneThatIsStarvedAllOverKeepsItsOverloadedLeader() {
+    Report report =
+        Runs.of(Trial.of(HIGH_SHARE * CAPACITY, Upset.STARVED_LANE, Duration.ofSeconds(10)));
+
+    assertThat(report.recovered()).isFalse();
+    assertThat(report.changesOfLeader()).isZero();
+  }
+
+  @Test
   void anEngineWithoutTheLibraryWaitsLittleLongerThanItsOwnTimeLimit() {
     assertPlainEngineIsPrompt(Upset.FROZEN_LEADER);
   }

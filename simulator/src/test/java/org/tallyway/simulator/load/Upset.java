@@ -17,6 +17,10 @@ public enum Upset {
   NONE(0, 0),
   /** The lane's leader stands still for 10 s. Its successor has never led. */
   FROZEN_LEADER(10_000, 400),
+  /** For a minute, the host of the lane's leader keeps 40% of the time that its machine wants. */
+  STARVED_LEADER(60_000, 3_000),
+  /** The same on every machine of the lane, so that no change of leader helps. */
+  STARVED_LANE(60_000, 60_000),
   /** The site of the lane's leader, with a third of every role, is cut off for 10 s. */
   SITE_CUT(10_000, 700),
   /** The lane is without power for 1 s, and its processes take 2 s to start. */
@@ -37,6 +41,7 @@ public enum Upset {
   LATE_REPEATS(5_000, 5_000);
 
   private static final double SLOWNESS = 10;
+  private static final double WITHHELD = 0.4;
 
   final Duration length;
 
@@ -63,6 +68,8 @@ public enum Upset {
     return switch (this) {
       case NONE, EARLY_REPEATS, LATE_REPEATS -> List.of();
       case FROZEN_LEADER -> List.of(leader.pause());
+      case STARVED_LEADER -> List.of(machines.starve(leader, WITHHELD));
+      case STARVED_LANE -> lane.stream().map(host -> machines.starve(host, WITHHELD)).toList();
       case SITE_CUT -> cut(cluster, Set.copyOf(machines.sites().around(leader.name())));
       case POWER_CUT -> {
         lane.forEach(machines::cutPower);

@@ -1525,7 +1525,8 @@ paths:
       summary: Go on after a rollback, barring what may be forgotten
       description: >-
         Only the leader acts, and only if the shard is not serving or `even_if_serving` is true. Give each lane's
-        `reserved_windows` from a status read after the shard stopped. `tallyway doubts resume` does that.
+        `reserved_windows` from a status read after `GET /v1/shard` gave `still_since`. Until it does, the order only stops
+        the shard, and gets 503. `tallyway doubts resume` does all that.
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/Reason"
@@ -1541,6 +1542,7 @@ paths:
                 reserved_windows: {type: array, items: {type: integer, minimum: 0}}
                 board_height: {type: integer, minimum: 0, description: "That status's height. Without it, the feed can miss returns if the watches have lost their disks."}
                 even_if_serving: {type: boolean}
+                still_since: {type: string, description: "As the leader gave it before that status was read. The order gets 503 if another copy of the shard has run since."}
             example: {reserved_windows: [12]}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ShardState"}}}}
@@ -2682,6 +2684,7 @@ components:
       properties:
         leader: {type: boolean}
         state: {enum: [serving, waiting, rolled_back]}
+        still_since: {type: string, description: "An opaque value, given once the shard may be resumed: its mark on the board has stood still for 16 s, so no other copy of it is paying."}
         may_lack_freezes: {type: boolean, description: "A rollback may have lost a freeze, so it grants nothing until a person has checked."}
         may_lack_cancellations: {type: boolean, description: "The last rollback may have lost a cancellation, so a ruling of `not_executed` cancels any slot that it barred."}
     RecoverRequest:

@@ -143,6 +143,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [a-warm-successor](a-warm-successor.md) | A follower practises on a real lane of its own. |
 | [the-same-machine](the-same-machine.md) | A rebooted replica proves that it is the same machine, and skips the wait for a copy. |
 | [notes-beside-the-blocks](notes-beside-the-blocks.md) | Marks that wait for no block, and the two designs that paid twice in a model. |
+| [resuming-beside-the-original](resuming-beside-the-original.md) | A shard is resumed only once the board shows that no other copy of it has a lease. |
 | [lending-stripes-places](lending-stripes-places.md) | The ledger lends Stripe's places to any number of gateways. |
 
 ## An old log

@@ -103,7 +103,6 @@ Each was seen once or only read, and has no test.
 - A simulated power cut beside a file stalled cash-outs for 24 to 26 s, with three or four changes of leader, halfway through the rebuilding of the path.
 - The simulated lane's calm capacity fell from 9,000 to 7,500 a second during the last changes to the path.
 - A ledger whose commits take over 6.5 s pays nothing, and rows that its door turns away lose their order.
-- By reading, a resumed copy of a shard beside its running original is not excluded, and now needs no block to grant.
 - By reading, replicas that were moved by copying their disks skip the wait for a copy if their old machines boot again.
 - A cancellation by id takes 10 s when no gateway answers it at all.
 - One run of `reconcile` ended without its summary.

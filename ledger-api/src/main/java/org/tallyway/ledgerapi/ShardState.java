@@ -23,6 +23,12 @@ public enum ShardState {
   /** The field by which an order to resume bars a shard that nothing has stopped. */
   public static final String EVEN_IF_SERVING = "even_if_serving";
 
+  /**
+   * The field that a leader gives once no other copy of its shard can be paying. An order to resume
+   * repeats it, to show that its windows were read afterwards.
+   */
+  public static final String STILL_SINCE = "still_since";
+
   /** How the health of a rolled-back shard's replicas begins. No wait will mend it. */
   public static final String ROLLED_BACK_WORDS = "Its shard was rolled back";
 

@@ -2,6 +2,7 @@ package org.tallyway.ledger;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.tallyway.client.control.AuditPage;
@@ -40,8 +41,17 @@ final class AdminOrders {
     this.leads = leads;
   }
 
-  /** Bars these windows, replays what the watches have kept of the lost orders, and goes on. */
-  void resume(List<Long> windows, long boardHeight, String reason, Consumer<Boolean> done) {
+  /**
+   * Bars these windows, replays what the watches have kept of the lost orders, and goes on.
+   *
+   * @param stillSince as the guard gave it before the windows were read
+   */
+  void resume(
+      List<Long> windows,
+      long boardHeight,
+      long stillSince,
+      String reason,
+      Consumer<Boolean> done) {
     if (resuming) {
       done.accept(false);
       return;
@@ -64,12 +74,17 @@ final class AdminOrders {
             stage(
                 found.staging(),
                 ended,
-                () ->
+                () -> {
+                  if (guard.stillSince().equals(OptionalLong.of(stillSince))) {
                     guard.resume(
                         windows,
                         boardHeight,
                         List.of(found.replay(), resumption(reason, found)),
-                        ended)));
+                        ended);
+                  } else {
+                    ended.accept(false);
+                  }
+                }));
   }
 
   /** Takes a person's word that every return which a rollback lost has been recorded again. */

@@ -15,7 +15,9 @@ import org.tallyway.protocol.decision.RecordCipher;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcResult;
@@ -69,12 +71,15 @@ final class BoardNotes {
   private final Loop loop;
   private final RecordCipher cipher;
   private final Lease lease;
+  private final Stillness stillness;
   private final Runnable answered;
   private List<Keeper> keepers = List.of();
   private List<String> names = List.of();
   private long takenByEnough;
 
-  BoardNotes(Ledger.Shard shard, Ledger.World world, Lease lease, Runnable answered) {
+  BoardNotes(
+      Ledger.Shard shard, Ledger.World world, Lease lease, Stillness stillness, Runnable answered) {
+    this.stillness = stillness;
     this.shard = shard.number();
     this.world = world;
     this.lease = lease;
@@ -137,8 +142,14 @@ final class BoardNotes {
    *
    * @param sure the latest mark that may be given out, if any may
    * @param wantedIndex an entry for which somebody waits for the board, or zero
+   * @param resuming whether the shard has resumed, and no block has recorded that yet
    */
-  void review(History own, Optional<Mark> sure, Function<Mark, MarkNote> noteOf, long wantedIndex) {
+  void review(
+      History own,
+      Optional<Mark> sure,
+      Function<Mark, MarkNote> noteOf,
+      long wantedIndex,
+      boolean resuming) {
     followSeats();
     long now = loop.nanoTime();
     long period = lease.left().compareTo(LOW_LEASE) < 0 ? RENEWAL_NANOS : QUIET_NANOS;
@@ -148,9 +159,11 @@ final class BoardNotes {
         continue;
       }
       Bytes held = keeper.held;
-      if (held == null) {
+      if (held == null || (own.isRolledBack() && now - keeper.askedAt >= RENEWAL_NANOS)) {
         ask(keeper, NoteCall.toRead(shard), 0);
-      } else if (sure.isPresent() && mayReplace(keeper, own, sure.get())) {
+      } else if (sure.isPresent()
+          && mayReplace(keeper, own, sure.get())
+          && !(resuming && mayBeARivals(keeper, held, own))) {
         long index = sure.get().index();
         if (keeper.takenIndex == 0
             || keeper.takenIndex < Math.min(index, wantedIndex)
@@ -169,6 +182,12 @@ final class BoardNotes {
             held ->
                 own.covers(held)
                     && (held.generation() < next.generation() || held.index() <= next.index()));
+  }
+
+  /** Another copy may have renewed its lease on this note since the resumption was ordered. */
+  private boolean mayBeARivals(Keeper keeper, Bytes held, History own) {
+    return !stillness.noteStoodStill(keeper.link.node(), held)
+        && keeper.note.filter(its -> its.mark().generation() == own.generation()).isEmpty();
   }
 
   /** What a node that keeps its seat has said is kept, since it may show a rollback. */
@@ -218,6 +237,7 @@ final class BoardNotes {
     }
     Bytes held = Bytes.wrap(body);
     keeper.held = held;
+    stillness.sawNote(keeper.link.node(), held, keeper.askedAt);
     keeper.note = decrypted(held);
     keeper.failed = index > 0 && !held.equals(call.offered());
     if (keeper.failed) {
@@ -245,17 +265,24 @@ final class BoardNotes {
         .findFirst();
   }
 
+  /** No two are alike, so that a reader sees each renewal of the lease, even an idle shard's. */
   private Bytes encrypted(MarkNote note) {
-    return Bytes.wrap(cipher.encrypt(0, note.toBytes()));
+    byte[] text = new Encoder().u8(Wire.VERSION).i64(world.random().nextLong()).put(note).toArray();
+    return Bytes.wrap(cipher.encrypt(0, text));
   }
 
   private Optional<MarkNote> decrypted(Bytes held) {
     try {
       return held.equals(NoteCall.NONE)
           ? Optional.empty()
-          : Optional.of(Decoder.parse(cipher.decrypt(0, held.array()), MarkNote::decode));
+          : Optional.of(Decoder.parse(cipher.decrypt(0, held.array()), BoardNotes::decode));
     } catch (InvalidException invented) {
       return Optional.empty();
     }
+  }
+
+  private static MarkNote decode(Decoder in) {
+    var _ = in.i64();
+    return MarkNote.decode(in);
   }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class BoardRecord {
   private final MarkPoll poll;
   private final BoardNotes notes;
   private final Lease lease;
+  private final Stillness stillness;
   private final Supplier<ClaimStore> store;
   private final Runnable answered;
 
@@ -65,7 +67,8 @@ final class BoardRecord {
     this.answered = answered;
     loop = world.loop();
     subject = new MarkSubject(MarkSubject.Topic.SHARD_PROGRESS, shard.number());
-    notes = new BoardNotes(shard, world, lease, this::heardNote);
+    stillness = new Stillness(loop);
+    notes = new BoardNotes(shard, world, lease, stillness, this::heardNote);
     poll = new MarkPoll(loop, world.rpc(), world.board(), subject);
   }
 
@@ -84,7 +87,34 @@ final class BoardRecord {
 
   /** A mark of the board's that this replica has yet to be judged by. */
   Optional<Mark> newsTo(History own) {
-    return all().map(MarkNote::mark).filter(own::isNews).findFirst();
+    Stream<Mark> voiding = Stream.of(own.beyond()).filter(_ -> voidsResumption(own));
+    return Stream.concat(all().map(MarkNote::mark), voiding).filter(own::isNews).findFirst();
+  }
+
+  /**
+   * Empty while another copy of the shard may be granting. Only for a shard that is rolled back. A
+   * board that keeps no marks cannot tell.
+   */
+  OptionalLong stillSince() {
+    if (keepsNoMarks()) {
+      return OptionalLong.of(0);
+    }
+    return held == null ? OptionalLong.empty() : stillness.since(notesCount());
+  }
+
+  /** Call as a resumption is proposed. */
+  void resuming() {
+    stillness.resuming();
+  }
+
+  /** Whether the block's mark is from before the shard's last resumption. */
+  private boolean lacksResumption(History own) {
+    return note.filter(its -> its.mark().generation() < own.generation()).isPresent();
+  }
+
+  /** Unless that mark is the one that stood still, its writer may have granted past the bar. */
+  private boolean voidsResumption(History own) {
+    return held != null && lacksResumption(own) && !stillness.markStoodStill(held);
   }
 
   /** Whether the board shows that this replica holds every return that was ever confirmed. */
@@ -120,7 +150,9 @@ final class BoardRecord {
 
   /** Whether the board has seen more than this replica holds. */
   boolean objects(History own) {
-    return note.filter(its -> !own.covers(its.mark())).isPresent() || notes.object(own);
+    return note.filter(its -> !own.covers(its.mark())).isPresent()
+        || notes.object(own)
+        || voidsResumption(own);
   }
 
   /**
@@ -187,22 +219,28 @@ final class BoardRecord {
    */
   void review(History own, Optional<Mark> sure, long wantedIndex) {
     if (held != null && held.keepsMarks()) {
-      notes.review(own, sure, this::noteOf, wantedIndex);
+      notes.review(own, sure, this::noteOf, wantedIndex, lacksResumption(own));
     }
-    if (poll.isBusy() || note.filter(its -> !own.covers(its.mark())).isPresent()) {
+    if (poll.isBusy()) {
       return;
     }
     long now = loop.nanoTime();
     boolean due = now - askedAt >= PERIOD_NANOS;
-    if (held == null || (due && !held.keepsMarks())) {
+    if (held == null || (due && (!held.keepsMarks() || own.isRolledBack()))) {
       askedAt = now;
       poll.read(answer -> heard(answer, !answer.keepsMarks()));
-    } else if (held.keepsMarks() && sure.isPresent()) {
+    } else if (held.keepsMarks() && sure.isPresent() && mayReplace(own)) {
       long index = sure.get().index();
       if (index >= indexIn(own) && (due || indexIn(own) < Math.min(index, wantedIndex))) {
         offer(held.mark().map(GroupMark::serial).orElse(0L) + 1, sure.get());
       }
     }
+  }
+
+  /** A resumption takes the notes first, so that a block with it shows every rival shut out. */
+  private boolean mayReplace(History own) {
+    return note.stream().allMatch(its -> own.covers(its.mark()))
+        && !(lacksResumption(own) && notesCount() && !notes.barRivalsBy(1));
   }
 
   private void offer(long serial, Mark next) {
@@ -241,7 +279,7 @@ final class BoardRecord {
   }
 
   private void heardNote() {
-    if (notesCount()) {
+    if (notesCount() && !lacksResumption(store.get().history())) {
       notes.lastOfferTaken().ifPresent(offeredAt -> lease.extend(offeredAt, Lease.LENGTH));
     }
     answered.run();
@@ -258,6 +296,7 @@ final class BoardRecord {
   private void keep(HeldMark answer) {
     answeredAt = loop.nanoTime();
     held = answer;
+    stillness.sawMark(answer, askedAt);
     note = answer.mark().map(recorded -> Decoder.parse(recorded.note().array(), MarkNote::decode));
   }
 }

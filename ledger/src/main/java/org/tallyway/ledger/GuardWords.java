@@ -15,6 +15,11 @@ final class GuardWords {
 
   static final String FOR_THE_BOARD = "the board has recorded that. " + REACH_THE_BOARD;
 
+  static final String MAY_RUN_ELSEWHERE =
+      "The shard is stopped, and is not resumed until its mark on the board has stood still for "
+          + Stillness.NEEDED.toSeconds()
+          + " s, since another copy of it may be paying. Read the reserved windows again, and repeat the order.";
+
   private GuardWords() {}
 
   /** Takes one of the texts that say what it waits for. */

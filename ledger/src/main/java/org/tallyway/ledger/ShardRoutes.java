@@ -2,6 +2,7 @@ package org.tallyway.ledger;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -40,7 +41,12 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
   private void resume(Exchange call) {
     JsonValue order =
         call.json()
-            .only(Set.of("reserved_windows", ShardState.BOARD_HEIGHT, ShardState.EVEN_IF_SERVING));
+            .only(
+                Set.of(
+                    "reserved_windows",
+                    ShardState.BOARD_HEIGHT,
+                    ShardState.EVEN_IF_SERVING,
+                    ShardState.STILL_SINCE));
     boolean evenIfServing =
         order.has(ShardState.EVEN_IF_SERVING) && order.bool(ShardState.EVEN_IF_SERVING);
     List<Long> windows = order.list("reserved_windows", JsonValue::number);
@@ -58,7 +64,16 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
       respond(call, before);
       return;
     }
-    ledger.admin().resume(windows, height, Act.reasonInQuery(call), done -> confirm(call, done));
+    String reason = Act.reasonInQuery(call);
+    OptionalLong still = ledger.guard().stillSince();
+    if (still.isEmpty()
+        || (order.has(ShardState.STILL_SINCE)
+            && !order.text(ShardState.STILL_SINCE).equals(Long.toHexString(still.getAsLong())))) {
+      ledger.guard().stop();
+      call.respond(Problem.unavailable(GuardWords.MAY_RUN_ELSEWHERE).response());
+      return;
+    }
+    ledger.admin().resume(windows, height, still.getAsLong(), reason, done -> confirm(call, done));
   }
 
   private void ifServing(Exchange call, BiConsumer<String, Consumer<Boolean>> order) {
@@ -85,6 +100,10 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
               if (state.isPresent()) {
                 out.writeStringField("state", Codes.of(state.get()));
                 ledger.doubts().writeFields(out);
+                OptionalLong still = ledger.guard().stillSince();
+                if (still.isPresent()) {
+                  out.writeStringField(ShardState.STILL_SINCE, Long.toHexString(still.getAsLong()));
+                }
               }
             }));
   }

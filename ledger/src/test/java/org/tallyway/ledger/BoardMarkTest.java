@@ -298,7 +298,7 @@ class BoardMarkTest extends WitnessedShard {
   }
 
   @Test
-  void aMarkFromBeforeAResumptionStandsInForNoWatch() {
+  void aResumptionThatTheBoardNeverRecordedIsVoid() {
     MemoryGroup before = group.copy(outside);
     down.addAll(MemoryBoard.NAMES);
     down.add("east");
@@ -306,7 +306,7 @@ class BoardMarkTest extends WitnessedShard {
     start(group.copy(outside));
     down.removeAll(MemoryBoard.NAMES);
     clock.runFor(Duration.ofSeconds(30));
-    assertWaitingFor("east");
+    assertRolledBack();
 
     down.clear();
     resume();

@@ -409,6 +409,7 @@ class KeptOrdersTest extends WitnessedShard {
 
     putBack.run();
     assertRolledBack();
+    awaitStillness();
 
     assertThat(
             post("/v1/shard/resume", "{\"reserved_windows\": [1]}").bool("may_lack_cancellations"))
@@ -496,6 +497,7 @@ class KeptOrdersTest extends WitnessedShard {
   private JsonValue rollBackAndResume() {
     start(backup);
     assertRolledBack();
+    awaitStillness();
     JsonValue answer =
         post("/v1/shard/resume", "{\"reserved_windows\": [" + ++barredWindows + "]}");
     pause();

@@ -447,6 +447,13 @@ class RollbackTest extends WitnessedShard {
     order.accept("");
     assertThat(claim(1)).isEqualTo(GRANTED);
     order.accept(", \"even_if_serving\": true");
+    if (board.keepsMarks) {
+      assertRolledBack();
+      awaitStillness();
+      order.accept(", \"still_since\": \"earlier\"");
+      assertRolledBack();
+      order.accept("");
+    }
     assertForgotten(2);
     assertThat(claim(LATER_SLOT + 1).isPresent())
         .as("only the board can show that it has lost no freeze")

@@ -180,7 +180,16 @@ abstract class WitnessedShard {
     }
   }
 
+  /** Stops the shard, and waits until it may be resumed. */
+  void awaitStillness() {
+    for (int second = 0; second < 20 && leader().guard().stillSince().isEmpty(); second++) {
+      shardLoop.execute(leader().guard()::stop);
+      clock.runFor(Duration.ofSeconds(1));
+    }
+  }
+
   void resume() {
+    awaitStillness();
     var done = new CompletableFuture<Boolean>();
     shardLoop.execute(() -> leader().guard().resume(List.of(1L), 0, List.of(), done::complete));
     assertThat(clock.await(done)).isTrue();

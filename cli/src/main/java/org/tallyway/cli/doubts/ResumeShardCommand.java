@@ -52,6 +52,9 @@ public final class ResumeShardCommand extends Subcommand {
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /** The shard's lease of 15 s must run out, perhaps after a change of leader. */
+  private static final Duration PATIENCE_FOR_STILLNESS = Duration.ofSeconds(45);
+
   /** Longer than the usual deadline for a seal. */
   private static final Duration PATIENCE_FOR_SEALS = Duration.ofSeconds(40);
 
@@ -152,23 +155,10 @@ public final class ResumeShardCommand extends Subcommand {
 
   private void resume(Network network, List<Node> replicas) throws InterruptedException {
     BoardApi board = BoardClient.overHttp(target.trust(), network.loop(), network.http());
-    Status status = currentStatus(network);
-    List<Long> reserved = status.lanes().stream().map(LaneStatus::reservedWindows).toList();
-    byte[] order =
-        Json.object(
-            out -> {
-              Json.writeList(
-                  out, "reserved_windows", reserved, (list, count) -> list.writeNumber(count));
-              out.writeNumberField(ShardState.BOARD_HEIGHT, status.height());
-              // It may have opened since it was asked, and the report below must still be true.
-              out.writeBooleanField(ShardState.EVEN_IF_SERVING, true);
-            });
-    askLeader(
-        network,
-        replicas,
-        node ->
-            Request.post(
-                node.url(), ShardState.RESUME_PATH + Act.asQuery(reason.text()), order, TIMEOUT));
+    err().println("Waiting until the board shows that no other copy of the shard is paying.");
+    List<Long> reserved =
+        repeat(PATIENCE_FOR_STILLNESS, () -> tryToResume(network, replicas))
+            .orElseThrow(this::runsElsewhere);
     // Until then the log may still issue receipts in the barred windows.
     boolean sealed =
         statusWhere(
@@ -179,7 +169,11 @@ public final class ResumeShardCommand extends Subcommand {
                         .allMatch(lane -> now.lane(lane).sealedWindows() >= reserved.get(lane)))
             .isPresent();
     // Another shard may have told it of the freezes by now.
-    var doubts = ShardState.Doubts.read(askLeader(network, replicas, this::question));
+    JsonValue answer = askLeader(network, replicas, this::question);
+    if (stateIn(answer) == ShardState.ROLLED_BACK) {
+      throw runsElsewhere();
+    }
+    var doubts = ShardState.Doubts.read(answer);
     report(
         Map.of(
             "resumed",
@@ -210,6 +204,44 @@ public final class ResumeShardCommand extends Subcommand {
                 doubts.cancellations()
                     ? "It may have lost cancellations, so a ruling of not_executed cancels an earlier payout. Issue that anew, unless it was cancelled before."
                     : "It has got back every cancellation and other order that this rollback took."));
+  }
+
+  /** Gives the windows that it barred. A refused order still stops the shard. */
+  private Optional<List<Long>> tryToResume(Network network, List<Node> replicas)
+      throws InterruptedException {
+    JsonValue before = askLeader(network, replicas, this::question);
+    boolean still = before.has(ShardState.STILL_SINCE);
+    if (!still && stateIn(before) == ShardState.ROLLED_BACK) {
+      return Optional.empty();
+    }
+    Status status = currentStatus(network);
+    List<Long> reserved = status.lanes().stream().map(LaneStatus::reservedWindows).toList();
+    byte[] order =
+        Json.object(
+            out -> {
+              Json.writeList(
+                  out, "reserved_windows", reserved, (list, count) -> list.writeNumber(count));
+              out.writeNumberField(ShardState.BOARD_HEIGHT, status.height());
+              out.writeStringField(
+                  ShardState.STILL_SINCE, still ? before.text(ShardState.STILL_SINCE) : "none");
+              // It may have opened since it was asked, and the report must still be true.
+              out.writeBooleanField(ShardState.EVEN_IF_SERVING, true);
+            });
+    String path = ShardState.RESUME_PATH + Act.asQuery(reason.text());
+    return replicas.stream()
+        .flatMap(
+            node -> ask(network, node, Request.post(node.url(), path, order, TIMEOUT)).stream())
+        .findFirst()
+        .map(_ -> reserved);
+  }
+
+  private Failure runsElsewhere() {
+    return new Failure(
+        Exit.REFUSED,
+        "shard "
+            + shard
+            + " was not resumed: another copy of it is running, or its leader cannot read the board",
+        "If its original replicas still run, use those, or stop them all. See `tallyway status`, then run this again.");
   }
 
   private Request question(Node node) {
@@ -280,7 +312,11 @@ public final class ResumeShardCommand extends Subcommand {
         .filter(answer -> ShardState.read(answer).isPresent());
   }
 
-  private static <T> Optional<T> repeat(Duration patience, Supplier<Optional<T>> attempt)
+  private interface Attempt<T> {
+    Optional<T> get() throws InterruptedException;
+  }
+
+  private static <T> Optional<T> repeat(Duration patience, Attempt<T> attempt)
       throws InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
     Optional<T> answer = attempt.get();

@@ -78,6 +78,11 @@ public final class History {
     return new Mark(generation, eras.getLast().id(), index);
   }
 
+  /** A mark that no history of this generation covers. To judge it stops the shard. */
+  public Mark beyond() {
+    return new Mark(generation, 0, Decoder.MAX_NUMBER);
+  }
+
   /** Whether all that had happened by the mark is known here, or is barred. */
   public boolean covers(Mark mark) {
     if (mark.generation() != generation) {

@@ -61,6 +61,7 @@ public final class Steward {
   private final HttpClient http;
   private final Set<SlotId> settledFromStatement = new HashSet<>();
   private long startedAt;
+  private boolean forced;
   private boolean ruling;
 
   /**
@@ -96,7 +97,7 @@ public final class Steward {
               ShardState.read(answer)
                   .ifPresent(
                       state -> {
-                        consider(replica, state);
+                        consider(replica, state, answer.has(ShardState.STILL_SINCE));
                         if (state == ShardState.SERVING) {
                           seeTo(replica, ShardState.Doubts.read(answer));
                         }
@@ -120,14 +121,20 @@ public final class Steward {
     }
   }
 
-  private void consider(Host leader, ShardState state) {
+  private void consider(Host leader, ShardState state, boolean still) {
     if (state == ShardState.ROLLED_BACK) {
       journal.check(
-          leader.wasRolledBack(), Promise.PROGRESS, () -> leader + " stopped with no rollback");
-      resume(leader);
+          forced || leader.wasRolledBack(),
+          Promise.PROGRESS,
+          () -> leader + " stopped with no rollback");
+      if (still) {
+        resume(leader);
+      }
     } else if (state == ShardState.WAITING
         && loop.nanoTime() - startedAt > WAIT_BEFORE_FORCE.toNanos()
         && hosts(Role.WATCH).stream().allMatch(Host::hasLostADisk)) {
+      // The first order only stops it.
+      forced = true;
       resume(leader);
     } else if (state == ShardState.SERVING && ruling) {
       send(Request.get(leader.node().url(), "/health", PERIOD), its -> vouchIfAsked(leader, its));

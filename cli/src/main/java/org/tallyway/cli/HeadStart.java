@@ -8,6 +8,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.json.Json;
@@ -40,7 +41,12 @@ final class HeadStart {
       case "passbook", "verify" -> List.of(HeadStart::configuration, HeadStart::checks);
       case "payout", "decide", "pay", "prove", "cancel", "statement", "demand", "slash", "status" ->
           List.of(HeadStart::configuration, HeadStart::checks, HeadStart::sockets);
-      case "node" -> List.of(HeadStart::configuration, HeadStart::signatures, HeadStart::tls);
+      case "node" ->
+          List.of(
+              HeadStart::configuration,
+              HeadStart::signatures,
+              HeadStart::tls,
+              Credentials::prepare);
       default -> List.of();
     };
   }

@@ -1,6 +1,5 @@
 package org.tallyway.log;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -8,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -40,7 +38,7 @@ import org.tallyway.log.recovery.Helpers;
 import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Operator;
-import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.store.LaneStores;
 import org.tallyway.log.windows.Obstacle;
 import org.tallyway.log.windows.RebootProof;
 import org.tallyway.log.windows.SafeStop;
@@ -90,7 +88,7 @@ public final class LogCore {
       Rpc rpc,
       IntFunction<List<String>> nodesOfLane,
       Replication replication,
-      Function<Path, LaneStore> stores,
+      LaneStores stores,
       int recentIds,
       BoardApi board,
       BooleanSupplier diskLow,

@@ -80,5 +80,13 @@ public interface StateMachine<R> extends AutoCloseable {
      * @throws DamagedException if the files fail their checks
      */
     StateMachine<R> open(Path directory);
+
+    /**
+     * May begin the slow part of the first {@link #open} on another thread. Meanwhile the replica
+     * reads its log and holds its roll call. It opens the machine once this ends, even by failing.
+     */
+    default CompletableFuture<?> prepare(Path directory) {
+      return CompletableFuture.completedFuture(null);
+    }
   }
 }

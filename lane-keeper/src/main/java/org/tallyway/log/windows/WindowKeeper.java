@@ -42,6 +42,9 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long CENSUS_NANOS = Duration.ofMillis(400).toNanos();
 
+  /** After a start, payouts wait until enough peers have caught up and shown their heritage. */
+  private static final long PRESSING_CENSUS_NANOS = Duration.ofMillis(20).toNanos();
+
   /** A leaving replica asks for a wind-down every 25 ms, so it has gone or frozen after this. */
   private static final long WIND_DOWN_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -211,7 +214,8 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     lane.machine().ifPresent(this::review);
     whole = holdsWholeHistory();
     impairment.review(this::allSealed);
-    if (lane.isImpaired() && isCensusDue()) {
+    // One that is starting connects now, since it may need its peers' word before its first payout.
+    if ((lane.isImpaired() || lane.machine().isEmpty()) && isCensusDue()) {
       askPeers();
     }
   }
@@ -366,7 +370,11 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
       submit(due.get());
     } else if (!mayLead
         && (due.isPresent() || owesSeals || !machine.schedule().inHand().isEmpty())) {
-      tenureCheck.pursue(machine, status, peers.ruleOutCopy(tenureCheck.heritage()), this::review);
+      boolean vouchedFor = peers.ruleOutCopy(tenureCheck.heritage());
+      if (!vouchedFor && loop.nanoTime() - askedAtNanos >= PRESSING_CENSUS_NANOS) {
+        askPeers();
+      }
+      tenureCheck.pursue(machine, status, vouchedFor, this::review);
     } else if (!machine.schedule().inHand().isEmpty()
         && peers.tenureForNewcomers(tenureCheck.heritage()) > recordedTenure()) {
       // The lane goes on meanwhile. See journal/the-same-machine.md.
@@ -438,6 +446,8 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
 
   private void report(RpcRequest request) {
     Report.Ask ask = Decoder.parse(request.body(), Report.Ask::decode);
+    // A replica that has just caught up must not pass for an heir, nor hide that it is one.
+    lane.machine().ifPresent(machine -> tenureCheck.observe(machine, recordedTenure()));
     List<Seal> seals =
         lane.machine().map(machine -> machine.store().seals(ask.sealsFrom())).orElse(List.of());
     Optional<NewestCertificate> outlook = ask.wantsOutlook() ? ownOutlook() : Optional.empty();

@@ -17,9 +17,11 @@ import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.store.LaneStores;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
+import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.Loop;
 
 /** This node's replica of one lane, whose machine is replaced when its files are repaired. */
@@ -52,30 +54,37 @@ public final class Lane {
       Operator operator,
       Loop loop,
       Replication replication,
-      Function<Path, LaneStore> stores,
+      LaneStores stores,
       int recentIds) {
     this.number = number;
     this.loop = loop;
 
-    int foundingLanes = operator.genesis().lanes();
     replica =
         replication.open(
-            directory -> {
-              LaneStore store = stores.apply(directory);
-              store.listen(
-                  () -> loop.execute(() -> onSeal.run()), this::reportDamage, this::reportFlaw);
-              var machine =
-                  new LaneMachine(
-                      store,
-                      recentIds,
-                      number < foundingLanes ? foundingLanes : 0,
-                      operator::secrets);
-              formerCession = cession();
-              newest = machine;
-              loop.execute(() -> reportOpening(store));
-              return machine;
+            new StateMachine.Factory<List<Fate>>() {
+              @Override
+              public CompletableFuture<?> prepare(Path directory) {
+                return stores.prepare(directory);
+              }
+
+              @Override
+              public LaneMachine open(Path directory) {
+                return machineOn(stores.open(directory), operator, recentIds);
+              }
             },
             Replica.Listener.NONE);
+  }
+
+  private LaneMachine machineOn(LaneStore store, Operator operator, int recentIds) {
+    store.listen(() -> loop.execute(() -> onSeal.run()), this::reportDamage, this::reportFlaw);
+    int foundingLanes = operator.genesis().lanes();
+    var machine =
+        new LaneMachine(
+            store, recentIds, number < foundingLanes ? foundingLanes : 0, operator::secrets);
+    formerCession = cession();
+    newest = machine;
+    loop.execute(() -> reportOpening(store));
+    return machine;
   }
 
   private void reportOpening(LaneStore store) {

@@ -30,6 +30,7 @@ final class Pipeline {
   private final Executor indexWriter;
   private final Executor archiveWriter;
   private final ReentrantReadWriteLock open = new ReentrantReadWriteLock();
+  private volatile Optional<String> lastDamage = Optional.empty();
   private volatile Consumer<String> onDamage = _ -> {};
   private volatile Consumer<String> onFlaw = _ -> {};
   private final CompletableFuture<Void> spared = new CompletableFuture<>();
@@ -48,6 +49,8 @@ final class Pipeline {
   void listen(Consumer<String> damageListener, Consumer<String> flawListener) {
     onDamage = damageListener;
     onFlaw = flawListener;
+    // A store may be open, and at work in the background, before its replica is.
+    lastDamage.ifPresent(damageListener);
   }
 
   /** {@code after} runs last, and is told whether both parts were done. */
@@ -205,7 +208,8 @@ final class Pipeline {
 
   private void damaged(DamagedException damage) {
     broken = true;
-    onDamage.accept(String.valueOf(damage.getMessage()));
+    lastDamage = Optional.of(String.valueOf(damage.getMessage()));
+    lastDamage.ifPresent(onDamage);
     spare();
   }
 }

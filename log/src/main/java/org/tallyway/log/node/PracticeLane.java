@@ -1,6 +1,5 @@
 package org.tallyway.log.node;
 
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.log.LogCore;
 import org.tallyway.log.book.PayoutRules;
@@ -17,7 +15,7 @@ import org.tallyway.log.link.Gateways;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
-import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.store.LaneStores;
 import org.tallyway.log.windows.RebootProof;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
@@ -141,7 +139,7 @@ final class PracticeLane {
     StoredObjects objects =
         StoredObjects.localOnly(
             LocalFolder.withoutSyncs(member.dataDir().resolve(LocalFolder.NAME)));
-    Function<Path, LaneStore> stores = StoreWiring.of(0, pair::newWorkers, objects, Bookkeeper::of);
+    LaneStores stores = StoreWiring.of(0, pair::newWorkers, objects, Bookkeeper::of);
     var core =
         new LogCore(
             new LogCore.World(

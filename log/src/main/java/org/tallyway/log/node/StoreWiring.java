@@ -1,6 +1,5 @@
 package org.tallyway.log.node;
 
-import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -10,6 +9,7 @@ import org.tallyway.log.ids.IdSizes;
 import org.tallyway.log.ids.IdWorld;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.store.LaneStores;
 import org.tallyway.objects.StoredObjects;
 import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.RocksKeyValue;
@@ -24,7 +24,7 @@ final class StoreWiring {
   /**
    * @param workers starts so many threads, under a name
    */
-  static Function<Path, LaneStore> of(
+  static LaneStores of(
       int lane,
       BiFunction<String, Integer, Executor> workers,
       StoredObjects objects,

@@ -40,6 +40,7 @@ import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.store.BackupSnapshot;
 
 /**
@@ -81,6 +82,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private @Nullable HandOver handOver;
   private volatile Optional<String> successor = Optional.empty();
   private long tickDueAt;
+  private boolean opened;
   private boolean stopping;
   private boolean stopped;
 
@@ -138,10 +140,38 @@ public final class RaftReplica<R> implements Replica<R> {
   }
 
   /** Runs on the loop, once. {@code release} runs when the replica has let go of its files. */
-  void start(Runnable release) {
+  void start(Runnable release, CompletableFuture<?> machinePrepared) {
     filesClosed.thenRun(release).thenRun(() -> closed.complete(null));
+    if (machinePrepared.isDone()) {
+      openMachine();
+      return;
+    }
+    links.listen(this::receiveWhileOpening);
+    repeat(world.tuning().tick(), restartRollCall::tick);
+    var _ = machinePrepared.whenComplete((_, _) -> world.loop().execute(this::openMachine));
+  }
+
+  /** Until the machine has been compared with the log, nothing may change the log. */
+  private void receiveWhileOpening(String from, Message message) {
+    if (message instanceof Message.RollCall
+        || message instanceof Message.Report
+        || message instanceof Message.Witnessing) {
+      receive(from, message);
+    }
+  }
+
+  private void openMachine() {
+    if (opened) {
+      return;
+    }
+    opened = true;
+    timers.forEach(Loop.Timer::cancel);
     applier.start();
     if (!log.blank()) {
+      LOG.log(
+          seat.isPractice() ? Level.DEBUG : Level.INFO,
+          "Its state is open, with {0} entries to apply again",
+          Math.max(0, log.commitIndex() - applier.applied()));
       voter.start();
     }
     log.onSync(this::synced);
@@ -375,6 +405,8 @@ public final class RaftReplica<R> implements Replica<R> {
   }
 
   private void shutDown() {
+    // Only an open machine can let go of the files that were prepared for it.
+    openMachine();
     stopped = true;
     timers.forEach(Loop.Timer::cancel);
     busyNotices.stop();
@@ -407,6 +439,7 @@ public final class RaftReplica<R> implements Replica<R> {
       case Message.Digest digest -> comparison.hear(from, digest);
       case Message.RollCall call -> {
         rosterCheck.noteRollCall(from);
+        links.to(from).ifPresent(RpcPeer::redialNow);
         restartRollCall.answer(from, call);
       }
       case Message.Report report -> restartRollCall.hear(from, report);
@@ -530,7 +563,7 @@ public final class RaftReplica<R> implements Replica<R> {
   }
 
   private void settle() {
-    if (stopped) {
+    if (stopped || !opened) {
       return;
     }
     voter.seeTerm(restartRollCall.leastTerm());

@@ -49,9 +49,12 @@ public final class RaftReplication implements Replication {
   public <R> RaftReplica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {
     GroupLog log;
     Runnable unlock;
+    CompletableFuture<?> prepared;
     try {
       unlock = world.disk().lock(Files.createDirectories(seat.dataDir()));
-      new StateDirectories(seat.dataDir()).prepare(world.disk());
+      var directories = new StateDirectories(seat.dataDir());
+      directories.prepare(world.disk());
+      prepared = machines.prepare(directories.live());
       log = GroupLog.recover(seat, world);
     } catch (IOException e) {
       throw new UncheckedIOException("could not read " + seat.dataDir(), e);
@@ -67,7 +70,7 @@ public final class RaftReplication implements Replication {
               if (marked) {
                 found(log, marker);
               }
-              opened.start(unlock);
+              opened.start(unlock, prepared);
             });
     replica = opened;
     return opened;

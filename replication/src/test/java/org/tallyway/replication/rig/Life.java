@@ -2,6 +2,7 @@ package org.tallyway.replication.rig;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.Replica;
+import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.engine.RaftReplica;
 import org.tallyway.replication.engine.RaftReplication;
 import org.tallyway.replication.world.Disk;
@@ -53,7 +55,8 @@ public final class Life implements Replica.Listener {
       RosterRegister register,
       RandomGenerator random,
       BiConsumer<Long, Long> witness,
-      CompletableFuture<Void> rest) {
+      CompletableFuture<Void> rest,
+      Duration openTime) {
     name = seat.name();
     this.loop = loop;
     this.bulkLoop = bulkLoop;
@@ -82,11 +85,25 @@ public final class Life implements Replica.Listener {
                 seat.role() == Role.LEDGER ? check.digesting(Tape::digest) : check,
                 register)
             .open(
-                directory -> {
-                  tape = new Tape(directory, flusher, witness);
-                  tape.rest = rest;
-                  whenOpened.accept(tape);
-                  return tape;
+                new StateMachine.Factory<Long>() {
+                  @Override
+                  public CompletableFuture<?> prepare(Path directory) {
+                    var prepared = new CompletableFuture<Boolean>();
+                    if (openTime.isZero()) {
+                      prepared.complete(true);
+                    } else {
+                      loop.schedule(openTime, () -> prepared.complete(true));
+                    }
+                    return prepared;
+                  }
+
+                  @Override
+                  public Tape open(Path directory) {
+                    tape = new Tape(directory, flusher, witness);
+                    tape.rest = rest;
+                    whenOpened.accept(tape);
+                    return tape;
+                  }
                 },
                 this);
   }

@@ -63,6 +63,12 @@ public final class Rig {
   /** Asked for each life that starts. */
   public Supplier<Tuning> tunings = () -> Worlds.SMALL;
 
+  /** How long the machine of each life that starts takes to open, on a thread of its own. */
+  public Supplier<Duration> openTimes = () -> Duration.ZERO;
+
+  /** Told of each life that starts. */
+  public Consumer<Life> onStart = _ -> {};
+
   /** Whether the board answers, and takes the group's changes of members. */
   public boolean boardRuns = true;
 
@@ -118,6 +124,7 @@ public final class Rig {
   public Life start(String name) {
     Life life = startOn(name, dataDir(name));
     lives.put(name, life);
+    onStart.accept(life);
     return life;
   }
 
@@ -136,7 +143,8 @@ public final class Rig {
         new Board(),
         random,
         this::witness,
-        rest);
+        rest,
+        openTimes.get());
   }
 
   /** Ends a node's process, and its machine's memory with it. */

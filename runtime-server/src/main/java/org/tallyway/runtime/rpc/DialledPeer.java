@@ -71,6 +71,7 @@ final class DialledPeer implements RpcPeer, Link.Listener {
   private @Nullable Channel channel;
   private @Nullable Link link;
   private @Nullable Recognised callee;
+  private Loop.@Nullable Timer redial;
   private long unsentBytes;
   private int firstMethod;
   private int lastCall;
@@ -191,7 +192,19 @@ final class DialledPeer implements RpcPeer, Link.Listener {
     }
   }
 
+  @Override
+  public void redialNow() {
+    loop.dispatch(
+        () -> {
+          if (redial != null) {
+            redial.cancel();
+            dial();
+          }
+        });
+  }
+
   private void dial() {
+    redial = null;
     if (state == State.CLOSED) {
       return;
     }
@@ -301,7 +314,7 @@ final class DialledPeer implements RpcPeer, Link.Listener {
       LOG.log(Level.INFO, "No connection to {0}: {1}", node, why);
     }
     boolean wasUp = state == State.UP;
-    loop.schedule(Duration.ofMillis(redialMillis), this::dial);
+    redial = loop.schedule(Duration.ofMillis(redialMillis), this::dial);
     redialMillis = Math.min(2 * redialMillis, MAX_REDIAL_MILLIS);
     abandon(State.DOWN, why);
     if (wasUp) {

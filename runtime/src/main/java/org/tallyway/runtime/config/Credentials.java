@@ -2,9 +2,13 @@ package org.tallyway.runtime.config;
 
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -49,12 +53,28 @@ public record Credentials(PrivateKey key, List<X509Certificate> chain) {
     return read;
   }
 
+  /** Starts the code that checks a key, which takes a fifth of a second the first time. */
+  public static void prepare() {
+    try {
+      var keys = KeyPairGenerator.getInstance("EC");
+      keys.initialize(new ECGenParameterSpec("secp256r1"));
+      KeyPair pair = keys.generateKeyPair();
+      var _ = fit(pair.getPrivate(), pair.getPublic());
+    } catch (GeneralSecurityException lacking) {
+      throw new IllegalStateException(lacking);
+    }
+  }
+
   private boolean keyFits() {
+    return fit(key, certificate().getPublicKey());
+  }
+
+  private static boolean fit(PrivateKey key, PublicKey publicKey) {
     try {
       var signature = Signature.getInstance("SHA256withECDSA");
       signature.initSign(key);
       byte[] ofNothing = signature.sign();
-      signature.initVerify(certificate().getPublicKey());
+      signature.initVerify(publicKey);
       return signature.verify(ofNothing);
     } catch (GeneralSecurityException unusable) {
       return false;

@@ -33,6 +33,9 @@ public interface RpcPeer extends AutoCloseable {
   /** Whether the connection is up, and the peer was heard from lately. */
   boolean connected();
 
+  /** Cuts short any pause before the next dial, since the peer is known to be back. */
+  default void redialNow() {}
+
   /** Sets what runs on this peer's loop whenever a working connection is lost. */
   void onDisconnect(Runnable listener);
 

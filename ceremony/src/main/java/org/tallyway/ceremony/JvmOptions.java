@@ -34,10 +34,10 @@ public final class JvmOptions {
   private static final int MEMORY_SHARES = 4;
 
   /**
-   * With this much, a log on a host of its own takes a larger heap. In 3 GB, collecting 20,000
-   * waiting requests takes over a core. See journal/payment-path.md.
+   * With this much, a log or bank on a host of its own takes a larger heap. In 3 GB, collecting
+   * 20,000 waiting requests takes over a core. See journal/payment-path.md.
    */
-  private static final long AMPLE_BYTES_FOR_LOG = 24L << 30;
+  private static final long AMPLE_BYTES = 24L << 30;
 
   private JvmOptions() {}
 
@@ -66,12 +66,15 @@ public final class JvmOptions {
                   .formatted(roomy ? "-Xms640m -Xmn512m" : "-Xms192m -Xmn128m", 1 + lanes);
           case LOG ->
               alone
-                  ? pauseless(memory() >= AMPLE_BYTES_FOR_LOG ? "6g" : "3g")
+                  ? pauseless(memory() >= AMPLE_BYTES ? "6g" : "3g")
                   : roomy
                       ? onPaymentPath(ROOMY_LOG, "6g")
                       : onPaymentPath(large ? "3g" : "2g", false);
           case LEDGER -> alone ? pauseless("1500m") : onPaymentPath(roomy ? "1500m" : "1g", roomy);
-          case BANK -> alone ? pauseless("2g") : onPaymentPath(roomy ? "1500m" : "1g", roomy);
+          case BANK ->
+              alone
+                  ? pauseless(memory() >= AMPLE_BYTES ? "6g" : "2g")
+                  : onPaymentPath(roomy ? "1500m" : "1g", roomy);
           case GATEWAY ->
               alone ? pauseless("2g") : sharingGateway(Collections.frequency(onHost, role), roomy);
         };

@@ -215,7 +215,12 @@ public final class NodeContext implements AutoCloseable {
    */
   public int frontLoops() {
     int processors = Runtime.getRuntime().availableProcessors();
-    int share = processors / (config.role() == Role.GATEWAY ? 16 : 2);
+    int share =
+        switch (config.role()) {
+          case GATEWAY -> processors / 16;
+          case BANK -> processors * 3 / 4;
+          default -> processors / 2;
+        };
     return (int) config.limit(Limit.LOOPS, processors < 4 ? 1 : Math.clamp(share, 2, 8));
   }
 

@@ -47,6 +47,7 @@ final class ServerExchange implements Exchange {
   private final Body arriving = new Body();
   private volatile byte[] body = NOTHING;
   private RouteTable.@Nullable Route route;
+  private volatile @Nullable Map<String, List<String>> query;
   private volatile Charge charge = Charge.NONE;
   private @Nullable Requester requester;
   private Caller caller = Caller.ANYONE;
@@ -335,6 +336,15 @@ final class ServerExchange implements Exchange {
   }
 
   private Map<String, List<String>> query() {
+    Map<String, List<String>> known = query;
+    if (known == null) {
+      known = readQuery();
+      query = known;
+    }
+    return known;
+  }
+
+  private Map<String, List<String>> readQuery() {
     if (turn.target().indexOf('?') < 0) {
       return Map.of();
     } else if (turn.target().indexOf('#') >= 0) {

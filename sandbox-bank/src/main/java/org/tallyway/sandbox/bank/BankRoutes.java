@@ -125,16 +125,17 @@ public final class BankRoutes {
     boolean fence = body.bool("fence");
     admit(
         call,
+        bank(call),
         done ->
             clearing.enquire(attempts, fence, verdicts -> done.accept(() -> results(verdicts))));
   }
 
-  private void admit(Exchange call, Predicate<Consumer<Supplier<Response>>> offer) {
-    Mode mode = mode(bank(call));
+  private void admit(Exchange call, String bank, Predicate<Consumer<Supplier<Response>>> offer) {
+    Mode mode = mode(bank);
     Consumer<Supplier<Response>> answer =
         response ->
             call.loop()
-                .execute(
+                .dispatch(
                     () -> call.respond(mode == Mode.LOSE_REPLIES ? REPLY_LOST : response.get()));
     act(call, mode, () -> offer.test(answer));
   }

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
@@ -23,12 +25,19 @@ final class Clearing {
   private static final Duration BUSY_PAUSE = Duration.ofMillis(1);
 
   /** The books take transfers this far apart, and between once and twice this long early. */
-  private static final long ENTRY_NANOS = Duration.ofMillis(10).toNanos();
+  private static final Duration ENTRY_TICK = Duration.ofMillis(10);
 
-  private record Due(Books.HandOver transfer, long atNanos, ResultSink<Verdict> sink, int index) {}
+  /** An answer is up to this late, and never early. See journal/a-cheaper-sandbox-bank.md. */
+  private static final Duration ANSWER_TICK = Duration.ofMillis(1);
+
+  private record Due(Books.HandOver transfer, long atNanos, Consumer<Verdict> done) {}
+
+  private record Entered(Due due, Verdict verdict) {}
+
+  private record Question(AttemptId attempt, Consumer<Verdict> done) {}
 
   private final Books books;
-  private final Map<Loop, Conveyor<Due>> conveyors = new ConcurrentHashMap<>();
+  private final Map<Loop, Till> tills = new ConcurrentHashMap<>();
   private final Set<AttemptId> held = ConcurrentHashMap.newKeySet();
 
   Clearing(Books books) {
@@ -51,16 +60,28 @@ final class Clearing {
                     }
                   }));
     }
-    Conveyor<Due> toBooks = conveyors.computeIfAbsent(loop, this::conveyorOn);
     for (int i = 0; i < transfers.size(); i++) {
-      long now = loop.nanoTime();
-      long at = now + delays.of(transfers.get(i).instruction().id()).toNanos();
-      var due = new Due(transfers.get(i), at, sink, i);
-      held.add(due.transfer().attempt());
-      long entryAt = at - ENTRY_NANOS - Math.floorMod(at, ENTRY_NANOS);
-      loop.schedule(Duration.ofNanos(Math.max(0, entryAt - now)), () -> toBooks.add(due));
+      int index = i;
+      hold(loop, transfers.get(i), delays, verdict -> sink.put(index, verdict));
     }
     return true;
+  }
+
+  /** The same for one transfer that has a delay. Call it on the loop. */
+  void hold(Loop loop, Books.HandOver transfer, Delays delays, Consumer<Verdict> done) {
+    long at = loop.nanoTime() + delays.of(transfer.instruction().id()).toNanos();
+    held.add(transfer.attempt());
+    tillOf(loop).entries.add(new Due(transfer, at, done), at - 2 * ENTRY_TICK.toNanos());
+  }
+
+  /** An enquiry that shares its way to the books with the loop's others. Both are on the loop. */
+  void ask(Loop loop, AttemptId attempt, Consumer<Verdict> done) {
+    tillOf(loop).questions.add(new Question(attempt, done));
+  }
+
+  private Till tillOf(Loop loop) {
+    Till till = tills.get(loop);
+    return till == null ? tills.computeIfAbsent(loop, Till::new) : till;
   }
 
   /** An enquiry and a transfer with no delay, for one sync. {@code done} runs on any thread. */
@@ -70,35 +91,6 @@ final class Clearing {
       return true;
     }
     return books.handOverUnlessSeen(transfer, done);
-  }
-
-  private Conveyor<Due> conveyorOn(Loop loop) {
-    return new Conveyor<>(
-        loop, BATCH_LIMIT, BATCHES_IN_FLIGHT, (batch, returned) -> enter(loop, batch, returned));
-  }
-
-  private void enter(Loop loop, List<Due> batch, Runnable returned) {
-    Consumer<List<Verdict>> answer =
-        verdicts -> {
-          returned.run();
-          for (int i = 0; i < batch.size(); i++) {
-            answerWhenDue(loop, batch.get(i), verdicts.get(i));
-          }
-        };
-    if (!books.handOver(
-        batch.stream().map(Due::transfer).toList(),
-        verdicts -> loop.execute(() -> answer.accept(verdicts)))) {
-      loop.schedule(BUSY_PAUSE, () -> enter(loop, batch, returned));
-    }
-  }
-
-  private void answerWhenDue(Loop loop, Due due, Verdict verdict) {
-    loop.schedule(
-        Duration.ofNanos(Math.max(0, due.atNanos() - loop.nanoTime())),
-        () -> {
-          held.remove(due.transfer().attempt());
-          due.sink().put(due.index(), verdict);
-        });
   }
 
   /** As {@link Books#enquire}, except that what is held is pending, and cannot be fenced. */
@@ -114,5 +106,58 @@ final class Clearing {
                   .map(attempt -> pending.contains(attempt) ? Verdict.PENDING : next.next())
                   .toList());
         });
+  }
+
+  /** What one loop has in hand. */
+  private final class Till {
+    final Calendar<Due> entries;
+    final Conveyor<Question> questions;
+    private final Calendar<Entered> answers;
+    private final Loop loop;
+
+    Till(Loop loop) {
+      this.loop = loop;
+      questions = new Conveyor<>(loop, BATCH_LIMIT, BATCHES_IN_FLIGHT, this::ask);
+      var toBooks = new Conveyor<>(loop, BATCH_LIMIT, BATCHES_IN_FLIGHT, this::enter);
+      entries = new Calendar<>(loop, ENTRY_TICK, toBooks::add);
+      answers = new Calendar<>(loop, ANSWER_TICK, this::answer);
+    }
+
+    private void ask(List<Question> batch, Runnable returned) {
+      List<AttemptId> attempts = batch.stream().map(Question::attempt).toList();
+      offer(
+          done -> enquire(attempts, false, done),
+          returned,
+          (verdict, index) -> batch.get(index).done().accept(verdict));
+    }
+
+    private void enter(List<Due> batch, Runnable returned) {
+      List<Books.HandOver> transfers = batch.stream().map(Due::transfer).toList();
+      offer(
+          done -> books.handOver(transfers, done),
+          returned,
+          (verdict, index) ->
+              answers.add(new Entered(batch.get(index), verdict), batch.get(index).atNanos()));
+    }
+
+    /** Tries until the books take the job, and then gives each verdict on the loop. */
+    private void offer(
+        Predicate<Consumer<List<Verdict>>> job, Runnable returned, ObjIntConsumer<Verdict> each) {
+      Consumer<List<Verdict>> give =
+          verdicts -> {
+            returned.run();
+            for (int i = 0; i < verdicts.size(); i++) {
+              each.accept(verdicts.get(i), i);
+            }
+          };
+      if (!job.test(verdicts -> loop.execute(() -> give.accept(verdicts)))) {
+        loop.schedule(BUSY_PAUSE, () -> offer(job, returned, each));
+      }
+    }
+
+    private void answer(Entered entered) {
+      held.remove(entered.due().transfer().attempt());
+      entered.due().done().accept(entered.verdict());
+    }
   }
 }

@@ -54,7 +54,7 @@ final class KeyDesk {
   /**
    * Acts on a request with no key, a new one or an expired one, and repeats its answer to any
    * other. A lack of funds is {@code FENCED}, and a key that another request is using {@code
-   * NOT_SEEN}.
+   * NOT_SEEN}. Call it on the loop.
    */
   void take(
       Loop loop, Books.HandOver transfer, boolean keyed, Delays delays, Consumer<Verdict> done) {
@@ -76,44 +76,40 @@ final class KeyDesk {
       }
       return;
     }
-    ask(
-        key,
-        !now.funded(),
-        answer,
+    Consumer<Verdict> goOn =
         earlier -> {
           if (earlier != Verdict.NOT_SEEN && !expired) {
             answer.accept(earlier);
           } else if (now.settleMs() > 0) {
-            loop.execute(
-                () -> {
-                  clear(loop, transfer, new Delays(now.settleMs(), now.settleMs()), _ -> {});
-                  answer.accept(Verdict.PENDING);
-                });
+            clearing.hold(loop, transfer, new Delays(now.settleMs(), now.settleMs()), _ -> {});
+            answer.accept(Verdict.PENDING);
           } else {
-            loop.execute(() -> clear(loop, transfer, delays, answer));
+            clear(loop, transfer, delays, answer);
           }
-        });
+        };
+    if (now.funded()) {
+      clearing.ask(loop, key, goOn);
+    } else if (!clearing.enquire(
+        List.of(key), true, earlier -> loop.execute(() -> goOn.accept(earlier.getFirst())))) {
+      answer.accept(Verdict.NOT_SEEN);
+    }
   }
 
   private void clear(Loop loop, Books.HandOver transfer, Delays delays, Consumer<Verdict> done) {
-    if (!clearing.take(
+    if (!delays.equals(Delays.NONE)) {
+      clearing.hold(loop, transfer, delays, done);
+    } else if (!clearing.take(
         loop, List.of(transfer), delays, ResultSink.whole(1, all -> done.accept(all.getFirst())))) {
       done.accept(Verdict.NOT_SEEN);
     }
   }
 
-  void lookUp(AttemptId attempt, long now, Consumer<Verdict> done) {
-    if (isHidden(attempt, now)) {
+  /** Call it on the loop. */
+  void lookUp(Loop loop, AttemptId attempt, Consumer<Verdict> done) {
+    if (isHidden(attempt, loop.nanoTime())) {
       done.accept(Verdict.NOT_SEEN);
     } else {
-      ask(attempt, false, done, done);
-    }
-  }
-
-  private void ask(
-      AttemptId attempt, boolean fence, Consumer<Verdict> ifBusy, Consumer<Verdict> done) {
-    if (!clearing.enquire(List.of(attempt), fence, verdicts -> done.accept(verdicts.getFirst()))) {
-      ifBusy.accept(Verdict.NOT_SEEN);
+      clearing.ask(loop, attempt, done);
     }
   }
 

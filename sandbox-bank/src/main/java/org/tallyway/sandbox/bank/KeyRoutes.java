@@ -1,5 +1,6 @@
 package org.tallyway.sandbox.bank;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
@@ -22,10 +24,14 @@ final class KeyRoutes {
       new Problem(429, "rate_limited", "The bank's rate limit is reached.").response();
   private static final Response KEY_IN_USE =
       new Problem(409, "key_in_use", "Another request is using this key.").response();
+  private static final Response RETURNED =
+      Response.json(out -> out.writeStringField("status", "returned"));
+  private static final List<Response> STATUSES =
+      Stream.of(Verdict.values()).map(KeyRoutes::statusOf).toList();
 
   /** Serves a request as the bank's mode has it. The work says whether it took the request. */
   interface Door {
-    void serve(Exchange call, Predicate<Consumer<Supplier<Response>>> work);
+    void serve(Exchange call, String bank, Predicate<Consumer<Supplier<Response>>> work);
   }
 
   private final Map<String, KeyDesk> desks = new ConcurrentHashMap<>();
@@ -67,12 +73,14 @@ final class KeyRoutes {
     JsonValue body = call.json();
     var transfer = new Books.HandOver(AttemptId.read(body), Instruction.read(body, bank));
     String key = transfer.attempt().reference() + "." + body.text("attempt");
-    boolean keyed = call.header("idempotency-key") != null;
-    if (keyed && !key.equals(call.header("idempotency-key"))) {
+    String givenKey = call.header("idempotency-key");
+    boolean keyed = givenKey != null;
+    if (keyed && !key.equals(givenKey)) {
       throw Problem.badRequest("Idempotency-Key must be the reference, a dot and the attempt.");
     }
     serve(
         call,
+        bank,
         (desk, done) ->
             desk.take(
                 call.loop(),
@@ -91,10 +99,11 @@ final class KeyRoutes {
             String.valueOf(call.parameter("reference")), String.valueOf(call.parameter("attempt")));
     serve(
         call,
+        bank,
         (desk, done) ->
             desk.lookUp(
+                call.loop(),
                 attempt,
-                call.loop().nanoTime(),
                 verdict ->
                     done.accept(status(verdict, returns.contains(bank, attempt.reference())))));
   }
@@ -102,14 +111,18 @@ final class KeyRoutes {
   private void returns(Exchange call) {
     long seen = "".equals(call.parameter("after")) ? 0 : call.number("after", 0);
     String bank = String.valueOf(call.parameter("bank"));
-    serve(call, (_, done) -> done.accept(Response.json(out -> returns.writePage(out, bank, seen))));
+    serve(
+        call,
+        bank,
+        (_, done) -> done.accept(Response.json(out -> returns.writePage(out, bank, seen))));
   }
 
-  private void serve(Exchange call, BiConsumer<KeyDesk, Consumer<Response>> work) {
-    KeyDesk desk = desk(String.valueOf(call.parameter("bank")));
+  private void serve(Exchange call, String bank, BiConsumer<KeyDesk, Consumer<Response>> work) {
+    KeyDesk desk = desk(bank);
     if (desk.admits(call.loop().nanoTime())) {
       door.serve(
           call,
+          bank,
           done -> {
             work.accept(desk, response -> done.accept(() -> response));
             return true;
@@ -134,21 +147,19 @@ final class KeyRoutes {
     worker.execute(
         () -> {
           returns.add(bank, reference);
-          call.respond(Response.json(out -> out.writeStringField("status", "returned")));
+          call.respond(RETURNED);
         });
   }
 
   private static Response status(Verdict verdict, boolean sentBack) {
+    return verdict == Verdict.EXECUTED && sentBack ? RETURNED : STATUSES.get(verdict.ordinal());
+  }
+
+  private static Response statusOf(Verdict verdict) {
     return Response.json(
-        out -> {
-          if (verdict == Verdict.FENCED) {
-            out.writeStringField("status", "no_funds");
-          } else if (verdict == Verdict.EXECUTED && sentBack) {
-            out.writeStringField("status", "returned");
-          } else {
-            verdict.writeFields(out);
-          }
-        });
+        verdict == Verdict.FENCED
+            ? out -> out.writeStringField("status", "no_funds")
+            : verdict::writeFields);
   }
 
   private KeyDesk desk(String bank) {

@@ -56,7 +56,7 @@ paths:
       operationId: findPayouts
       tags: [engine, log]
       summary: One decision by its id, a search, or a list of those that are not finished
-      description: With `id`, the answer is that decision, or 404 if it has no slot. For a list, give `outcome` or `needs_person`. For a search, give `worker`, `account`, `reference` or `batch`. A parameter that does not apply is a 400.
+      description: With `id`, the answer is that decision, or 404 if it has no slot. For a list, give `outcome` or `needs_person`. For a search, give `worker`, `account`, `reference`, `batch`, `ref`, `replaces`, `kind`, or an `outcome` of rejected, returned or cancelled. A parameter that does not apply is a 400.
       security: [log: []]
       parameters:
         - $ref: "#/components/parameters/PayoutId"
@@ -68,6 +68,9 @@ paths:
         - {name: account, in: query, description: With `bank`., schema: {type: string}}
         - {name: reference, in: query, schema: {type: string}}
         - {name: batch, in: query, schema: {type: string}}
+        - {name: ref, in: query, schema: {type: string}}
+        - {name: replaces, in: query, schema: {type: string}}
+        - {name: kind, in: query, schema: {$ref: "#/components/schemas/Kind"}}
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Time"}}
         - {name: to, in: query, schema: {$ref: "#/components/schemas/Time"}}
         - {name: limit, in: query, description: Of a search's page., schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -257,6 +260,49 @@ paths:
         - {name: to, in: query, required: true, schema: {$ref: "#/components/schemas/Time"}, example: "2027-02-01T00:00:00Z"}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Totals"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/totals/batches:
+    get:
+      operationId: listBatchTotals
+      tags: [log]
+      summary: The batches that began in a period, newest first, with how their decisions stand
+      security: [log: []]
+      parameters:
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: to, in: query, schema: {$ref: "#/components/schemas/Time"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BatchTotalsPage"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/owed:
+    get:
+      operationId: listOwed
+      tags: [log]
+      summary: The wages that failed and are not yet paid again, the longest owed first
+      description: owed.md says what counts. Check `complete`.
+      security: [log: []]
+      parameters:
+        - {name: as_of, in: query, description: As it stood just before this time., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: cancelled, in: query, description: "With 1, the cancelled payouts instead.", schema: {type: integer, enum: [0, 1]}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OpenPage"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/holds:
+    get:
+      operationId: listHolds
+      tags: [log]
+      summary: The holds of which something is left, the oldest first
+      description: owed.md says what counts. Check `complete`.
+      security: [log: []]
+      parameters:
+        - {name: as_of, in: query, description: As it stood just before this time., schema: {$ref: "#/components/schemas/Time"}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: "#/components/parameters/Cursor"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OpenPage"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/export:
     get:
@@ -1819,7 +1865,7 @@ components:
     BankReference: {name: reference, in: query, required: true, schema: {type: string}, example: TW3FA91C-0-1048594}
     BankAttempt: {name: attempt, in: query, required: true, schema: {type: string}, example: 9f2c01d47be35a68}
     PayoutId: {name: id, in: query, schema: {type: string}}
-    PayoutOutcome: {name: outcome, in: query, schema: {enum: [not_sent, at_bank, in_doubt]}}
+    PayoutOutcome: {name: outcome, in: query, description: A list takes only the first three., schema: {enum: [not_sent, at_bank, in_doubt, rejected, returned, cancelled, paid, recorded]}}
     PayoutBank: {name: bank, in: query, schema: {type: string}}
     OlderThan: {name: older_than_s, in: query, schema: {type: integer, minimum: 0}}
     NeedsPerson: {name: needs_person, in: query, schema: {enum: [0, 1]}, example: 1}
@@ -2023,6 +2069,10 @@ components:
         id: {type: string}
         reference: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
+        replaced_by: {type: string, description: "In a search, the id of its reissue."}
+        rest_minor: {type: integer, description: "In a list of what is owed or held, how much of it is."}
+        under_way_minor: {type: integer, description: The part of the rest for which a decision is logged and not yet executed.}
+        since_ms: {type: integer, description: When it came onto that list.}
     Time: {type: string, description: "An RFC 3339 time, or a date, which means its first moment in UTC."}
     SearchPage:
       type: object
@@ -2032,6 +2082,33 @@ components:
         next: {type: [string, "null"]}
         until: {$ref: "#/components/schemas/Time"}
         kept_from: {$ref: "#/components/schemas/Time"}
+    OpenPage:
+      type: object
+      required: [items, next, totals, until, closed, complete]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/PayoutEvent"}}
+        next: {type: [string, "null"]}
+        totals:
+          type: array
+          description: Of the whole list.
+          items: {type: object, required: [bank, currency, count, rest_minor], properties: {bank: {type: string}, currency: {type: string}, count: {type: integer}, rest_minor: {type: integer}}}
+        until: {$ref: "#/components/schemas/Time"}
+        closed: {type: boolean}
+        complete: {type: boolean}
+        kept_from: {$ref: "#/components/schemas/Time"}
+        entry_lost: {type: boolean}
+    BatchTotalsPage:
+      type: object
+      required: [batches, next, until, complete]
+      properties:
+        batches:
+          type: array
+          items: {type: object, required: [name, logged_at_ms, totals], properties: {name: {type: string}, logged_at_ms: {type: integer}, totals: {type: array, items: {$ref: "#/components/schemas/Total"}}}}
+        next: {type: [string, "null"]}
+        until: {$ref: "#/components/schemas/Time"}
+        complete: {type: boolean}
+        kept_from: {$ref: "#/components/schemas/Time"}
+        entry_lost: {type: boolean}
     Totals:
       type: object
       required: [totals, until, closed]

@@ -236,6 +236,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [launcher-and-start-up](launcher-and-start-up.md) | A folder for each build, the class cache, and the cost of a start. |
 | [closing-a-month](closing-a-month.md) | A lane's replicated time, and what a total counts. |
 | [records-index](records-index.md) | RocksDB against DuckDB and SQLite, and how the index knows that it is complete. |
+| [listing-what-is-owed](listing-what-is-owed.md) | Wages owed and open holds at any moment: a join across lanes, and an interval tree. |
 | [containers](containers.md) | Read-only configuration, mounted secrets, the image and the dashboard. |
 | [starting-fast](starting-fast.md) | What a replica does between its start and leading, and why the first payments were slow. |
 | [cores-in-use](cores-in-use.md) | Why polling went, and where the processor time goes now. |

@@ -1,11 +1,15 @@
 package org.tallyway.records;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.records.Coverage;
@@ -15,6 +19,7 @@ import org.tallyway.client.records.ExportRow;
 import org.tallyway.client.records.LoggedDecision;
 import org.tallyway.client.records.PeriodTotals;
 import org.tallyway.client.records.SearchPage;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.records.RowTable.Row;
@@ -31,23 +36,47 @@ record Answers(Lanes lanes, Genesis genesis) {
   /** The same for a period that lacks a row. */
   static final String ENTRY_LOST = "entry_lost";
 
+  /** For passing over what a filter does not take. Then the page is short, and has a cursor. */
+  private static final long SIFTING_NANOS = Duration.ofMillis(400).toNanos();
+
+  private static final int MOST_SUCCESSORS = 100;
+
   SearchPage search(Term term, OptionalLong fromMs, RowKey below, int limit) {
+    return search(term, Filter.NONE, fromMs, below, limit, SIFTING_NANOS);
+  }
+
+  SearchPage search(Term term, Filter filter, OptionalLong fromMs, RowKey below, int limit) {
+    return search(term, filter, fromMs, below, limit, SIFTING_NANOS);
+  }
+
+  SearchPage search(
+      Term term, Filter filter, OptionalLong fromMs, RowKey below, int limit, long siftingNanos) {
     return lanes.readCurrent(
         (all, until) -> {
           long from = requireKept(all, fromMs.orElse(keptFrom(all)));
-          List<RowKey> found =
+          long share = siftingNanos / all.size();
+          List<LaneIndex.Found> parts =
               all.stream()
-                  .flatMap(lane -> lane.find(term, below, from, limit + 1).stream())
+                  .map(
+                      lane ->
+                          lane.find(
+                              term, filter, below, from, limit + 1, System.nanoTime() + share))
+                  .toList();
+          Optional<RowKey> stoppedAt =
+              parts.stream().flatMap(part -> part.stoppedAt().stream()).max(RowKey::compareTo);
+          List<RowKey> found =
+              parts.stream()
+                  .flatMap(part -> part.keys().stream())
+                  .filter(key -> stoppedAt.map(end -> key.compareTo(end) > 0).orElse(true))
                   .sorted(Comparator.reverseOrder())
                   .toList();
-          long oldestMs = found.size() > limit ? found.get(limit - 1).atMs() : from;
+          Optional<RowKey> next =
+              found.size() > limit ? Optional.of(found.get(limit - 1)) : stoppedAt;
+          long oldestMs = next.map(RowKey::atMs).orElse(from);
           long endMs = below.equals(RowKey.firstAt(below.atMs())) ? below.atMs() : below.atMs() + 1;
           refuseIfLost(
               all.stream().flatMap(lane -> lane.losses().decisionsIn(oldestMs, endMs).stream()));
-          return found.size() > limit
-              ? page(
-                  all, until, found.subList(0, limit), Optional.of(found.get(limit - 1).cursor()))
-              : page(all, until, found, Optional.empty());
+          return page(all, until, found.stream().limit(limit).toList(), next.map(RowKey::cursor));
         });
   }
 
@@ -149,7 +178,7 @@ record Answers(Lanes lanes, Genesis genesis) {
   private SearchPage page(
       List<LaneIndex> all, Instant until, List<RowKey> found, Optional<String> next) {
     List<OutcomeTable> outcomes = all.stream().map(LaneIndex::outcomes).toList();
-    return new SearchPage(
+    List<PayoutEvent> payouts =
         found.stream()
             .map(
                 key ->
@@ -157,13 +186,53 @@ record Answers(Lanes lanes, Genesis genesis) {
                         key.lane(),
                         all.get(key.lane()).decisionOfRow(key.number()),
                         outcomes.get(key.lane()).get(key.number())))
-            .toList(),
+            .toList();
+    Map<String, String> replacedBy = new HashMap<>();
+    payouts.stream()
+        .filter(payout -> Term.failure(payout.outcome(), "").isPresent())
+        .forEach(
+            payout ->
+                successorOf(payout, all, outcomes)
+                    .ifPresent(id -> replacedBy.put(payout.id(), id)));
+    return new SearchPage(
+        payouts,
         next,
         until,
-        Optional.of(keptFrom(all)).filter(time -> time > 0).map(Instant::ofEpochMilli));
+        Optional.of(keptFrom(all)).filter(time -> time > 0).map(Instant::ofEpochMilli),
+        replacedBy);
   }
 
-  private PayoutEvent standing(int lane, LoggedDecision logged, DatedOutcome lastEvent) {
+  /** Several may name it, of which all but one are cancelled or wait for a person. */
+  private static Optional<String> successorOf(
+      PayoutEvent payout, List<LaneIndex> all, List<OutcomeTable> outcomes) {
+    Term term = Term.replaces(payout.id());
+    RowKey end = RowKey.firstAt(IndexRoutes.END_OF_TIME_MS);
+    // A lane's time may be behind another's.
+    long fromMs =
+        Math.max(keptFrom(all), payout.particulars().loggedAtMs() - LaneIndex.CLOCK_SLACK_MS);
+    Function<RowKey, PaymentOutcome> outcome =
+        key -> outcomes.get(key.lane()).outcomeOf(key.number());
+    return all.stream()
+        .flatMap(
+            lane ->
+                lane
+                    .find(
+                        term,
+                        Filter.NONE,
+                        end,
+                        fromMs,
+                        MOST_SUCCESSORS,
+                        System.nanoTime() + SIFTING_NANOS)
+                    .keys()
+                    .stream())
+        .max(
+            Comparator.<RowKey, Boolean>comparing(key -> outcome.apply(key).hasReachedBank())
+                .thenComparing(key -> outcome.apply(key) != PaymentOutcome.CANCELLED)
+                .thenComparing(Comparator.reverseOrder()))
+        .map(key -> all.get(key.lane()).decisionOfRow(key.number()).decision().id());
+  }
+
+  PayoutEvent standing(int lane, LoggedDecision logged, DatedOutcome lastEvent) {
     DatedOutcome now =
         lastEvent.equals(DatedOutcome.NONE)
             ? DatedOutcome.loggedAt(logged.loggedAtMs())

@@ -10,9 +10,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.tallyway.client.records.ExportPage;
+import org.tallyway.client.records.OpenList;
 import org.tallyway.client.records.RecordQueries;
-import org.tallyway.client.records.SearchPage;
 import org.tallyway.client.records.Times;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
@@ -27,7 +29,7 @@ record IndexRoutes(Answers answers, Executor threads) {
   /** About 1.5 MB, and 13 MB of the longest decisions. */
   private static final int ROWS_IN_BYTES = 8192;
 
-  private static final long END_OF_TIME_MS = Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
+  static final long END_OF_TIME_MS = Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
 
   void addTo(Routes routes) {
     serve(
@@ -39,12 +41,25 @@ record IndexRoutes(Answers answers, Executor threads) {
         "account",
         "reference",
         "batch",
+        "ref",
+        "replaces",
+        "outcome",
+        "kind",
         "from",
         "to",
         "limit",
         "after");
     serve(routes, RecordQueries.TOTALS_PATH, this::totals, "from", "to");
     serve(routes, RecordQueries.EXPORT_PATH, this::export, "from", "to", "after");
+    serve(routes, OpenList.OWED.path(), this::owed, "as_of", "cancelled", "limit", "after");
+    serve(
+        routes,
+        OpenList.HOLDS.path(),
+        call -> open(OpenList.HOLDS, call),
+        "as_of",
+        "limit",
+        "after");
+    serve(routes, RecordQueries.BATCHES_PATH, this::batches, "from", "to", "limit", "after");
   }
 
   private void serve(
@@ -72,36 +87,88 @@ record IndexRoutes(Answers answers, Executor threads) {
   }
 
   private Response search(Exchange call) {
-
     List<String> given =
-        Stream.of("worker", "account", "reference", "batch")
+        Stream.of("worker", "account", "reference", "batch", "ref", "replaces")
             .filter(name -> call.parameter(name) != null)
             .toList();
-    String bank = call.parameter("bank");
-    if (given.size() != 1 || given.contains("account") != (bank != null)) {
+    var filter =
+        new Filter(
+            Optional.ofNullable(call.parameter("outcome")).map(PaymentOutcome::of),
+            Optional.ofNullable(call.parameter("kind")).map(Kind::of),
+            Optional.ofNullable(call.parameter("bank")));
+    if (given.size() > 1 || (given.contains("account") && filter.bank().isEmpty())) {
       throw Problem.badRequest(
-          "Give one of 'worker', 'reference', 'batch', and 'bank' with 'account'.");
+          "Give one of 'worker', 'reference', 'batch', 'ref', 'replaces', and 'bank' with 'account'.");
     }
-    long limit = call.number("limit", USUAL_IN_PAGE);
-    if (limit < 1 || limit > MOST_IN_PAGE) {
-      throw Problem.badRequest("'limit' must be from 1 to " + MOST_IN_PAGE + ".");
-    }
-    String text = Objects.requireNonNull(call.parameter(given.getFirst()));
-    if (text.isEmpty()) {
-      throw Problem.badRequest("'" + given.getFirst() + "' must not be empty.");
+    int limit = limit(call);
+    String by = given.isEmpty() ? "" : given.getFirst();
+    String text = given.isEmpty() ? "" : Objects.requireNonNull(call.parameter(by));
+    if (text.isEmpty() && !given.isEmpty()) {
+      throw Problem.badRequest("'" + by + "' must not be empty.");
     }
     long toMs = end(call).orElse(END_OF_TIME_MS);
     OptionalLong fromMs = time(call, "from");
     RowKey below = cursor(call).map(RowKey.firstAt(toMs)::orEarlier).orElse(RowKey.firstAt(toMs));
-    Function<Term, SearchPage> by = term -> answers.search(term, fromMs, below, (int) limit);
-    SearchPage page =
-        switch (given.getFirst()) {
-          case "worker" -> by.apply(Term.worker(text));
-          case "batch" -> by.apply(Term.batch(text));
-          case "account" -> by.apply(Term.account(Objects.requireNonNull(bank), text));
-          default -> answers.searchReference(text, fromMs, below);
-        };
-    return Response.json(page::writeFields);
+    if (by.equals("reference")) {
+      call.takesOnly("reference", "from", "to", "limit", "after");
+      return Response.json(answers.searchReference(text, fromMs, below)::writeFields);
+    }
+    return Response.json(
+        answers.search(termFor(by, text, filter), filter, fromMs, below, limit)::writeFields);
+  }
+
+  private static Term termFor(String by, String text, Filter filter) {
+    Optional<Term> failure = filter.outcome().flatMap(outcome -> Term.failure(outcome, text));
+    return switch (by) {
+      case "worker" -> Term.worker(text);
+      case "account" -> Term.account(filter.bank().orElseThrow(), text);
+      case "ref" -> Term.ref(text);
+      case "replaces" -> Term.replaces(text);
+      case "batch" -> failure.orElseGet(() -> Term.batch(text));
+      default ->
+          failure
+              .or(() -> filter.kind().flatMap(Term::kind))
+              .orElseThrow(
+                  () ->
+                      Problem.badRequest(
+                          "Alone, 'outcome' finds only rejected, returned and cancelled, and 'kind' does not find pay. Add a worker, account or batch, or use an export."));
+    };
+  }
+
+  private Response owed(Exchange call) {
+    String cancelled = Objects.requireNonNullElse(call.parameter("cancelled"), "0");
+    return switch (cancelled) {
+      case "0", "false" -> open(OpenList.OWED, call);
+      case "1", "true" -> open(OpenList.CANCELLED, call);
+      default -> throw Problem.badRequest("'cancelled' must be 1 or 0.");
+    };
+  }
+
+  private Response open(OpenList list, Exchange call) {
+    long asOfMs = Math.min(END_OF_TIME_MS, time(call, "as_of").orElse(END_OF_TIME_MS));
+    return Response.json(
+        new WorkLists(answers)
+                .open(list, asOfMs, Optional.ofNullable(call.parameter("after")), limit(call))
+            ::writeFields);
+  }
+
+  private Response batches(Exchange call) {
+    return Response.json(
+        new WorkLists(answers)
+                .batches(
+                    time(call, "from").orElse(0),
+                    end(call).orElse(END_OF_TIME_MS),
+                    Optional.ofNullable(call.parameter("after")),
+                    limit(call))
+            ::writeFields);
+  }
+
+  private static int limit(Exchange call) {
+    long limit = call.number("limit", USUAL_IN_PAGE);
+    if (limit < 1 || limit > MOST_IN_PAGE) {
+      throw Problem.badRequest("'limit' must be from 1 to " + MOST_IN_PAGE + ".");
+    }
+    return (int) limit;
   }
 
   private Response totals(Exchange call) {

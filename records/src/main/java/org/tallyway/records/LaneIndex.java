@@ -10,6 +10,7 @@ import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.LanePage;
 import org.tallyway.client.records.LoggedDecision;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -24,7 +25,7 @@ import org.tallyway.runtime.store.KeyValue;
  */
 final class LaneIndex {
   /** Leaders' clocks differ, so times rise with slots only roughly. */
-  private static final long CLOCK_SLACK_MS = Duration.ofDays(1).toMillis();
+  static final long CLOCK_SLACK_MS = Duration.ofDays(1).toMillis();
 
   /**
    * @param closedBeforeMs it has every row before this time
@@ -52,6 +53,9 @@ final class LaneIndex {
   private final SumTable sums;
   private final TermTable terms;
   private final LossTable losses;
+  private final BatchTable batches;
+  private final LinkedRowTable linkedRows;
+  private volatile long listedFromMs;
   private volatile DecisionTable decisions;
   private volatile List<LoggedDecision> lastFetched = List.of();
   private volatile Progress progress;
@@ -67,6 +71,35 @@ final class LaneIndex {
     decisions = new DecisionTable(store, lane);
     byte[] stored = store.get(Table.PROGRESS.key(lane, 0));
     progress = stored == null ? Progress.NEW : Decoder.parse(stored, Progress::decode);
+    batches = new BatchTable(store, lane);
+    linkedRows = new LinkedRowTable(store, lane);
+    byte[] listedFrom = store.get(Table.PROGRESS.key(lane, 1));
+    listedFromMs = listedFrom == null ? 0 : new Decoder(listedFrom).number();
+  }
+
+  /**
+   * What release 0.4.0 wrote lacks tables, so it is read again. Call it before any lane is open.
+   */
+  static void dropIfOfEarlierRelease(KeyValue store) {
+    for (int lane = 0; store.get(Table.KNOWN.key(lane, 0)) != null; lane++) {
+      if (store.get(Table.PROGRESS.key(lane, 0)) != null
+          && store.get(Table.PROGRESS.key(lane, 1)) == null) {
+        var batch = new Batch();
+        Table.dropLane(batch, lane);
+        store.write(batch);
+      }
+    }
+  }
+
+  /**
+   * 0 unless decisions before it were never read. Those that were dropped later are still listed.
+   */
+  long listedFromMs() {
+    return listedFromMs;
+  }
+
+  BatchTable batches() {
+    return batches;
   }
 
   int lane() {
@@ -81,6 +114,7 @@ final class LaneIndex {
   void beginAt(long keptFromMs) {
     long low = lastBefore(keptFromMs - CLOCK_SLACK_MS).map(last -> last.slot() + 1).orElse(0L);
     if (low > 0) {
+      listedFromMs = keptFromMs;
       write(new Batch(), new Progress(new LanePage.Place(low, 0, Hash.ZERO), 0, keptFromMs, low));
     }
   }
@@ -138,6 +172,9 @@ final class LaneIndex {
       rows.add(batch, update.added);
       sums.add(batch, update.bySecond);
       update.outcomes.writeTo(batch);
+      update.batchChanges.writeTo(batch);
+      update.picker.writeTo(batch, page.end().slot() + page.end().events());
+      listedFromMs = Math.max(listedFromMs, page.unopened().loggedBeforeMs());
       write(batch, after);
     }
   }
@@ -150,6 +187,8 @@ final class LaneIndex {
     final OutcomeTable outcomes = outcomes();
     final List<Row> added = new ArrayList<>();
     final Map<Long, Sums> bySecond = new HashMap<>();
+    final BatchTable.Changes batchChanges = batches.new Changes();
+    final LinkedRowTable.Picker picker = linkedRows.new Picker();
 
     Update(Batch batch) {
       this.batch = batch;
@@ -162,7 +201,12 @@ final class LaneIndex {
 
     void addDecision(LoggedDecision logged) {
       fresh.put(logged.slot(), logged);
-      add(logged, keyOf(logged), DatedOutcome.NONE, DatedOutcome.loggedAt(logged.loggedAtMs()));
+      add(
+          logged,
+          keyOf(logged),
+          DatedOutcome.NONE,
+          DatedOutcome.loggedAt(logged.loggedAtMs()),
+          false);
     }
 
     void addChange(long number, LanePage.Change change) {
@@ -189,7 +233,16 @@ final class LaneIndex {
           .ifPresentOrElse(
               logged -> {
                 long atMs = timeOf(after, logged.loggedAtMs());
-                add(logged, new RowKey(atMs, lane, true, number), before, at(atMs, after));
+                add(
+                    logged,
+                    new RowKey(atMs, lane, true, number),
+                    before,
+                    at(atMs, after),
+                    !last.equals(DatedOutcome.NONE));
+                if (held.isPresent() && Standing.of(after).isUnpaidForGood()) {
+                  Term.allOf(logged, after.outcome())
+                      .forEach(term -> terms.add(batch, term, logged));
+                }
               },
               () -> losses.addRowAt(batch, timeOf(after, lostAtMs.orElse(0L))));
     }
@@ -198,8 +251,17 @@ final class LaneIndex {
       return change.atMs() == 0 ? loggedAtMs : change.ofDecisionAt(loggedAtMs).atMs();
     }
 
-    private void add(LoggedDecision logged, RowKey key, DatedOutcome before, DatedOutcome after) {
+    private void add(
+        LoggedDecision logged,
+        RowKey key,
+        DatedOutcome before,
+        DatedOutcome after,
+        boolean hadEvent) {
       added.add(new Row(key, logged.slot(), before, after));
+      picker.offer(logged, after, hadEvent);
+      if (!logged.batch().isEmpty()) {
+        batchChanges.addRow(batch, logged, before, after);
+      }
       bySecond
           .computeIfAbsent(SumTable.secondOf(key.atMs()), _ -> new Sums())
           .addRow(logged.decision(), before, after);
@@ -252,6 +314,7 @@ final class LaneIndex {
   void clear() {
     var batch = new Batch();
     Table.dropLane(batch, lane);
+    listedFromMs = 0;
     write(batch, Progress.NEW);
     decisions = new DecisionTable(store, lane);
     lastFetched = List.of();
@@ -278,20 +341,36 @@ final class LaneIndex {
     return found;
   }
 
+  /**
+   * @param stoppedAt the last that was looked at, if the search ended there for lack of time
+   */
+  record Found(List<RowKey> keys, Optional<RowKey> stoppedAt) {}
+
   /** The newest decisions with a term, from below a key back to a time. */
-  List<RowKey> find(Term term, RowKey below, long fromMs, int limit) {
+  Found find(Term term, Filter filter, RowKey below, long fromMs, int limit, long deadlineNanos) {
     List<RowKey> found = new ArrayList<>();
+    List<RowKey> stoppedAt = new ArrayList<>();
+    OutcomeTable outcomes = outcomes();
     terms.scanBack(
         term,
         below,
         fromMs,
         key -> {
-          if (Term.allOf(decisionOfRow(key.number())).contains(term)) {
-            found.add(key);
+          PaymentOutcome outcome =
+              filter.outcome().isEmpty()
+                  ? PaymentOutcome.UNKNOWN
+                  : outcomes.outcomeOf(key.number());
+          if (filter.takes(outcome)) {
+            LoggedDecision logged = decisionOfRow(key.number());
+            if (filter.takes(logged.decision())
+                && (Term.allOf(logged).contains(term)
+                    || Term.allOf(logged, outcome).contains(term))) {
+              return found.add(key) && found.size() < limit;
+            }
           }
-          return found.size() < limit;
+          return System.nanoTime() - deadlineNanos < 0 || !stoppedAt.add(key);
         });
-    return found;
+    return new Found(found, stoppedAt.stream().findFirst());
   }
 
   Optional<RowKey> find(long slot) {
@@ -334,6 +413,7 @@ final class LaneIndex {
   }
 
   private void write(Batch batch, Progress after) {
+    batch.put(Table.PROGRESS.key(lane, 1), new Encoder().number(listedFromMs).toArray());
     store.write(batch.put(Table.PROGRESS.key(lane, 0), after.toBytes()));
     progress = after;
   }

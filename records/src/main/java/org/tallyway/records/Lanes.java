@@ -31,9 +31,12 @@ final class Lanes implements AutoCloseable {
 
   private static final long BETWEEN_ADVANCES_NANOS = Duration.ofMillis(50).toNanos();
 
+  private static final long BETWEEN_JOINS_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final KeyValue store;
   private final IntFunction<LaneSource> sources;
   private final ExecutorService threads;
+  private final OpenItems items;
   private final ReentrantReadWriteLock contents = new ReentrantReadWriteLock();
   private final LaneFollower.Shared shared;
   private final List<LaneFollower> followers = new CopyOnWriteArrayList<>();
@@ -49,14 +52,32 @@ final class Lanes implements AutoCloseable {
       ThreadFactory factory) {
     this.store = store;
     this.sources = sources;
+    items = new OpenItems(store);
     threads = Executors.newThreadPerTaskExecutor(factory);
     shared =
         new LaneFollower.Shared(keptFromMs, contents.writeLock(), this::follow, this::inBackground);
+    LaneIndex.dropIfOfEarlierRelease(store);
     int known = 1;
     while (store.get(Table.KNOWN.key(known, 0)) != null) {
       known++;
     }
     follow(known);
+    threads.execute(this::keepJoining);
+  }
+
+  /** Only within a read. */
+  OpenItems items() {
+    return items;
+  }
+
+  private void keepJoining() {
+    while (!Thread.currentThread().isInterrupted()) {
+      boolean hadWork = false;
+      for (LaneIndex each : indexes()) {
+        hadWork |= reading(() -> items.joinNext(each.lane()));
+      }
+      LockSupport.parkNanos(hadWork ? 0 : BETWEEN_JOINS_NANOS);
+    }
   }
 
   private synchronized void follow(int lanes) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.tallyway.client.records.DatedOutcome;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Batch;
@@ -31,6 +32,11 @@ final class OutcomeTable {
   /** {@link DatedOutcome#NONE} if it has had no event. */
   DatedOutcome get(long slot) {
     return blockOf(slot)[(int) (slot % SLOTS)];
+  }
+
+  PaymentOutcome outcomeOf(long slot) {
+    DatedOutcome last = get(slot);
+    return last.equals(DatedOutcome.NONE) ? PaymentOutcome.NOT_SENT : last.outcome();
   }
 
   void set(long slot, DatedOutcome outcome) {

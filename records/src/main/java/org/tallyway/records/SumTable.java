@@ -1,6 +1,7 @@
 package org.tallyway.records;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.tallyway.runtime.store.Batch;
@@ -9,8 +10,17 @@ import org.tallyway.runtime.store.KeyValue;
 /**
  * One lane's sums for each second, minute, hour and day, so that any period takes a few hundred.
  */
-record SumTable(KeyValue store, int lane) {
-  private static final long[] SPANS_MS = {1000, 60_000, 3_600_000, 86_400_000};
+record SumTable(KeyValue store, int lane, List<Long> spansMs) {
+  private static final long SECOND_MS = 1000;
+
+  SumTable(KeyValue store, int lane) {
+    this(store, lane, List.of(SECOND_MS, 60_000L, 3_600_000L, 86_400_000L));
+  }
+
+  /** For few rows. It takes sums by the millisecond, and leaves no remainder. */
+  static SumTable toTheMillisecond(KeyValue store, int lane) {
+    return new SumTable(store, lane, List.of(1L, SECOND_MS, 60_000L, 3_600_000L, 86_400_000L));
+  }
 
   /** Adds up the rows of less than a second. */
   interface Remainder {
@@ -18,14 +28,14 @@ record SumTable(KeyValue store, int lane) {
   }
 
   static long secondOf(long utcMs) {
-    return utcMs - utcMs % SPANS_MS[0];
+    return utcMs - utcMs % SECOND_MS;
   }
 
   /** Takes sums by {@link #secondOf}. */
   void add(Batch batch, Map<Long, Sums> bySecond) {
     Map<Long, Sums> finer = bySecond;
-    for (int level = 0; level < SPANS_MS.length; level++) {
-      long span = SPANS_MS[level];
+    for (int level = 0; level < spansMs.size(); level++) {
+      long span = spansMs.get(level);
       Map<Long, Sums> added = new HashMap<>();
       finer.forEach((at, sums) -> added.computeIfAbsent(at - at % span, _ -> new Sums()).add(sums));
       for (Map.Entry<Long, Sums> each : added.entrySet()) {
@@ -40,7 +50,7 @@ record SumTable(KeyValue store, int lane) {
   }
 
   void addUp(long fromMs, long toMs, Sums sums, Remainder remainder) {
-    addUp(SPANS_MS.length - 1, fromMs, toMs, sums, remainder);
+    addUp(spansMs.size() - 1, fromMs, toMs, sums, remainder);
   }
 
   private void addUp(int level, long fromMs, long toMs, Sums sums, Remainder remainder) {
@@ -48,7 +58,7 @@ record SumTable(KeyValue store, int lane) {
       remainder.add(fromMs, toMs);
       return;
     }
-    long span = SPANS_MS[level];
+    long span = spansMs.get(level);
     long first = Math.ceilDiv(fromMs, span) * span;
     long end = toMs - toMs % span;
     if (first >= end) {
@@ -68,7 +78,7 @@ record SumTable(KeyValue store, int lane) {
 
   /** The time must be the start of a day. */
   void dropBefore(Batch batch, long utcMs) {
-    for (int level = 0; level < SPANS_MS.length; level++) {
+    for (int level = 0; level < spansMs.size(); level++) {
       batch.deleteRange(key(level, 0), key(level, utcMs));
     }
   }

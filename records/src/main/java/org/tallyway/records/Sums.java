@@ -58,8 +58,14 @@ final class Sums implements Wire {
   }
 
   private void add(Decision decision, PaymentOutcome outcome, int sign, long amountMinor) {
+    add(decision.bank(), decision.currency(), decision.kind(), outcome, sign, amountMinor);
+  }
+
+  /** Counts one more with a sign of 1, and one less with -1. */
+  void add(
+      String bank, String currency, Kind kind, PaymentOutcome outcome, int sign, long amountMinor) {
     add(
-        new Key(decision.bank(), decision.currency(), decision.kind(), outcome),
+        new Key(bank, currency, kind, outcome),
         new Sum(sign, BigInteger.valueOf(sign * amountMinor)));
   }
 

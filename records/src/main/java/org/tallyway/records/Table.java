@@ -8,6 +8,13 @@ enum Table {
   /** Empty, and present for each lane that the index has heard of. It sorts before the others. */
   KNOWN('A'),
   PROGRESS('P'),
+  BATCHES('B'),
+  BATCH_STARTS('C'),
+  FAILED_SLOTS('F'),
+  FOLLOWERS('G'),
+  SPANS('I'),
+  LINKED('J'),
+  LINKED_ROWS('K'),
   DECISIONS('D'),
   LOST_SLOTS('L'),
   MISSING_ROWS('M'),
@@ -16,6 +23,9 @@ enum Table {
   ROWS('R'),
   SUMS('S'),
   TERMS('T');
+
+  /** In place of a lane, for what {@link OpenItems} makes of all lanes together. */
+  static final int JOINED = 200;
 
   private static final int LONGEST_KEY = 26;
 
@@ -34,6 +44,7 @@ enum Table {
   }
 
   static void dropLane(Batch batch, int lane) {
+    batch.deleteRange(new byte[] {(byte) JOINED}, new byte[] {(byte) (JOINED + 1)});
     batch.deleteRange(KNOWN.key(lane, 1), new byte[] {(byte) (lane + 1)});
   }
 }

@@ -32,6 +32,10 @@ record TermTable(KeyValue store, int lane) {
     return keys;
   }
 
+  void add(Batch batch, Term term, LoggedDecision logged) {
+    batch.put(key(term.fingerprint(), logged.loggedAtMs(), logged.slot()), NOTHING);
+  }
+
   void add(Batch batch, List<byte[]> keys) {
     keys.forEach(key -> batch.put(key, NOTHING));
   }

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.records.LanePage;
 import org.tallyway.client.records.LoggedDecision;
+import org.tallyway.client.records.OpenList;
 import org.tallyway.client.records.PayoutSearch;
 import org.tallyway.client.records.PeriodTotals;
 import org.tallyway.client.records.Query;
@@ -51,6 +52,7 @@ import org.tallyway.runtime.http.HttpServer;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.metrics.FreeDisk;
@@ -146,11 +148,16 @@ final class IndexBenchmark {
     while (lanes.obstacle().isPresent()) {
       LockSupport.parkNanos(100_000_000);
     }
+    double readSeconds = (System.nanoTime() - began) / 1e9;
+    lanes.readCurrent(
+        (all, _) ->
+            lanes.items().readJoined(all.size(), began + Duration.ofDays(1).toNanos(), () -> all));
     store.flush();
     long payouts = MADE_UP * madeUp.getFirst().payouts();
     System.out.printf(
-        "filled %,d in %.0f s, %.1f us of processor each%n",
+        "filled %,d in %.0f s and joined after %.0f s, %.1f us of processor each%n",
         payouts,
+        readSeconds,
         (System.nanoTime() - began) / 1e9,
         ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e3 / payouts);
     var server = new HttpServer(new Metrics(), 1, _ -> tokens::accepts);
@@ -192,13 +199,25 @@ final class IndexBenchmark {
           figures(way.equals("command") ? 8 : 400, () -> search(way)),
           figures(5, () -> totals(way)));
     }
+    for (String way : List.of("http", "command")) {
+      System.out.printf(
+          "%s, %s: owed %s; holds %s; holds as of a past time %s; rejected %s; batches %s%n",
+          when,
+          way,
+          figures(8, () -> open(way, OpenList.OWED, false)),
+          figures(8, () -> open(way, OpenList.HOLDS, false)),
+          figures(8, () -> open(way, OpenList.HOLDS, true)),
+          figures(8, () -> rejected(way)),
+          figures(8, () -> batches(way)));
+    }
     System.out.printf("%s: until at most %d ms old%n", when, mostLagMs.getAndSet(0));
   }
 
   /** The first page must have the payout, unless it is full of newer ones. */
   private long search(String way) {
     MadeUpLane lane = madeUp.get(dice.nextInt(MADE_UP));
-    LoggedDecision wanted = lane.payout(dice.nextLong(lane.payouts()));
+    long number = dice.nextLong(lane.payouts());
+    LoggedDecision wanted = lane.payout(number);
     Decision decision = wanted.decision();
     String reference = new Reference(lane.lane(), wanted.slot()).format(trust.genesis());
     int by = dice.nextInt(wanted.batch().isEmpty() ? 3 : 4);
@@ -228,10 +247,53 @@ final class IndexBenchmark {
         found.stream()
                 .anyMatch(
                     each ->
-                        each.id().equals(decision.id()) && each.outcome() == PaymentOutcome.PAID)
+                        each.id().equals(decision.id())
+                            && each.outcome() == MadeUpLane.outcomeOf(number))
             || (found.size() == 100
                 && found.getLast().particulars().loggedAtMs() >= wanted.loggedAtMs()),
         "a search misses " + wanted);
+    return took;
+  }
+
+  private long open(String way, OpenList list, boolean inPast) {
+    long asOfMs =
+        startMs + (inPast ? dice.nextLong(30 * MadeUpLane.DAY_MS) : 31 * MadeUpLane.DAY_MS);
+    Map<String, String> options = new HashMap<>(Map.of("limit", "100"));
+    if (inPast) {
+      options.put(way.equals("http") ? "as_of" : "as-of", "" + Instant.ofEpochMilli(asOfMs));
+    }
+    long began = System.nanoTime();
+    JsonValue summary =
+        way.equals("http") ? get(list.path(), options) : run(Codes.of(list), options).getLast();
+    long took = System.nanoTime() - began;
+    Halt.check(
+        summary.list("totals", line -> line.number("rest_minor")).stream().reduce(0L, Long::sum)
+            == madeUp.stream().mapToLong(lane -> lane.openMinor(list, asOfMs)).sum(),
+        "a list has the wrong total");
+    return took;
+  }
+
+  private long rejected(String way) {
+    Map<String, String> terms = Map.of("outcome", "rejected", "limit", "100");
+    long began = System.nanoTime();
+    List<JsonValue> found =
+        way.equals("http") ? get("/v1/payouts", terms).get("payouts").list() : run("search", terms);
+    long took = System.nanoTime() - began;
+    Halt.check(
+        found.stream().allMatch(each -> each.text("outcome").equals("rejected"))
+            && found.stream().anyMatch(each -> each.has("replaced_by")),
+        "the rejected payouts are wrong");
+    return took;
+  }
+
+  private long batches(String way) {
+    long began = System.nanoTime();
+    List<JsonValue> found =
+        way.equals("http")
+            ? get(RecordQueries.BATCHES_PATH, Map.of()).get("batches").list()
+            : run("batch history", Map.of());
+    long took = System.nanoTime() - began;
+    Halt.check(found.getLast().text("name").startsWith("run-"), "the batches are wrong");
     return took;
   }
 
@@ -250,7 +312,11 @@ final class IndexBenchmark {
     long paid =
         madeUp.stream()
             .mapToLong(
-                lane -> between(lane, lane::paidAtMs, fromMs, toMs).map(lane::amountMinor).sum())
+                lane ->
+                    between(lane, lane::paidAtMs, fromMs, toMs)
+                        .filter(number -> MadeUpLane.outcomeOf(number) == PaymentOutcome.PAID)
+                        .map(lane::amountMinor)
+                        .sum())
             .sum();
     Halt.check(
         paid
@@ -334,7 +400,10 @@ final class IndexBenchmark {
     try {
       Stream<String> given =
           options.entrySet().stream().map(each -> "--" + each.getKey() + "=" + each.getValue());
-      if (start(output, Stream.concat(Stream.of(command, "--json"), given).toArray(String[]::new))
+      if (start(
+                  output,
+                  Stream.concat(Stream.of((command + " --json").split(" ")), given)
+                      .toArray(String[]::new))
               .onExit()
               .join()
               .exitValue()

@@ -9,8 +9,10 @@ import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.LanePage;
 import org.tallyway.client.records.LoggedDecision;
+import org.tallyway.client.records.OpenList;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Details;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.window.Windows;
@@ -18,7 +20,8 @@ import org.tallyway.protocol.window.Windows;
 /**
  * A lane of any size that is computed and not stored. Three fifths of its payouts are spread over
  * 29 days, and the rest over the 30th. A few of its 9 million workers are far busier than the
- * others.
+ * others. One in 20 is a hold and one in 200 is rejected, and nine in ten of those are released or
+ * reissued in another lane.
  */
 record MadeUpLane(int lane, int lanes, long payouts, long startMs, long seed)
     implements LaneSource {
@@ -34,18 +37,22 @@ record MadeUpLane(int lane, int lanes, long payouts, long startMs, long seed)
   LoggedDecision payout(long number) {
     var dice = new SplittableRandom(seed + 31 * number + lane);
     long worker = (long) (9_000_000 * Math.pow(dice.nextDouble(), 3));
+    int other = lane % (lanes - 1) + 1;
+    boolean releases = number % 20 == 10 && number % 200 != 10;
+    boolean reissues = number % 200 == 107 && number % 2000 != 107;
     var decision =
         new Decision(
-            Long.toHexString(dice.nextLong()) + "-" + number,
-            "w-" + worker,
-            dice.nextInt(20) == 0 ? Kind.HOLD : Kind.PAY,
-            amountMinor(number),
-            CURRENCIES[(int) (worker % 4)],
-            "bank-" + worker % 14,
-            "DE8937040044" + (1_000_000_000L + 97 * worker),
-            "week " + number % 5 + " trips",
-            "Payee " + Long.toString(7919 * worker, 36),
-            null);
+                idOf(lane, number),
+                "w-" + worker,
+                number % 20 == 0 ? Kind.HOLD : releases ? Kind.RELEASE : Kind.PAY,
+                amountMinor(number),
+                CURRENCIES[(int) (number / 20 % 4)],
+                "bank-" + worker % 14,
+                "DE8937040044" + (1_000_000_000L + 97 * worker),
+                "week " + number % 5 + " trips",
+                "Payee " + Long.toString(7919 * worker, 36),
+                releases ? idOf(other, number - 10) : null)
+            .with(new Details(reissues ? idOf(other, number - 100) : null, null, null, null));
     return new LoggedDecision(
         slotOf(number),
         decision,
@@ -55,7 +62,30 @@ record MadeUpLane(int lane, int lanes, long payouts, long startMs, long seed)
   }
 
   long amountMinor(long number) {
-    return 100L + Math.floorMod((number + seed) * 7919 + lane, 50_000);
+    return 100L + Math.floorMod((number % 10 == 0 ? number / 20 : number + seed) * 7919, 50_000);
+  }
+
+  private static String idOf(int lane, long number) {
+    return Long.toHexString(new SplittableRandom(number * 64 + lane).nextLong()) + "-" + number;
+  }
+
+  static PaymentOutcome outcomeOf(long number) {
+    return number % 200 == 7 ? PaymentOutcome.REJECTED : PaymentOutcome.PAID;
+  }
+
+  /** What a list must total for this lane, just before a time. */
+  long openMinor(OpenList list, long beforeMs) {
+    boolean isHold = list == OpenList.HOLDS;
+    int every = isHold ? 20 : 200;
+    return LongStream.iterate(isHold ? 0 : 7, number -> number < payouts, number -> number + every)
+        .filter(number -> paidAtMs(number) < beforeMs)
+        .filter(
+            number ->
+                number / every % 10 == 0
+                    || number + every / 2 >= payouts
+                    || paidAtMs(number + every / 2) >= beforeMs)
+        .map(this::amountMinor)
+        .sum();
   }
 
   long loggedAtMs(long number) {
@@ -83,7 +113,7 @@ record MadeUpLane(int lane, int lanes, long payouts, long startMs, long seed)
                 number ->
                     new LanePage.Change(
                         slotOf(number),
-                        new DatedOutcome(PaymentOutcome.PAID, Remarks.NONE, paidAtMs(number))))
+                        new DatedOutcome(outcomeOf(number), Remarks.NONE, paidAtMs(number))))
             .toList(),
         new LanePage.Place(slotOf(end), end, Hash.ZERO),
         Optional.of(advance ? System.currentTimeMillis() : startMs + 31 * DAY_MS)

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.tallyway.cli.records.BatchHistoryCommand;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Group;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Parameters;
         "List, show, approve or cancel a batch that `payout FILE --batch NAME` has logged.",
     subcommands = {
       BatchCommand.ListOpen.class,
+      BatchHistoryCommand.class,
       BatchCommand.Show.class,
       BatchCommand.Approve.class,
       BatchCommand.Cancel.class

@@ -7,7 +7,10 @@ import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
+import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.records.Coverage;
+import org.tallyway.client.records.Gaps;
 import org.tallyway.client.records.RecordQueries;
 import org.tallyway.client.records.Times;
 import org.tallyway.protocol.wire.InvalidException;
@@ -41,6 +44,28 @@ abstract class RecordsCommand extends Subcommand {
     } catch (InvalidException malformed) {
       throw new Failure(Exit.USAGE, String.valueOf(malformed.getMessage()), "Correct it.");
     }
+  }
+
+  static void requireComplete(Gaps gaps) {
+    if (gaps.entryLost()) {
+      throw new Failure(
+          Exit.UNKNOWN,
+          "this may be incomplete, since a decision is lost for good or is of release 0.1.0",
+          "Check it against the engine's records.");
+    } else if (gaps.keptFrom().isPresent()) {
+      throw new Failure(
+          Exit.UNKNOWN,
+          "this lacks what was logged before " + gaps.keptFrom().get(),
+          "Raise keep_months and rebuild the index. It never has what release 0.1.0 logged.");
+    }
+  }
+
+  static String outcomeInWords(PayoutEvent payout) {
+    Remarks remarks = payout.remarks();
+    return payout.outcome().code()
+        + (remarks.returnedMinor() > 0 ? ", part returned" : "")
+        + (remarks.bankCode().isEmpty() ? "" : " (" + remarks.bankCode() + ")")
+        + remarks.reason().map(why -> ", needs a person: " + why.code()).orElse("");
   }
 
   static String inWords(Coverage coverage) {

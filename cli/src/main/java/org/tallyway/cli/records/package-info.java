@@ -1,2 +1,2 @@
-/** The commands that ask the operator's index: search, totals and export. */
+/** The commands that ask the operator's index: searches, lists, totals and export. */
 package org.tallyway.cli.records;

@@ -28,13 +28,17 @@ public record PayoutEvent(
 
   public static void write(JsonGenerator out, PayoutEvent event) throws IOException {
     out.writeStartObject();
-    out.writeStringField("id", event.id());
-    out.writeStringField("outcome", event.outcome().code());
-    event.remarks().writeFields(out);
-    out.writeStringField("reference", event.reference());
-    out.writeNumberField("lane", event.lane());
-    out.writeNumberField("slot", event.slot());
-    event.particulars().writeFields(out);
+    event.writeFields(out);
     out.writeEndObject();
+  }
+
+  public void writeFields(JsonGenerator out) throws IOException {
+    out.writeStringField("id", id);
+    out.writeStringField("outcome", outcome.code());
+    remarks.writeFields(out);
+    out.writeStringField("reference", reference);
+    out.writeNumberField("lane", lane);
+    out.writeNumberField("slot", slot);
+    particulars.writeFields(out);
   }
 }

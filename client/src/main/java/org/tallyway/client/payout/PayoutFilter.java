@@ -30,7 +30,7 @@ public record PayoutFilter(
   public PayoutFilter {
     InvalidException.require(
         outcome.map(UNFINISHED::contains).orElse(true),
-        "only not_sent, at_bank and in_doubt can be listed; /v1/events has the final outcomes");
+        "only not_sent, at_bank and in_doubt can be listed, and rejected, returned and cancelled searched; /v1/events has the other outcomes");
   }
 
   /** For every bank. */

@@ -1,6 +1,8 @@
 package org.tallyway.client.records;
 
 import java.time.Instant;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
 
 /** Which payouts to find. */
 public final class PayoutSearch {
@@ -28,6 +30,35 @@ public final class PayoutSearch {
     return by("batch", batch);
   }
 
+  /** Those whose {@code ref} names this id. */
+  public static PayoutSearch ofRef(String id) {
+    return by("ref", id);
+  }
+
+  /** Those whose {@code replaces} names this id. */
+  public static PayoutSearch ofReissues(String id) {
+    return by("replaces", id);
+  }
+
+  /** Narrow it to a failure with {@link #outcome}, or to another {@link #kind} than pay. */
+  public static PayoutSearch ofAll() {
+    return new PayoutSearch(new Query("/v1/payouts"));
+  }
+
+  /** Only those that stand so now. */
+  public PayoutSearch outcome(PaymentOutcome outcome) {
+    return with("outcome", outcome.code());
+  }
+
+  public PayoutSearch kind(Kind kind) {
+    return with("kind", kind.code());
+  }
+
+  /** Not for {@link #ofAccount}, which has its bank. */
+  public PayoutSearch bank(String bank) {
+    return with("bank", bank);
+  }
+
   /** Only those logged at this time or later. */
   public PayoutSearch from(Instant time) {
     return with("from", time);
@@ -48,7 +79,7 @@ public final class PayoutSearch {
   }
 
   private static PayoutSearch by(String name, String value) {
-    return new PayoutSearch(new Query("/v1/payouts").with(name, value));
+    return ofAll().with(name, value);
   }
 
   private PayoutSearch with(String name, Object value) {

@@ -23,7 +23,7 @@ public record PeriodTotals(List<Line> totals, Coverage coverage) {
       PaymentOutcome outcome,
       long count,
       BigInteger amountMinor) {
-    private static Line read(JsonValue json) {
+    static Line read(JsonValue json) {
       return new Line(
           json.text("bank"),
           json.text("currency"),
@@ -33,7 +33,7 @@ public record PeriodTotals(List<Line> totals, Coverage coverage) {
           json.get("amount_minor").bigNumber());
     }
 
-    private static void write(JsonGenerator out, Line line) throws IOException {
+    static void write(JsonGenerator out, Line line) throws IOException {
       out.writeStartObject();
       out.writeStringField("bank", line.bank);
       out.writeStringField("currency", line.currency);

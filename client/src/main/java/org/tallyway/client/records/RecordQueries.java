@@ -23,6 +23,7 @@ import org.tallyway.runtime.json.Json;
 public final class RecordQueries {
   public static final String TOTALS_PATH = "/v1/totals";
   public static final String EXPORT_PATH = "/v1/export";
+  public static final String BATCHES_PATH = "/v1/totals/batches";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -39,6 +40,26 @@ public final class RecordQueries {
   public SearchPage search(PayoutSearch search, Optional<String> after) {
     return SearchPage.read(
         Json.parse(get(search.query().with("after", after.orElse(null)), "application/json")));
+  }
+
+  /** A page of up to 1,000 items, as the list stood just before a time, or else as it does now. */
+  public OpenPage open(OpenList list, Optional<Instant> asOf, Optional<String> after, int limit) {
+    Query query =
+        new Query(list.path())
+            .with("as_of", asOf.orElse(null))
+            .with("limit", limit)
+            .with("after", after.orElse(null));
+    return OpenPage.read(Json.parse(get(query, "application/json")));
+  }
+
+  /** The batches that began from one time up to but not another. */
+  public BatchPage batches(Instant from, Optional<Instant> to, Optional<String> after) {
+    Query query =
+        new Query(BATCHES_PATH)
+            .with("from", from)
+            .with("to", to.orElse(null))
+            .with("after", after.orElse(null));
+    return BatchPage.read(Json.parse(get(query, "application/json")));
   }
 
   /** From one time up to but not another. */

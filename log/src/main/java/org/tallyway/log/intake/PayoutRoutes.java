@@ -96,6 +96,9 @@ public final class PayoutRoutes {
             "account",
             "reference",
             "batch",
+            "ref",
+            "replaces",
+            "kind",
             "from",
             "to",
             "limit",
@@ -219,8 +222,11 @@ public final class PayoutRoutes {
   }
 
   private void look(Exchange call) {
-    if (Stream.of("worker", "account", "reference", "batch")
-        .anyMatch(name -> call.parameter(name) != null)) {
+    if (Stream.of("worker", "account", "reference", "batch", "ref", "replaces", "kind")
+            .anyMatch(name -> call.parameter(name) != null)
+        || (call.parameter("needs_person") == null
+            && Stream.of("rejected", "returned", "cancelled")
+                .anyMatch(failure -> failure.equals(call.parameter("outcome"))))) {
       Optional.ofNullable(call.parameter("bank")).ifPresent(payouts::knownBank);
       search.accept(call);
       return;

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tallyway.client.records.ExportPage;
 import org.tallyway.client.records.LanePage;
+import org.tallyway.client.records.OpenList;
 import org.tallyway.client.records.Query;
 import org.tallyway.client.records.RecordQueries;
 import org.tallyway.log.LogCore;
@@ -83,6 +84,13 @@ final class IndexLink {
     for (String path : List.of(RecordQueries.TOTALS_PATH, RecordQueries.EXPORT_PATH)) {
       routes
           .taking("from", "to", "after")
+          .get(path, Routes.Access.READ, call -> link.passOn(path, call));
+    }
+    for (String path :
+        List.of(OpenList.OWED.path(), OpenList.HOLDS.path(), RecordQueries.BATCHES_PATH)) {
+      // The index refuses those that do not apply.
+      routes
+          .taking("as_of", "cancelled", "from", "to", "limit", "after")
           .get(path, Routes.Access.READ, call -> link.passOn(path, call));
     }
     return call -> link.passOn(PayoutRoutes.PATH, call);

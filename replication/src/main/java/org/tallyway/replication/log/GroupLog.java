@@ -303,6 +303,11 @@ public final class GroupLog {
     return wal.recentDiskNanos();
   }
 
+  /** See {@link WriteAheadLog#diskOwedNanos}. */
+  public long diskOwedNanos() {
+    return wal.diskOwedNanos();
+  }
+
   public long unsyncedBytes() {
     return wal.unsyncedBytes();
   }

@@ -124,9 +124,11 @@ public final class Placement {
 
   /** Why this node could not do a leader's work, if so. */
   public Optional<String> unfitness() {
-    return latencyProbes.syncOwedFor().compareTo(STALLED_AFTER) > 0
-        ? Optional.of(STALLED)
-        : roleUnfit;
+    // A loop that stands still hears late of a write that the disk has long finished.
+    boolean stalled =
+        latencyProbes.syncOwedFor().compareTo(STALLED_AFTER) > 0
+            && 2 * (log.diskOwedNanos() + log.recentDiskNanos()) > STALLED_AFTER.toNanos();
+    return stalled ? Optional.of(STALLED) : roleUnfit;
   }
 
   /** Whether another voter has lately said that it could not do a leader's work. */

@@ -42,6 +42,9 @@ public final class WriteAheadLog {
     boolean nothingElseToDo;
     long beganNanos;
 
+    /** Set by the writer, before the loop hears of it. */
+    volatile boolean onDisk;
+
     /** How far the log is durable once this frame is. */
     long covers;
 
@@ -225,6 +228,11 @@ public final class WriteAheadLog {
     return Math.min(recentSyncNanos(), lastDiskNanos);
   }
 
+  /** For how long the disk has had the present write, which a late loop does not lengthen. */
+  public long diskOwedNanos() {
+    return writing == null || writing.onDisk ? 0 : world.loop().nanoTime() - writing.beganNanos;
+  }
+
   public long unsyncedBytes() {
     return unsyncedBytes;
   }
@@ -319,6 +327,7 @@ public final class WriteAheadLog {
     int end = writer.write(draft.segment.file, offset, frame);
     endNote.write(draft.end);
     long ended = world.loop().nanoTime();
+    draft.onDisk = true;
     syncTime.recordNanos(ended - began);
     world.loop().execute(() -> written(draft, frame, end, ended));
   }

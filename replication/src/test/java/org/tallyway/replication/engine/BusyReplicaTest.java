@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
@@ -27,6 +29,23 @@ class BusyReplicaTest {
     leader = rig.awaitLeader();
     followers = rig.followers().stream().map(rig::life).toList();
     term = leader.metric("term");
+  }
+
+  @Test
+  void aLoopThatHearsLateOfAFinishedWriteDoesNotBlameItsDisk() {
+    Rig group = Rig.running(3, 1);
+    Life late = group.awaitLeader();
+    late.syncTime = Duration.ofMillis(400);
+    var _ = group.submit(late);
+    group.clock.runFor(Duration.ofMillis(120));
+    late.loop.pause();
+    group.clock.runFor(Duration.ofSeconds(3));
+    var said = new CompletableFuture<Optional<String>>();
+    late.loop.execute(() -> said.complete(late.replica.hindrance()));
+    late.loop.resume();
+    group.clock.runFor(Duration.ofMillis(1));
+
+    assertThat(said).isCompletedWithValue(Optional.empty());
   }
 
   @Test

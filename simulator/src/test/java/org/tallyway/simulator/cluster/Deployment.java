@@ -52,7 +52,8 @@ public final class Deployment {
   /** For the nodes that take over seats, in turn. */
   public static final List<SigningKey> SUCCESSOR_KEYS = keys("successor", 2);
 
-  private static final List<SigningKey> WATCH_KEYS = keys("watch", 2);
+  private static final List<SigningKey> WATCH_KEYS = keys("watch", 3);
+  public static final int USUAL_WATCHES = 2;
   private static final int GATEWAYS = 3;
   private static final int PORT = 1;
 
@@ -71,6 +72,11 @@ public final class Deployment {
    * @param keyed whether the usual bank has idempotency keys that last a day, in place of fences
    */
   public Deployment(Dice dice, boolean keyed) {
+    this(dice, keyed, USUAL_WATCHES);
+  }
+
+  /** With up to three watches, all of them pinned. */
+  public Deployment(Dice dice, boolean keyed, int watches) {
     this.keyed = keyed;
     var genesis =
         new Genesis(
@@ -88,7 +94,7 @@ public final class Deployment {
     replicas = dice.oneIn(5) ? 5 : 3;
     var nodes = new ArrayList<Node>();
     addKeyed(nodes, Role.BOARD, BOARD_KEYS);
-    addKeyed(nodes, Role.WATCH, WATCH_KEYS);
+    addKeyed(nodes, Role.WATCH, WATCH_KEYS.subList(0, watches));
     addGroups(nodes, Role.LOG, genesis.lanes(), replicas);
     addGroups(nodes, Role.LEDGER, genesis.shards(), replicas);
     addGroups(nodes, Role.GATEWAY, 1, GATEWAYS);

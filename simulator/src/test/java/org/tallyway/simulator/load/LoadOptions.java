@@ -3,6 +3,7 @@ package org.tallyway.simulator.load;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.tallyway.simulator.Simulation;
+import org.tallyway.simulator.cluster.Deployment;
 import picocli.CommandLine.Option;
 
 /** The options of {@code scripts/simulate} for a run under load. */
@@ -26,6 +27,9 @@ public final class LoadOptions {
   @Option(names = "--apart", description = "Put 30 ms between the three sites.")
   boolean apart;
 
+  @Option(names = "--watches", description = "1 to 3, in one site each. By default, 2.")
+  int watches = Deployment.USUAL_WATCHES;
+
   @Option(names = "--fault", description = "One of ${COMPLETION-CANDIDATES}.")
   Upset upset = Upset.NONE;
 
@@ -35,7 +39,8 @@ public final class LoadOptions {
   /** Prints the run's report. */
   public Simulation.Result run(long seed, Consumer<String> trace) {
     var trial =
-        new Trial(cashOuts, file, plain, mostWaiting, upset, Duration.ofSeconds(seconds), apart);
+        new Trial(
+            cashOuts, file, plain, mostWaiting, upset, Duration.ofSeconds(seconds), apart, watches);
     LoadRun.Ended ended = LoadRun.run(seed, trial, trace);
     ended
         .report()

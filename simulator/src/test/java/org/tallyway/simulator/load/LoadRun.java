@@ -97,7 +97,8 @@ public final class LoadRun {
               var machines = new Machines();
               var payouts = new Payouts(clock, journal);
               try (var cluster =
-                  new Cluster(clock, oneLane(dice), dice.split(), machines, payouts)) {
+                  new Cluster(
+                      clock, oneLane(dice, trial.watches()), dice.split(), machines, payouts)) {
                 machines.serve(cluster, new Sites(cluster.deployment(), trial.sitesApart(), seed));
                 reports.add(
                     new LoadRun(clock, journal, dice, cluster, machines, payouts, trial).play());
@@ -107,8 +108,8 @@ public final class LoadRun {
   }
 
   /** With one shard too, and three replicas of each. */
-  private static Deployment oneLane(Dice dice) {
-    return Stream.generate(() -> new Deployment(dice.split()))
+  private static Deployment oneLane(Dice dice, int watches) {
+    return Stream.generate(() -> new Deployment(dice.split(), false, watches))
         .filter(drawn -> drawn.trust().nodes(Role.LOG).size() == 3)
         .filter(drawn -> drawn.trust().nodes(Role.LEDGER).size() == 3)
         .findFirst()

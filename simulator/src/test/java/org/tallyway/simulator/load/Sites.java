@@ -13,7 +13,7 @@ import org.tallyway.simulator.cluster.Deployment;
  * first, and a cut of that site leaves them running.
  */
 final class Sites {
-  private static final int COUNT = 3;
+  static final int COUNT = 3;
   private static final Duration ONE_WAY = Duration.ofMillis(15);
   private static final long MOST_JITTER_NANOS = Duration.ofMillis(2).toNanos();
 

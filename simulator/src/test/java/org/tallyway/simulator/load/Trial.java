@@ -1,6 +1,7 @@
 package org.tallyway.simulator.load;
 
 import java.time.Duration;
+import org.tallyway.simulator.cluster.Deployment;
 
 /**
  * What one run under load does. Rates are those of a real lane: see {@link Work#SCALE}.
@@ -17,24 +18,39 @@ public record Trial(
     int mostWaiting,
     Upset upset,
     Duration loadAfter,
-    boolean sitesApart) {
+    boolean sitesApart,
+    int watches) {
 
   /** Cash-outs alone, through the library. */
   public static Trial of(double perSecond, Upset upset, Duration loadAfter) {
-    return new Trial(perSecond, 0, false, Integer.MAX_VALUE, upset, loadAfter, false);
+    return new Trial(
+        perSecond, 0, false, Integer.MAX_VALUE, upset, loadAfter, false, Deployment.USUAL_WATCHES);
   }
 
   public Trial besideFile(double perSecond) {
     return new Trial(
-        cashOutsPerSecond, perSecond, plain, mostWaiting, upset, loadAfter, sitesApart);
+        cashOutsPerSecond, perSecond, plain, mostWaiting, upset, loadAfter, sitesApart, watches);
   }
 
   public Trial acrossSites() {
-    return new Trial(cashOutsPerSecond, filePerSecond, plain, mostWaiting, upset, loadAfter, true);
+    return new Trial(
+        cashOutsPerSecond, filePerSecond, plain, mostWaiting, upset, loadAfter, true, watches);
+  }
+
+  public Trial withAWatchInEachSite() {
+    return new Trial(
+        cashOutsPerSecond,
+        filePerSecond,
+        plain,
+        mostWaiting,
+        upset,
+        loadAfter,
+        sitesApart,
+        Sites.COUNT);
   }
 
   public Trial withPlainEngine() {
     return new Trial(
-        cashOutsPerSecond, filePerSecond, true, mostWaiting, upset, loadAfter, sitesApart);
+        cashOutsPerSecond, filePerSecond, true, mostWaiting, upset, loadAfter, sitesApart, watches);
   }
 }

@@ -359,25 +359,29 @@ final class MultiplexedConnection extends Connection {
 
   private final class Stream extends Phase.Clock implements Turn {
     private final int id;
-    private final Http2Headers headers;
+    private final @Nullable CharSequence method;
+    private final @Nullable CharSequence target;
     private final ServerExchange exchange = new ServerExchange(this, MultiplexedConnection.this);
+    private Http2Headers headers;
     private boolean paid;
     private boolean open = true;
 
     Stream(int id, Http2Headers headers) {
       this.id = id;
       this.headers = headers;
+      method = headers.method();
+      target = headers.path();
       enter(Phase.READING);
     }
 
     @Override
     public String method() {
-      return String.valueOf(headers.method());
+      return String.valueOf(method);
     }
 
     @Override
     public String target() {
-      return String.valueOf(headers.path());
+      return String.valueOf(target);
     }
 
     @Override
@@ -388,6 +392,11 @@ final class MultiplexedConnection extends Connection {
     @Override
     public List<CharSequence> headerLines(String name) {
       return headers.getAll(name);
+    }
+
+    @Override
+    public void forgetHeaders() {
+      headers = EmptyHttp2Headers.INSTANCE;
     }
 
     @Override
@@ -418,14 +427,14 @@ final class MultiplexedConnection extends Connection {
 
     @Override
     public void write(@Nullable Head head, byte[] bytes, boolean last, ChannelFutureListener gone) {
-      String method = method();
-      ByteBuf body = method.equals("HEAD") ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(bytes);
+      String verb = method();
+      ByteBuf body = verb.equals("HEAD") ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(bytes);
       ChannelPromise written = context.newPromise().addListener(gone);
       boolean onlyHead = head != null && last && !body.isReadable();
       if (head != null) {
         // A download's length is of use to its reader. Other answers can then share their headers.
         Http2Headers encoded =
-            last && head.allowsBody() && !method.equals("POST")
+            last && head.allowsBody() && !verb.equals("POST")
                 ? encode(head).setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length)
                 : shared(head);
         codec

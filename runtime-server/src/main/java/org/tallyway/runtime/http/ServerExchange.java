@@ -405,6 +405,8 @@ final class ServerExchange implements Exchange {
 
   /** One that waits for something of its own, such as an audit, must not keep the rest out. */
   private void overtake() {
+    // They are a third of the objects that would wait with it.
+    turn.forgetHeaders();
     InFlightLimit limit = inFlight;
     if (limit == null) {
       return;

@@ -43,6 +43,9 @@ interface Turn {
 
   List<? extends CharSequence> headerLines(String lowerCaseName);
 
+  /** Lets go of all of its head but the method and the target. */
+  default void forgetHeaders() {}
+
   void enter(Phase next);
 
   /** Says whether a caller's share now pays for the request. */

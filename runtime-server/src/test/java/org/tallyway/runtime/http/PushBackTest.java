@@ -100,6 +100,19 @@ class PushBackTest {
   }
 
   @Test
+  void aRequestThatIsPassedOnKeepsNoHeadersAndIsStillAnswered() throws InterruptedException {
+    CompletableFuture<HttpResult> result = http2.send(post(1, LONG));
+    Exchange call = arrived.take();
+    assertThat(call.header("authorization")).isEqualTo("Bearer any");
+
+    CompletableFuture.runAsync(call::passedOn, call.loop()).join();
+
+    assertThat(call.header("authorization")).isNull();
+    call.respond(DONE);
+    assertThat(statusOf(result)).isEqualTo(200);
+  }
+
+  @Test
   void requestsThatLaterOnesOvertakeDoNotClogTheWindow() throws InterruptedException {
     flood(http2, 1, LONG);
     Exchange stuck = arrived.take();

@@ -57,7 +57,10 @@ public interface Exchange {
    */
   default void pushBack(boolean instant) {}
 
-  /** The request now waits only for others, such as a bank. An answer says the same. */
+  /**
+   * The request now waits only for others, such as a bank. An answer says the same. Its headers may
+   * be gone afterwards.
+   */
   default void passedOn() {}
 
   /** The request's body; empty if it has none. */

@@ -40,6 +40,7 @@ public record Decision(
 
   private static final int SECOND_VERSION = 2;
   private static final int MAX_TOKEN_CHARS = 128;
+  private static final int USUAL_BYTES = 144;
   private static final int CURRENCY_CHARS = 3;
   private static final String ACCOUNT_RULE =
       "account must be 1 to 34 ASCII letters and digits or, where the bank has those, a token of up to 128 ASCII characters with no space";
@@ -256,11 +257,22 @@ public record Decision(
 
   @Override
   public byte[] toBytes() {
-    return new Encoder().u8(version()).put(this).toArray();
+    return write(new Encoder(USUAL_BYTES)).toArray();
+  }
+
+  /** Adds what {@link #toBytes} gives. */
+  public Encoder write(Encoder out) {
+    int version = version();
+    encode(out.u8(version), version);
+    return out;
   }
 
   @Override
   public void encode(Encoder out) {
+    encode(out, version());
+  }
+
+  private void encode(Encoder out, int version) {
     out.text(id)
         .text(worker)
         .choice(kind)
@@ -271,7 +283,7 @@ public record Decision(
         .optionalText(reason)
         .optionalText(payeeName)
         .optionalText(ref);
-    if (version() == SECOND_VERSION) {
+    if (version == SECOND_VERSION) {
       out.put(details);
     }
   }
@@ -284,7 +296,8 @@ public record Decision(
   private static boolean isAccount(String account) {
     for (int i = 0; i < account.length(); i++) {
       char c = account.charAt(i);
-      if (c >= 0x80 || (c != '_' && !Character.isLetterOrDigit(c))) {
+      int small = c | ' ';
+      if ((c < '0' || c > '9') && (small < 'a' || small > 'z') && c != '_') {
         return false;
       }
     }

@@ -6,6 +6,7 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,11 @@ public final class Encoder {
       u8((int) rest | 0x80);
     }
     return u8((int) rest);
+  }
+
+  /** How many bytes {@link #number} writes. */
+  public static int bytesOfNumber(long value) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
   }
 
   /** Bytes whose length the reader already knows. */
@@ -118,6 +124,11 @@ public final class Encoder {
 
   public int size() {
     return size;
+  }
+
+  /** What has been written, with no copy. It is good until the next write. */
+  public ByteBuffer view() {
+    return ByteBuffer.wrap(buffer, 0, size);
   }
 
   /** A full buffer is handed over as it is: any later write goes to a larger one. */

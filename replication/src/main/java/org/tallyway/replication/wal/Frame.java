@@ -90,8 +90,7 @@ public record Frame(
     start.ifPresent(anchor -> anchor.encodeTail(fields));
     summary.ifPresent(
         its -> its.prefix().encodeTail(fields.number(its.lastIndex()).put(its.prefix())));
-    byte[] body = fields.toArray();
-    out.putInt(MAGIC).putInt(0).putInt(HEADER_BYTES + body.length).put(body);
+    out.putInt(MAGIC).putInt(0).putInt(HEADER_BYTES + fields.size()).put(fields.view());
     out.putInt(CHECKSUM_AT, checksum(out, 0, out.position()));
   }
 

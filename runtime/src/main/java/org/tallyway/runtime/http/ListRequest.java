@@ -95,10 +95,10 @@ public final class ListRequest<T, R> {
 
   private final Form<T, R> form;
   private final Exchange exchange;
-  private final List<T> items = new ArrayList<>();
+  private final List<T> items = new ArrayList<>(1);
 
   /** A place for every item: its refusal, or null where the handler's result goes. */
-  private final List<@Nullable R> refusals = new ArrayList<>();
+  private final List<@Nullable R> refusals = new ArrayList<>(1);
 
   private final Map<String, JsonValue> options;
   private boolean saysTaken = true;
@@ -137,7 +137,8 @@ public final class ListRequest<T, R> {
 
   /** One of the request's other fields. */
   public JsonValue option(String name) {
-    return options.getOrDefault(name, JsonValue.absent(name));
+    JsonValue given = options.get(name);
+    return given == null ? JsonValue.absent(name) : given;
   }
 
   /**

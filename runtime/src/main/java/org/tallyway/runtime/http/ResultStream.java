@@ -22,7 +22,7 @@ final class ResultStream<R> implements ResultSink<R> {
   private final Exchange exchange;
   private final Loop loop;
   private final Json.Writer<R> writer;
-  private final List<Json.Fields> unsent = new ArrayList<>();
+  private final List<Json.Fields> unsent = new ArrayList<>(1);
   private final boolean saysTaken;
   private int missing;
 

@@ -84,7 +84,8 @@ public final class JsonValue {
 
   /** Whether this is an object with the field. */
   public boolean has(String field) {
-    return isObject() && get(field).isPresent();
+    JsonValue value = isObject() ? members().find(field) : null;
+    return value != null && value.isPresent();
   }
 
   /** This object, unless it has a field outside the given ones. */
@@ -115,8 +116,8 @@ public final class JsonValue {
   }
 
   public @Nullable String textOrNull(String field) {
-    JsonValue value = get(field);
-    return value.isPresent() ? value.text() : null;
+    JsonValue value = members().find(field);
+    return value != null && value.isPresent() ? value.text() : null;
   }
 
   /** A field's text if it has any, for naming an item that is being refused. It never throws. */

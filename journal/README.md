@@ -160,6 +160,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [counts-log-and-sweep](counts-log-and-sweep.md) | Changes to the counts go to a short log, and an even sweep stores them. |
 | [an-old-account-read-once](an-old-account-read-once.md) | A bucket is searched and hashed where it was read, once, and cold reads are announced. |
 | [one-uploader](one-uploader.md) | One follower uploads to each store, each node still reads back for itself, and the leader is spared. |
+| [what-outlives-a-collection](what-outlives-a-collection.md) | A payout that waits for its bank is held in arrays, since the collector pays for each object that lives. |
 | [an-empty-replica-in-an-hour](an-empty-replica-in-an-hour.md) | Three throttles on a copy, and the projection for ten years. |
 | [a-feed-that-keeps-up](a-feed-that-keeps-up.md) | Why one cursor read a tenth of the target, and the index fell behind. |
 | [lanes-from-the-start](lanes-from-the-start.md) | Preloading several lanes, files without receipts, and why eight lanes may have carried 5.5 times one. |

@@ -82,7 +82,7 @@ public final class Sender {
         new SplittableRandom());
   }
 
-  /** From now on, a payout's result has an empty receipt. A look-up still gives it. */
+  /** See {@link TallywayClient#declineReceipts}. */
   public void declineReceipts() {
     wantsReceipts = false;
   }

@@ -130,8 +130,11 @@ public final class TallywayClient implements AutoCloseable {
   }
 
   /**
-   * From now on, a payout's result has an empty receipt, so this client checks none. That spares a
-   * lane's leader a quarter of what it sends for a file. A look-up still gives the receipt.
+   * From now on, a payout's result has an empty receipt. That spares a lane's leader 0.8 KB a
+   * payout, which is a third of what it sends. It is off by default, since this client can then
+   * check no receipt, and the engine has none to hand to its worker. Turn it on for a large file
+   * whose receipts are not kept: a look-up still gives each. See
+   * journal/what-outlives-a-collection.md.
    */
   public void declineReceipts() {
     wantsReceipts = false;

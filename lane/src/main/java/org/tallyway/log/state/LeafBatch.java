@@ -70,6 +70,10 @@ public final class LeafBatch {
     return leaves.get(position);
   }
 
+  public long slotAt(int position) {
+    return leaves.get(position).slot();
+  }
+
   public ReservedWindow window() {
     return window;
   }
@@ -100,7 +104,7 @@ public final class LeafBatch {
 
   private synchronized @Nullable SignedBatch sign(Operator operator) {
     if (signed == null && !isBroken()) {
-      var tree = new MemoryTree();
+      var tree = new MemoryTree(leaves.size());
       for (int at = 0; at < leaves.size(); at++) {
         tree.add(
             has(at) ? leaves.get(at).hash() : Objects.requireNonNull(lost.get(at)).orElseThrow());

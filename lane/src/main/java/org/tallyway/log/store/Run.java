@@ -36,7 +36,7 @@ public record Run(
         window,
         stamp,
         new ArrayList<>(most),
-        new ArrayList<>(most),
+        new PackedLeaves(most),
         new BitSet(),
         bodies,
         new ArrayList<>(most),

@@ -65,7 +65,7 @@ final class Dispatcher {
   private final RefLookUp refs;
   private final IntSupplier bulkRoom;
   private final SlowSteps slow;
-  private final Map<Long, OpenPayout> table;
+  private final SlotTable<OpenPayout> table;
 
   private final List<OpenPayout> cashOuts = new ArrayList<>();
   private final BankLines bulk = new BankLines(this::link, this::end);
@@ -105,7 +105,7 @@ final class Dispatcher {
       RefLookUp refs,
       IntSupplier bulkRoom,
       SlowSteps slow,
-      Map<Long, OpenPayout> table) {
+      SlotTable<OpenPayout> table) {
     this.world = world;
     this.lane = lane;
     this.notes = notes;
@@ -247,7 +247,7 @@ final class Dispatcher {
     bulk.dropOverdue(now);
     if (untaken > 0 && now - progressAt >= DOWN_NANOS) {
       paymentSideDown = true;
-      table.values().stream().sorted(OpenPayout.OLDEST_FIRST).forEach(this::release);
+      table.values().sorted(OpenPayout.OLDEST_FIRST).forEach(this::release);
     }
     wantTurn();
   }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.ObjIntConsumer;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.link.Delivered;
 import org.tallyway.log.state.LeafBatch;
@@ -65,17 +66,32 @@ final class OpenPayout {
   /** Whether a repeat may have its receipt with no look at the book. */
   boolean takesRepeats;
 
-  private final List<Wait> waits = new ArrayList<>(1);
+  /** Its first waiter is kept apart from the rest, so that the usual payout is one object. */
+  private final Call firstCall;
+
+  private final int firstIndex;
+  private List<Wait> laterWaits = List.of();
   private Delivered known = Delivered.NOT_SENT;
   private PaymentOutcome soFar = PaymentOutcome.AT_BANK;
   private boolean taken;
 
-  OpenPayout(Payable payout, Source source, Priority priority, long openedAt, long deadline) {
+  /** {@code bank} is the payout's, in a copy that rows share. It is {@code index} to its call. */
+  OpenPayout(
+      Payable payout,
+      String bank,
+      Call call,
+      int index,
+      Source source,
+      Priority priority,
+      long openedAt,
+      long deadline) {
+    firstCall = call;
+    firstIndex = index;
     slot = payout.slot();
     batch = payout.batch();
     position = payout.position();
     body = payout.body();
-    bank = payout.decision().bank();
+    this.bank = bank;
     follower = payout.decision().follows() ? Optional.of(payout.decision()) : Optional.empty();
     this.source = source;
     this.priority = priority;
@@ -86,7 +102,9 @@ final class OpenPayout {
 
   boolean mayGoOn(long now) {
     return now - deadline < 0
-        && (source != Source.BATCH || waits.stream().anyMatch(wait -> wait.call.waiter.isWanted()));
+        && (source != Source.BATCH
+            || firstCall.waiter.isWanted()
+            || laterWaits.stream().anyMatch(wait -> wait.call.waiter.isWanted()));
   }
 
   NextStep.Case asCase() {
@@ -98,13 +116,12 @@ final class OpenPayout {
     return known;
   }
 
-  void add(Call call, int index) {
-    waits.add(new Wait(call, index));
-  }
-
   /** For a waiter that comes later than the first. */
   void join(Call call, int index) {
-    add(call, index);
+    if (laterWaits.isEmpty()) {
+      laterWaits = new ArrayList<>(1);
+    }
+    laterWaits.add(new Wait(call, index));
     if (taken) {
       call.waiter().taken(index);
     }
@@ -135,11 +152,11 @@ final class OpenPayout {
   }
 
   void sayReachedBank() {
-    waits.forEach(wait -> wait.call.waiter().reachedBank(wait.index));
+    tell(Waiter::reachedBank);
   }
 
   void sayTried(boolean foundNoRoom) {
-    waits.forEach(wait -> wait.call.waiter().tried(wait.index, foundNoRoom));
+    tell((waiter, index) -> waiter.tried(index, foundNoRoom));
   }
 
   /** Says whether it was untaken until now. */
@@ -148,12 +165,19 @@ final class OpenPayout {
       return false;
     }
     taken = true;
-    waits.forEach(wait -> wait.call.waiter().taken(wait.index));
+    tell(Waiter::taken);
     return true;
   }
 
   void sayEnded() {
-    waits.forEach(wait -> wait.call.waiter().ended(wait.index, known));
+    tell((waiter, index) -> waiter.ended(index, known));
+  }
+
+  private void tell(ObjIntConsumer<Waiter> news) {
+    news.accept(firstCall.waiter(), firstIndex);
+    for (int i = 0; i < laterWaits.size(); i++) {
+      news.accept(laterWaits.get(i).call.waiter(), laterWaits.get(i).index);
+    }
   }
 
   private boolean isDoubted() {
@@ -163,7 +187,7 @@ final class OpenPayout {
   private void say(PaymentOutcome outcome) {
     if (outcome != soFar) {
       soFar = outcome;
-      waits.forEach(wait -> wait.call.waiter().delayed(wait.index, outcome));
+      tell((waiter, index) -> waiter.delayed(index, outcome));
     }
   }
 }

@@ -2,10 +2,10 @@ package org.tallyway.log.dispatch;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import org.tallyway.client.Patience;
 import org.tallyway.client.payout.Priority;
@@ -40,8 +40,10 @@ public final class OpenPayouts {
       Priority priority,
       long deadline) {}
 
-  /** Changed only on the loop. */
-  private final Map<Long, OpenPayout> rows = new ConcurrentHashMap<>();
+  private final SlotTable<OpenPayout> rows = new SlotTable<>();
+
+  /** One copy of each bank's name. Used on the loop. */
+  private final Map<String, String> banks = new HashMap<>();
 
   private final PayoutWorld world;
   private final Loop loop;
@@ -132,7 +134,7 @@ public final class OpenPayouts {
 
   /** Whether it is open or executed, so that nobody else need see to it. */
   boolean isInHand(long slot) {
-    return rows.containsKey(slot) || awaited.has(slot);
+    return rows.get(slot) != null || awaited.has(slot);
   }
 
   public int size() {
@@ -157,10 +159,13 @@ public final class OpenPayouts {
           long now = loop.nanoTime();
           for (int index = 0; index < offer.payouts.size(); index++) {
             Payable payout = offer.payouts.get(index);
-            var row = new OpenPayout(payout, offer.source, offer.priority, now, offer.deadline);
-            OpenPayout earlier = rows.putIfAbsent(row.slot, row);
+            OpenPayout earlier = rows.get(payout.slot());
             if (earlier == null) {
-              row.add(call, index);
+              String bank = banks.computeIfAbsent(payout.decision().bank(), name -> name);
+              var row =
+                  new OpenPayout(
+                      payout, bank, call, index, offer.source, offer.priority, now, offer.deadline);
+              rows.put(row.slot, row);
               begin(row, offer, index);
             } else {
               rejoin(earlier, offer, index);

@@ -27,7 +27,7 @@ public record Payable(LeafBatch batch, int position, KeyedBody body, Decision de
   }
 
   public long slot() {
-    return batch.leaf(position).slot();
+    return batch.slotAt(position);
   }
 
   Optional<Receipt> receipt(Operator operator) {

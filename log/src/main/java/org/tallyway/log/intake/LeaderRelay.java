@@ -44,12 +44,14 @@ final class LeaderRelay implements Intake {
     for (int row = 0; row < call.rows().size(); row++) {
       byLane.computeIfAbsent(working.laneOf(call.rows().get(row)), _ -> new BitSet()).set(row);
     }
-    byLane.forEach((lane, rows) -> request.send(lane, rows, WorkingLanes.MAX_HOPS));
+    byLane.forEach((lane, rows) -> request.send(call, lane, rows, WorkingLanes.MAX_HOPS));
   }
 
   /** Used on its call's loop. */
   private final class Request {
+    /** It is kept until the last bank has answered, though a row is seldom asked about again. */
     final Call call;
+
     final Replies replies;
     final long patientUntil;
 
@@ -57,17 +59,18 @@ final class LeaderRelay implements Intake {
     final BitSet doubted = new BitSet(0);
 
     Request(Call call) {
-      this.call = call;
+      this.call = call.with(call.step(), new PackedDecisions(call.rows()), call.sink());
       replies = new Replies(call);
       patientUntil = call.loop().nanoTime() + PATIENCE_NANOS;
     }
 
-    void send(int lane, BitSet rows, int hopsLeft) {
+    /** {@code whole} is its call, in either form. */
+    void send(Call whole, int lane, BitSet rows, int hopsLeft) {
       int[] all = rows.stream().toArray();
       for (int from = 0; from < all.length; from += Admission.ROUND) {
         int[] places = Arrays.copyOfRange(all, from, Math.min(all.length, from + Admission.ROUND));
         Call round =
-            call.with(call.step(), call.rowsAt(places), new Try(this, lane, places, hopsLeft));
+            call.with(call.step(), whole.rowsAt(places), new Try(this, lane, places, hopsLeft));
         if (lane == own.number() && own.replica().leading()) {
           door.admit(round);
         } else {
@@ -129,6 +132,7 @@ final class LeaderRelay implements Intake {
                 PAUSE.multipliedBy(same ? Math.ceilDiv(places.length, ROWS_FOR_PAUSE) : 0),
                 () ->
                     request.send(
+                        request.call,
                         next,
                         Objects.requireNonNull(toAsk.remove(next)),
                         same ? WorkingLanes.MAX_HOPS : hopsLeft - 1));

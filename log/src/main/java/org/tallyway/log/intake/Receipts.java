@@ -2,7 +2,9 @@ package org.tallyway.log.intake;
 
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.log.dispatch.Payable;
+import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.window.ReservedWindow;
 
@@ -12,20 +14,25 @@ final class Receipts {
 
   /** Its receipt, unless this node lacks the window's key. The first call for a batch signs it. */
   static DecisionResult of(Payable row, Operator operator) {
-    return row.batch()
-        .publicPart(row.position(), operator)
-        .<DecisionResult>map(part -> at(row, new Receipt(part, row.body()).format()))
-        .orElseGet(() -> NoReceiptResults.keyMissing(row.decision().id()));
+    return of(row.decision().id(), row.batch(), row.position(), row.body(), operator);
+  }
+
+  static DecisionResult of(
+      String id, LeafBatch batch, int position, KeyedBody body, Operator operator) {
+    return batch
+        .publicPart(position, operator)
+        .<DecisionResult>map(part -> at(id, batch, position, new Receipt(part, body).format()))
+        .orElseGet(() -> NoReceiptResults.keyMissing(id));
   }
 
   /** Only its place. */
   static DecisionResult.Issued without(Payable row) {
-    return at(row, "");
+    return at(row.decision().id(), row.batch(), row.position(), "");
   }
 
-  private static DecisionResult.Issued at(Payable row, String receipt) {
-    ReservedWindow window = row.batch().window();
+  static DecisionResult.Issued at(String id, LeafBatch batch, int position, String receipt) {
+    ReservedWindow window = batch.window();
     return new DecisionResult.Issued(
-        row.decision().id(), window.lane(), row.slot(), window.window(), receipt);
+        id, window.lane(), batch.slotAt(position), window.window(), receipt);
   }
 }

@@ -15,7 +15,9 @@ import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.dispatch.Payable;
 import org.tallyway.log.dispatch.Waiter;
 import org.tallyway.log.link.Delivered;
+import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.Loop;
 import org.tallyway.spend.OutcomeRule;
@@ -28,17 +30,28 @@ import org.tallyway.spend.OutcomeRule;
 final class Waiting implements Waiter {
   private static final Delivered ON_ITS_WAY = new Delivered(PaymentOutcome.AT_BANK);
 
-  /** {@code heard} is what the ledger has just said of a repeat. */
+  /**
+   * It keeps no more of its decision than its answer needs. {@code heard} is what the ledger has
+   * just said of a repeat.
+   */
   private static final class Row {
     final int place;
-    final Payable payable;
+    final LeafBatch batch;
+    final int position;
+    final KeyedBody body;
+    final String id;
+    final boolean follows;
     final PayoutResult.@Nullable Logged heard;
     @Nullable Delivered news;
     boolean ended;
 
     Row(int place, Payable payable, PayoutResult.@Nullable Logged heard) {
       this.place = place;
-      this.payable = payable;
+      batch = payable.batch();
+      position = payable.position();
+      body = payable.body();
+      id = payable.decision().id();
+      follows = payable.decision().follows();
       this.heard = heard;
     }
 
@@ -74,6 +87,7 @@ final class Waiting implements Waiter {
   private final BitSet taken = new BitSet();
   private BitSet givenBack = new BitSet(0);
   private Consumer<BitSet> giveBack = _ -> {};
+  private List<Payable> leaving;
   private List<Row> toTell = new ArrayList<>();
   private Loop.Timer timer = () -> {};
   private boolean joining;
@@ -90,6 +104,7 @@ final class Waiting implements Waiter {
     this.began = began;
     rows = new Row[most];
     places = new int[most];
+    leaving = new ArrayList<>(most);
   }
 
   void add(int place, Payable payable) {
@@ -99,6 +114,7 @@ final class Waiting implements Waiter {
   void add(int place, Payable payable, PayoutResult.@Nullable Logged heard) {
     places[size] = place;
     rows[size++] = new Row(place, payable, heard);
+    leaving.add(payable);
     untold++;
     untaken++;
   }
@@ -114,15 +130,12 @@ final class Waiting implements Waiter {
 
   /** Ask before {@link #start}. */
   List<Payable> payables() {
-    List<Payable> all = new ArrayList<>(size);
-    for (int i = 0; i < size; i++) {
-      all.add(Objects.requireNonNull(rows[i]).payable);
-    }
-    return all;
+    return leaving;
   }
 
   /** Call it just before the rows leave. */
   void start(Loop dispatchLoop) {
+    leaving = List.of();
     long leftNanos = deadline - loop.nanoTime();
     if (leftNanos <= 0) {
       tellAll();
@@ -141,6 +154,7 @@ final class Waiting implements Waiter {
    * those that are not open, and later those that have no final outcome in time.
    */
   void startJoining(Loop dispatchLoop, Duration time, Consumer<BitSet> rest) {
+    leaving = List.of();
     joining = true;
     giveBack = rest;
     timer =
@@ -233,7 +247,7 @@ final class Waiting implements Waiter {
   }
 
   private PayoutResult.Logged resultOf(Row row) {
-    PayoutResult.Logged result = row.heard == null ? unsent(row.payable) : row.heard;
+    PayoutResult.Logged result = row.heard == null ? unsent(row) : row.heard;
     if (row.news != null) {
       // One that is parked is pending, until it is cancelled or listed.
       result =
@@ -243,14 +257,15 @@ final class Waiting implements Waiter {
               row.news.isParked() ? Optional.empty() : row.news.refusal());
     }
     // It reads as on its way, but perhaps no gateway has had it, and its ref may yet fail.
-    return !row.ended && row.payable.decision().follows() ? result.withoutPrivatePart() : result;
+    return !row.ended && row.follows ? result.withoutPrivatePart() : result;
   }
 
-  private PayoutResult.Logged unsent(Payable payable) {
+  private PayoutResult.Logged unsent(Row row) {
     var issued =
         wantsReceipts
-            ? (DecisionResult.Issued) Receipts.of(payable, operator)
-            : Receipts.without(payable);
+            ? (DecisionResult.Issued)
+                Receipts.of(row.id, row.batch, row.position, row.body, operator)
+            : Receipts.at(row.id, row.batch, row.position, "");
     return Answer.Standing.of(operator.genesis(), issued, PaymentOutcome.NOT_SENT).payout();
   }
 }

@@ -35,6 +35,10 @@ public record Hash(long w0, long w1, long w2, long w3) implements Wire, Comparab
         (long) LONGS.get(from, offset + 24));
   }
 
+  public static Hash read(long[] words, int at) {
+    return new Hash(words[at], words[at + 1], words[at + 2], words[at + 3]);
+  }
+
   public static Hash random(RandomGenerator random) {
     return new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
   }
@@ -57,6 +61,13 @@ public record Hash(long w0, long w1, long w2, long w3) implements Wire, Comparab
     LONGS.set(to, offset + 8, w1);
     LONGS.set(to, offset + 16, w2);
     LONGS.set(to, offset + 24, w3);
+  }
+
+  public void write(long[] words, int at) {
+    words[at] = w0;
+    words[at + 1] = w1;
+    words[at + 2] = w2;
+    words[at + 3] = w3;
   }
 
   /** The 32 bytes, with no version in front. */

@@ -1,15 +1,21 @@
 package org.tallyway.protocol.merkle;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.Hash;
 
-/** A tree held whole in memory, for a signed batch or any other short list. */
+/** A tree held whole in one array, for a signed batch or any other short list. */
 public final class MemoryTree implements Subtrees {
   private record Edge(long start, long end, Hash root) {}
 
-  private final List<List<Hash>> levels = new ArrayList<>();
+  private static final int WORDS = Hash.BYTES / Long.BYTES;
+
+  /** Each leaf is followed by the node that joins it to the next. See {@link #placeOf}. */
+  private long[] words;
+
+  private int size;
 
   /**
    * The roots along the right edge, by the level of their first subtrees. Nearly every path has
@@ -17,23 +23,34 @@ public final class MemoryTree implements Subtrees {
    */
   private final @Nullable Edge[] edges = new Edge[Integer.SIZE];
 
+  public MemoryTree() {
+    this(1);
+  }
+
+  public MemoryTree(int expectedLeaves) {
+    words = new long[2 * WORDS * Math.max(1, expectedLeaves)];
+  }
+
   public MemoryTree add(Hash leaf) {
+    if (placeOf(0, size) == words.length) {
+      words = Arrays.copyOf(words, 2 * words.length);
+    }
     Hash hash = leaf;
-    for (int level = 0; ; level++) {
-      if (level == levels.size()) {
-        levels.add(new ArrayList<>());
-      }
-      List<Hash> row = levels.get(level);
-      row.add(hash);
-      if (row.size() % 2 == 1) {
+    for (int level = 0, index = size++; ; level++, index /= 2) {
+      hash.write(words, placeOf(level, index));
+      if (index % 2 == 0) {
         return this;
       }
-      hash = Merkle.node(row.get(row.size() - 2), hash);
+      hash = Merkle.node(Hash.read(words, placeOf(level, index - 1)), hash);
     }
   }
 
+  private static int placeOf(int level, int index) {
+    return (((2 * index + 1) << level) - 1) * WORDS;
+  }
+
   public int size() {
-    return levels.isEmpty() ? 0 : levels.getFirst().size();
+    return size;
   }
 
   public TreeHead head() {
@@ -60,6 +77,6 @@ public final class MemoryTree implements Subtrees {
 
   @Override
   public Hash hash(int level, long index) {
-    return levels.get(level).get(Math.toIntExact(index));
+    return Hash.read(words, placeOf(level, (int) Objects.checkIndex(index, size >> level)));
   }
 }

@@ -31,4 +31,4 @@ With 36 gateways or fewer, equal shares already add up, and nothing is asked.
 ## What remains
 
 - Each gateway still has one look-up of its own, so after an outage over 12 may be out.
-- `requests_per_second` is divided equally among all gateways. If only 14 of 300 have work, they reach a twentieth of it. Turns could be lent as places are.
+- `requests_per_second` is divided equally among all gateways. If only 14 of 300 have work, they reach a twentieth of it. The rate has since been [lent too](lending-a-banks-rate.md).

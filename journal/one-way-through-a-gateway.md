@@ -30,7 +30,7 @@ so `Payer` now takes every row, and `ClaimRun` only packs what leaves together.
 | --- | --- |
 | Telling the log "spent" by slot, before any proof | It would spare a proof for a row that is presented again after its seal. But a second receipt for a paid slot would then be called paid, and leave no evidence. |
 | Answering at once that a rival has the claim | The dispatcher would poll through a gateway for what the gateway can wait for itself. |
-| Going past 14 gateways for a bank whose rate they have used up | It is [needed](../docs/known-issues.md): against paced fakes and a limit of 600 a second, one lane paid 516 cash-outs or 580 bulk rows a second through 6 gateways, and 28 or 21 through 300. But no room and `overloaded` are also what a slow bank causes, and `overloaded` what a gateway with too much in hand says, so the work would spread for slowness again. The answer must first say that the rate is the cause, or the shares must follow the work. |
+| Going past 14 gateways for a bank whose rate they have used up | It was needed until [the rate was lent](lending-a-banks-rate.md): against paced fakes and a limit of 600 a second, one lane paid 516 cash-outs or 580 bulk rows a second through 6 gateways, and 28 or 21 through 300. But no room and `overloaded` are also what a slow bank causes, and `overloaded` what a gateway with too much in hand says, so the work would spread for slowness again. The answer must first say that the rate is the cause, or the shares must follow the work. |
 | The log's questions in binary | They are asked in lots of 2,000, and showed in no profile. |
 
 ## The cost of a payment

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -59,6 +58,7 @@ import org.tallyway.gateway.doubt.AmountCheck;
 import org.tallyway.gateway.doubt.CheckedParts;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerClient;
+import org.tallyway.ledgerapi.RateShare;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.InvalidException;
@@ -70,6 +70,7 @@ import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Tokens;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.flow.Greeter;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
@@ -125,6 +126,13 @@ final class BankAdapters {
   private static final String RATE = "requests_per_second";
   private static final int LONGEST_KEY_LIFE_SECONDS = 365 * 24 * 3600;
 
+  private record Listed(Trust trust, int gateways) {
+    Listed(Trust trust) {
+      this(trust, trust.nodes(Role.GATEWAY).size());
+    }
+  }
+
+  private volatile Listed listed;
   private final int loops;
   private final LedgerApi ledger;
   private final RecentRejections rejections;
@@ -147,6 +155,7 @@ final class BankAdapters {
     this.context = context;
     this.rejections = rejections;
     this.ledger = ledger;
+    listed = new Listed(context.trust());
   }
 
   /** Reads a bank's settings, or throws the {@link ConfigException} that says what is wrong. */
@@ -233,7 +242,7 @@ final class BankAdapters {
       case "stripe" -> {
         URI url = url(bank);
 
-        IntSupplier gateways = () -> context.trust().nodes(Role.GATEWAY).size();
+        IntSupplier gateways = this::gateways;
         IntSupplier atOnce =
             () -> requestsAtOnce(bank, StripeLimits.transfersAtOnce(gateways.getAsInt()));
         int place =
@@ -275,7 +284,7 @@ final class BankAdapters {
       case "sandbox" -> {
         HttpBank.Terms terms = httpTerms(bank, "sandbox");
         Capacity capacity = capacity(bank, SANDBOX_REQUESTS_ON_LOOP * loops);
-        var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
+        RequestPacer requestPacer = pacer(bank);
         var refusals = new Refusals(bank.name());
         yield loop ->
             new HttpBank(
@@ -291,7 +300,7 @@ final class BankAdapters {
                 .withConnections(capacity.requests() + HttpBank.SPARE_CONNECTIONS);
         var fenced = isSet(bank, HTTP2) ? serial.multiplexed().readingOnBeat() : serial;
         var settings = terms.fences() ? fenced : serial.resettingOnClose();
-        var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
+        RequestPacer requestPacer = pacer(bank);
         var refusals = new Refusals(bank.name());
         yield loop -> {
           var opened =
@@ -375,14 +384,7 @@ final class BankAdapters {
     }
 
     Keyed(BankSettings bank, int usualRequests, ReadLimits reads) {
-      standing =
-          new Standing(
-              bank.name(),
-              newsOf(bank),
-              rateShare(bank),
-              reads,
-              boardUtcMillis,
-              context.loop().nanoTime());
+      standing = new Standing(bank.name(), newsOf(bank), pacer(bank), reads, boardUtcMillis);
       requests = capacity(bank, usualRequests).requests();
     }
 
@@ -405,13 +407,24 @@ final class BankAdapters {
             .withConnections(2 * capacity(bank, DEFAULT_REQUESTS).requests()));
   }
 
-  /** Equal shares need no talk among gateways, so the limit holds when they are cut off. */
-  private DoubleSupplier rateShare(BankSettings bank) {
+  private RequestPacer pacer(BankSettings bank) {
+    long now = context.loop().nanoTime();
     if (!bank.options().containsKey(RATE)) {
-      return () -> Double.POSITIVE_INFINITY;
+      return new RequestPacer(() -> Double.POSITIVE_INFINITY, now);
     }
-    double limit = count(bank, RATE, 1, 1_000_000);
-    return () -> limit / context.trust().nodes(Role.GATEWAY).size();
+    int limit = count(bank, RATE, 1, 1_000_000);
+    return new RequestPacer(
+        new RateShare(context.loop(), bank.name(), limit, this::gateways, ledger::borrowRate), now);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Asked for each request, and a reload makes a new one.
+  private int gateways() {
+    Listed known = listed;
+    if (known.trust() != context.trust()) {
+      known = new Listed(context.trust());
+      listed = known;
+    }
+    return known.gateways();
   }
 
   /**

@@ -155,6 +155,9 @@ public interface LedgerApi extends OutcomeReader {
 
   void giveBackPlace(PlaceLoan loan);
 
+  /** Gives the rate that shard 0 has lent. */
+  void borrowRate(RateLoan loan, Consumer<Optional<Long>> lent);
+
   /** Why a bank rejected a payment. The text is empty if it gave no reason. */
   void grounds(SlotId slot, Consumer<Optional<Grounds>> done);
 

@@ -393,6 +393,11 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void borrowRate(RateLoan loan, Consumer<Optional<Long>> lent) {
+    call(0, LedgerMethods.BORROW_RATE, LedgerWire.RATE_LOAN.encode(loan), LedgerWire.NUMBER, lent);
+  }
+
+  @Override
   public void grounds(SlotId slot, Consumer<Optional<Grounds>> done) {
     call(
         shardOf(slot),

@@ -50,6 +50,7 @@ public final class LedgerMethods {
   public static final RpcMethod BORROW_PLACE = RpcMethod.of("ledger.borrowPlace", Role.GATEWAY);
   public static final RpcMethod GIVE_BACK_PLACE =
       RpcMethod.of("ledger.giveBackPlace", Role.GATEWAY);
+  public static final RpcMethod BORROW_RATE = RpcMethod.of("ledger.borrowRate", Role.GATEWAY);
   public static final RpcMethod GROUNDS = RpcMethod.of("ledger.grounds", Role.GATEWAY);
   public static final RpcMethod DOUBTS = RpcMethod.of("ledger.doubts", Role.GATEWAY);
 

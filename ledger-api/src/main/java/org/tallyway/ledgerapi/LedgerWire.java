@@ -130,6 +130,7 @@ public final class LedgerWire {
       new Format<>((number, out) -> out.number(number), Decoder::number);
   public static final Format<PlaceLoan> PLACE_LOAN =
       new Format<>(PlaceLoan::encode, PlaceLoan::decode);
+  public static final Format<RateLoan> RATE_LOAN = new Format<>(RateLoan::encode, RateLoan::decode);
   public static final Format<Boolean> LENT =
       new Format<>((lent, out) -> out.bool(lent), Decoder::bool);
   public static final Format<List<Enrolment>> ENROLMENTS =

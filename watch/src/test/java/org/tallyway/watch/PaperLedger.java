@@ -23,6 +23,7 @@ import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.PlaceLoan;
+import org.tallyway.ledgerapi.RateLoan;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.ReturnList;
@@ -253,6 +254,11 @@ final class PaperLedger implements LedgerApi {
   @Override
   public void enrol(
       int shard, List<Enrolment> banks, Consumer<Optional<List<Enrolment.Answer>>> done) {
+    throw new AssertionError("a watch serves no bank");
+  }
+
+  @Override
+  public void borrowRate(RateLoan loan, Consumer<Optional<Long>> lent) {
     throw new AssertionError("a watch serves no bank");
   }
 

@@ -4,13 +4,17 @@ import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.ledgerapi.RateShare;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Response;
 
@@ -18,8 +22,8 @@ import org.tallyway.runtime.http.Response;
  * Spaces one gateway's requests to one bank, and keeps them back while the bank has asked for a
  * pause. All of the process's loops share one.
  *
- * <p>Each request adds a turn, but does not own it. A turn goes to the oldest instant request, on
- * whichever loop, except that bulk ones get every fourth.
+ * <p>A turn goes to the oldest instant request, on whichever loop, except that bulk ones get every
+ * fourth. The rate may change at any time, and each turn is given by the rate at that moment.
  */
 public final class RequestPacer {
   /** A request that is expected to wait longer is not made. */
@@ -30,6 +34,12 @@ public final class RequestPacer {
 
   /** Payments are claimed this far ahead of their turns, which covers the trip to the ledger. */
   private static final long SIGHT_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Turns that a late timer has missed are made up for this long, which the headroom covers. */
+  private static final long CATCHING_UP_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** The rate may have risen meanwhile. */
+  private static final long LONGEST_SLEEP_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final int INSTANT_TURNS_IN_A_ROW = 3;
   private static final int PATIENT_TURNS = 2;
@@ -44,14 +54,21 @@ public final class RequestPacer {
   /** A mistaken header must not stop a bank for days. */
   private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
 
-  private record Waiting(Loop loop, long overdueAt, Consumer<Boolean> mayLeave) {}
+  private record Waiting(Loop loop, long overdueAt, int pauses, Consumer<Boolean> mayLeave) {}
 
   private final DoubleSupplier perSecond;
+  private final @Nullable RateShare share;
   private final long began;
   private final ArrayDeque<Waiting> instant = new ArrayDeque<>();
   private final ArrayDeque<Waiting> bulk = new ArrayDeque<>();
   private int instantSinceBulk;
-  private long nextAt;
+
+  /** The turns that must pass before the next request leaves, as of {@link #reckonedAt}. */
+  private double owed;
+
+  private long reckonedAt;
+  private OptionalLong wakesAt = OptionalLong.empty();
+  private int pauses;
   private volatile long pausedUntil;
   private volatile long backOffNanos;
   private @Nullable RequestPacer half;
@@ -60,10 +77,28 @@ public final class RequestPacer {
    * @param perSecond this gateway's share of the limit, which may be infinite
    */
   public RequestPacer(DoubleSupplier perSecond, long now) {
+    this(perSecond, null, now);
+  }
+
+  public RequestPacer(RateShare share, long now) {
+    this(share::perSecond, share, now);
+  }
+
+  private RequestPacer(DoubleSupplier perSecond, @Nullable RateShare share, long now) {
     this.perSecond = perSecond;
+    this.share = share;
     began = now;
-    nextAt = now;
+    reckonedAt = now;
     pausedUntil = now;
+  }
+
+  /** See {@link RateShare#want}. Routine requests make do without. */
+  public void want(int requests, Loop loop, Runnable then) {
+    if (share == null) {
+      then.run();
+    } else {
+      share.want(requests, loop, then);
+    }
   }
 
   /**
@@ -103,9 +138,14 @@ public final class RequestPacer {
    */
   synchronized RequestPacer half() {
     if (half == null) {
-      half = new RequestPacer(() -> perSecond.getAsDouble() / 2, began);
+      half = halfUpTo(Double.POSITIVE_INFINITY);
     }
     return half;
+  }
+
+  /** Makes another such pacer, with a limit of its own too. */
+  public RequestPacer halfUpTo(double mostPerSecond) {
+    return new RequestPacer(() -> Math.min(perSecond.getAsDouble() / 2, mostPerSecond), began);
   }
 
   /**
@@ -114,7 +154,8 @@ public final class RequestPacer {
   public void charge(int requests, long now) {
     if (requests > 0) {
       synchronized (this) {
-        nextAt = now + Math.max(0, nextAt - now) + requests * gapNanos();
+        reckon(now);
+        spend(requests);
       }
     }
   }
@@ -133,16 +174,16 @@ public final class RequestPacer {
     }
     boolean inTime;
     synchronized (this) {
-      inTime = expectedWait(priority, now) <= LONGEST_WAIT_NANOS + extraNanos;
-      if (inTime) {
-        long untilTurn = Math.max(0, nextAt - now);
-        nextAt = now + untilTurn + gapNanos();
-        if (untilTurn > 0 || !instant.isEmpty() || !bulk.isEmpty()) {
-          (priority == Priority.INSTANT ? instant : bulk)
-              .add(new Waiting(loop, now + OVERDUE_NANOS + extraNanos, mayLeave));
-          loop.schedule(Duration.ofNanos(untilTurn), this::giveTurn);
-          return;
-        }
+      reckon(now);
+      long wait = expectedWait(priority, now);
+      inTime = wait <= LONGEST_WAIT_NANOS + extraNanos;
+      if (inTime && (wait > 0 || !isIdle())) {
+        (priority == Priority.INSTANT ? instant : bulk)
+            .add(new Waiting(loop, now + OVERDUE_NANOS + extraNanos, pauses, mayLeave));
+        wakeForTurn(loop, now);
+        return;
+      } else if (inTime) {
+        spend(1);
       }
     }
     mayLeave.accept(inTime);
@@ -152,6 +193,7 @@ public final class RequestPacer {
   public synchronized void pause(Duration asked, long now) {
     long nanos = Math.clamp(asked.toMillis(), 0, LONGEST_PAUSE.toMillis()) * 1_000_000;
     if (!isPaused(now)) {
+      pauses++;
       boolean again = backOffNanos > 0 && now - pausedUntil < LONGEST_BACK_OFF_NANOS;
       backOffNanos =
           again ? Math.min(2 * backOffNanos, LONGEST_BACK_OFF_NANOS) : USUAL_PAUSE.toNanos();
@@ -163,7 +205,6 @@ public final class RequestPacer {
     }
     long until = now + nanos;
     pausedUntil = until - pausedUntil > 0 ? until : pausedUntil;
-    nextAt = until - nextAt > 0 ? until : nextAt;
   }
 
   /** The bank has taken a transfer. One that was under way when a pause began shows nothing. */
@@ -190,11 +231,12 @@ public final class RequestPacer {
   }
 
   private synchronized int turnsInSight(Priority priority, long now, long gap) {
-    double share = 1;
+    reckon(now);
+    double part = 1;
     if (priority == Priority.BULK && !instant.isEmpty()) {
-      share = 1.0 / (INSTANT_TURNS_IN_A_ROW + 1);
+      part = 1.0 / (INSTANT_TURNS_IN_A_ROW + 1);
     }
-    return (int) Math.ceil(share * Math.max(0, SIGHT_NANOS - expectedWait(priority, now)) / gap);
+    return (int) Math.ceil(part * Math.max(0, SIGHT_NANOS - expectedWait(priority, now)) / gap);
   }
 
   /** It is infinite if there is no limit. */
@@ -206,27 +248,89 @@ public final class RequestPacer {
     return (long) (1e9 / perSecond());
   }
 
-  /** The newest turn's wait, less the turns of those whom a new request would pass. */
-  private long expectedWait(Priority priority, long now) {
-    int passed =
-        priority == Priority.INSTANT
-            ? bulk.size() - instant.size() / INSTANT_TURNS_IN_A_ROW
-            : instant.size() - bulk.size() * INSTANT_TURNS_IN_A_ROW;
-    long wait = nextAt - now - Math.max(0, passed) * gapNanos();
-    return Math.max(0, Math.max(wait, pausedUntil - now));
+  private boolean isIdle() {
+    return instant.isEmpty() && bulk.isEmpty();
   }
 
-  private void giveTurn() {
-    Waiting next = nextInLine();
-    Loop loop = next.loop();
+  private void reckon(long now) {
+    long gap = gapNanos();
+    // Another loop may have read its clock later, and taken the lock first.
+    long passed = Math.max(0, now - reckonedAt);
+    double least = isIdle() || isPaused(now) ? 0 : -(double) CATCHING_UP_NANOS / gap;
+    owed = gap == 0 ? 0 : Math.max(least, owed - (double) passed / gap);
+    reckonedAt += passed;
+  }
+
+  private void spend(int turns) {
+    owed += gapNanos() == 0 ? 0 : turns;
+    if (share != null) {
+      share.used(turns);
+    }
+  }
+
+  private long untilTurn(long now) {
+    return Math.max(0, Math.max(Math.round(owed * gapNanos()), pausedUntil - now));
+  }
+
+  /** Until the next turn, and then one for each whom a new request would not pass. */
+  private long expectedWait(Priority priority, long now) {
+    long ahead =
+        priority == Priority.INSTANT
+            ? instant.size() + Math.min(bulk.size(), instant.size() / INSTANT_TURNS_IN_A_ROW)
+            : bulk.size() + Math.min(instant.size(), bulk.size() * INSTANT_TURNS_IN_A_ROW);
+    return untilTurn(now) + ahead * gapNanos();
+  }
+
+  private void wakeForTurn(Loop loop, long now) {
+    long at = now + Math.min(untilTurn(now), LONGEST_SLEEP_NANOS);
+    if (wakesAt.isEmpty() || wakesAt.getAsLong() - at > CATCHING_UP_NANOS) {
+      wakesAt = OptionalLong.of(at);
+      loop.schedule(Duration.ofNanos(at - now), () -> wake(loop, at));
+    }
+  }
+
+  private void wake(Loop loop, long due) {
+    List<Waiting> refused = new ArrayList<>(0);
+    List<Waiting> leaving = new ArrayList<>(1);
+    synchronized (this) {
+      if (!wakesAt.equals(OptionalLong.of(due))) {
+        return;
+      }
+      wakesAt = OptionalLong.empty();
+      long now = loop.nanoTime();
+      reckon(now);
+      takeLapsed(instant, now, refused);
+      takeLapsed(bulk, now, refused);
+      while (!isIdle() && untilTurn(now) == 0) {
+        spend(1);
+        leaving.add(nextInLine());
+      }
+      if (!isIdle()) {
+        wakeForTurn((instant.isEmpty() ? bulk : instant).element().loop(), now);
+      }
+    }
+    refused.forEach(waiting -> waiting.loop().dispatch(() -> waiting.mayLeave().accept(false)));
+    leaving.forEach(this::letLeave);
+  }
+
+  /** Takes out those that are overdue, or that were waiting when a pause began. */
+  private void takeLapsed(ArrayDeque<Waiting> line, long now, List<Waiting> lapsed) {
+    while (!line.isEmpty()
+        && (line.element().pauses() != pauses || now - line.element().overdueAt() >= 0)) {
+      lapsed.add(line.remove());
+    }
+  }
+
+  private void letLeave(Waiting waiting) {
+    Loop loop = waiting.loop();
     loop.dispatch(
         () -> {
           long now = loop.nanoTime();
-          next.mayLeave().accept(!isPaused(now) && now - next.overdueAt() < 0);
+          waiting.mayLeave().accept(!isPaused(now) && now - waiting.overdueAt() < 0);
         });
   }
 
-  private synchronized Waiting nextInLine() {
+  private Waiting nextInLine() {
     if (instant.isEmpty() || (!bulk.isEmpty() && instantSinceBulk == INSTANT_TURNS_IN_A_ROW)) {
       instantSinceBulk = 0;
       return bulk.remove();

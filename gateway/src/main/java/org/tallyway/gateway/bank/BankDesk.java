@@ -301,6 +301,10 @@ public final class BankDesk {
    *     take
    */
   public void awaitBooking(Priority priority, boolean briefly, Consumer<Boolean> booked) {
+    withTurnsFor(1, () -> joinLine(priority, briefly, booked));
+  }
+
+  private void joinLine(Priority priority, boolean briefly, Consumer<Boolean> booked) {
     int waiting = handOvers.waitingForRoom(priority);
     if (waiting >= WAITING_LIMIT || (briefly && waiting > handOvers.transfersPerSecond(priority))) {
       booked.accept(false);
@@ -314,9 +318,16 @@ public final class BankDesk {
           boolean over = room || bankHealth.isDown() || loop.nanoTime() - deadline > 0;
           if (over) {
             booked.accept(room);
+          } else {
+            withTurnsFor(0, () -> {});
           }
           return over;
         });
+  }
+
+  /** Asks for more of the bank's rate, and waits for that only if none is borrowed yet. */
+  private void withTurnsFor(int requests, Runnable then) {
+    bank.pacer().ifPresentOrElse(pacer -> pacer.want(requests, loop, then), then);
   }
 
   /**
@@ -448,20 +459,22 @@ public final class BankDesk {
         loop,
         bank.longestEnquiry(),
         Bank.ENQUIRIES_IN_FLIGHT,
-        (batch, returned) -> {
-          Runnable landed = bankHealth.asking(returned);
-          bank.enquire(
-              batch.stream().map(Enquiry::attempt).toList(),
-              fence,
-              answers -> {
-                Halt.check(
-                    answers.size() == batch.size(), "a bank adapter must answer for each attempt");
-                answers.forEach(bankHealth::heard);
-                landed.run();
-                for (int i = 0; i < answers.size(); i++) {
-                  batch.get(i).done().accept(answers.get(i));
-                }
-              });
+        // Enquiries get half of the turns at most.
+        (batch, returned) -> withTurnsFor(2 * batch.size(), () -> ask(batch, fence, returned)));
+  }
+
+  private void ask(List<Enquiry> batch, boolean fence, Runnable returned) {
+    Runnable landed = bankHealth.asking(returned);
+    bank.enquire(
+        batch.stream().map(Enquiry::attempt).toList(),
+        fence,
+        answers -> {
+          Halt.check(answers.size() == batch.size(), "a bank adapter must answer for each attempt");
+          answers.forEach(bankHealth::heard);
+          landed.run();
+          for (int i = 0; i < answers.size(); i++) {
+            batch.get(i).done().accept(answers.get(i));
+          }
         });
   }
 

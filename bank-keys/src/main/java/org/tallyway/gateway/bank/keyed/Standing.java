@@ -83,16 +83,23 @@ public final class Standing {
       ReadLimits reads,
       Supplier<OptionalLong> boardUtcMillis,
       long now) {
+    this(name, news, new RequestPacer(perSecond, now), reads, boardUtcMillis);
+  }
+
+  public Standing(
+      String name,
+      BankNews news,
+      RequestPacer requests,
+      ReadLimits reads,
+      Supplier<OptionalLong> boardUtcMillis) {
     this.boardUtcMillis = boardUtcMillis;
     this.name = name;
     this.reads = reads;
     lookUpsAtOnce = new Semaphore(reads.lookUpsAtOnce());
     transfers = new Places(reads.transfersAtOnce(), reads.shared());
     this.news = news;
-    requests = new RequestPacer(perSecond, now);
-    lookUps =
-        new RequestPacer(
-            () -> Math.min(perSecond.getAsDouble() / 2, MOST_LOOK_UPS_PER_SECOND), now);
+    this.requests = requests;
+    lookUps = requests.halfUpTo(MOST_LOOK_UPS_PER_SECOND);
     refusals = new Refusals(name);
   }
 }

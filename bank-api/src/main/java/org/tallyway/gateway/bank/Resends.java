@@ -34,7 +34,8 @@ public interface Resends {
 
   /**
    * Sends an attempt that the ledger has recorded as shared. Others may be sending it too, so the
-   * answer is final only if it holds for them all.
+   * answer is final only if it holds for them all. It is {@code NOT_SEEN} if the bank is busy with
+   * the key.
    */
   void send(Transfer transfer, Consumer<BankAnswer> done);
 }

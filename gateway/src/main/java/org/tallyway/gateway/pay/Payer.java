@@ -251,13 +251,26 @@ final class Payer {
     payment.ownAttempt = OptionalLong.of(attempt.number());
     endSending(payment, attempt);
     if (PayerRule.afterSending(answer.word()) == Step.FENCE) {
-      bank.enquire(attempt, true, last -> conclude(payment, attempt.number(), last));
+      bank.enquire(attempt, true, last -> heardOfOwn(payment, bank, attempt, last));
     } else if (answer.word().ending() == Ending.EXECUTED
         && payment.isRepeatedUntilRecorded()
         && !payment.isOwnSend
         && settler.hasRoom()) {
       answerThenRecord(payment, bank, attempt.number());
     } else {
+      conclude(payment, attempt.number(), answer);
+    }
+  }
+
+  private void heardOfOwn(Payment payment, BankDesk bank, Attempt attempt, BankAnswer answer) {
+    var own =
+        new OpenClaim(
+            payment.slot,
+            payment.decision().bank(),
+            attempt.number(),
+            0,
+            OpenClaim.Attention.UNATTENDED);
+    if (!rivalWaits.afterLostAnswer(payment, own, bank, answer)) {
       conclude(payment, attempt.number(), answer);
     }
   }
@@ -538,7 +551,11 @@ final class Payer {
                 bank.resend(
                     resends,
                     payment.transfer(attempt, bank),
-                    answer -> conclude(payment, attempt.number(), answer));
+                    answer -> {
+                      if (!rivalWaits.afterResending(payment, held, bank, answer)) {
+                        conclude(payment, attempt.number(), answer);
+                      }
+                    });
               } else {
                 bank.unbook(payment.priority);
                 payment.finishUnsettled(false);

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
@@ -57,7 +58,7 @@ final class RivalWaits {
   boolean beforeAsking(Payment payment, OpenClaim rival, BankDesk bank) {
     if (payment.forLog
         && rival.attention() == OpenClaim.Attention.ATTENDED
-        && payment.waited.compareTo(Bank.PATIENCE) < 0) {
+        && hasPatience(payment)) {
       // The log presents whole frames again, and nearly all of their rivals end by themselves.
       watch.add(payment, Rival.ATTENDED, news -> afterWaiting.accept(payment, news));
       return true;
@@ -86,6 +87,45 @@ final class RivalWaits {
     return true;
   }
 
+  /**
+   * Waits if the bank is busy with another copy of what was sent again, and says if it does. The
+   * log would otherwise take it to each gateway in turn, and each would send one more.
+   */
+  boolean afterResending(Payment payment, OpenClaim held, BankDesk bank, BankAnswer answer) {
+    boolean waits = answer == BankAnswer.NOT_SEEN && payment.forLog && hasPatience(payment);
+    if (waits) {
+      askLater(payment, held, bank, word -> heardOfKeyInUse(payment, held, bank, word));
+    }
+    return waits;
+  }
+
+  private void heardOfKeyInUse(Payment payment, OpenClaim held, BankDesk bank, BankAnswer answer) {
+    if (answer == BankAnswer.NOT_SEEN
+        && bank.isDue(new Attempt(payment.reference, held.attempt()), true)) {
+      afterWaiting.accept(payment, Rival.OTHER);
+    } else if (!afterResending(payment, held, bank, answer)
+        && !afterLostAnswer(payment, held, bank, answer)) {
+      conclusion.conclude(payment, held.attempt(), answer);
+    }
+  }
+
+  /** Waits if a bank with keys is at work on a cash-out whose answer will not come here. */
+  boolean afterLostAnswer(Payment payment, OpenClaim held, BankDesk bank, BankAnswer answer) {
+    boolean waits =
+        answer == BankAnswer.PENDING
+            && bank.hasKeys()
+            && isAwaitedPayout(payment, bank)
+            && hasPatience(payment);
+    if (waits) {
+      awaitBank(payment, held, bank);
+    }
+    return waits;
+  }
+
+  private static boolean hasPatience(Payment payment) {
+    return payment.waited.compareTo(Bank.PATIENCE) < 0;
+  }
+
   static boolean isTimeToFence(OpenClaim rival, BankDesk bank) {
     return bank.answersLater() ? rival.isOverdue() : rival.isUnattended();
   }
@@ -107,9 +147,7 @@ final class RivalWaits {
   }
 
   private static boolean mayWait(Payment payment, BankDesk bank) {
-    return answersSoon(payment, bank)
-        ? payment.waited.compareTo(Bank.PATIENCE) < 0
-        : payment.waits < BRIEF_WAITS;
+    return answersSoon(payment, bank) ? hasPatience(payment) : payment.waits < BRIEF_WAITS;
   }
 
   /**
@@ -159,19 +197,26 @@ final class RivalWaits {
 
   /** A lost gateway's transfer is with the bank, so the ledger will learn nothing of it first. */
   private void awaitBank(Payment payment, OpenClaim rival, BankDesk bank) {
-    long beats =
-        bank.hasKeys()
-            ? Math.max(LEAST_PAUSES_WITH_KEYS, payment.waited.toSeconds() / 2)
-            : Math.min(1 + payment.waited.toSeconds() / 2, LONGEST_BANK_PAUSES);
-    payment.waited = payment.waited.plus(BANK_PAUSE.multipliedBy(beats));
-    Consumer<BankAnswer> heard =
+    askLater(
+        payment,
+        rival,
+        bank,
         answer -> {
           if (answer == BankAnswer.PENDING && mayWait(payment, bank)) {
             awaitBank(payment, rival, bank);
           } else {
             conclusion.conclude(payment, rival.attempt(), answer);
           }
-        };
+        });
+  }
+
+  private void askLater(
+      Payment payment, OpenClaim rival, BankDesk bank, Consumer<BankAnswer> heard) {
+    long beats =
+        bank.hasKeys()
+            ? Math.max(LEAST_PAUSES_WITH_KEYS, payment.waited.toSeconds() / 2)
+            : Math.min(1 + payment.waited.toSeconds() / 2, LONGEST_BANK_PAUSES);
+    payment.waited = payment.waited.plus(BANK_PAUSE.multipliedBy(beats));
     // On a common beat, so that one request asks about all that wait.
     long beat = BANK_PAUSE.toNanos();
     Duration pause = Duration.ofNanos(beats * beat - Math.floorMod(loop.nanoTime(), beat));

@@ -92,6 +92,36 @@ class InFlightTest {
     assertThat(millisUntilAll("in_doubt", new SentBatch(side, 1, batch))).isLessThan(100);
   }
 
+  @Test
+  void aKeyThatTheBankIsBusyWithIsWaitedForWhereItWasSentAgain() {
+    keyed.setTerms(", 'look_up_lag_ms': 2900");
+    sendToABankThatTakes(3000);
+    side.loopOf(0).pause();
+
+    assertThat(millisUntilAll("already_spent", new SentBatch(side, 1, batch))).isLessThan(3600);
+    assertThat(keyed.transfersSent).as("each is sent, and twice again").isEqualTo(3 * PAYOUTS);
+    assertThat(keyed.executions()).isEqualTo(PAYOUTS);
+  }
+
+  @Test
+  void aSlowGatewayWhoseTransfersWereOvertakenWaitsForTheBankToo() {
+    List<Runnable> unsent = new ArrayList<>();
+    keyed.connecting = unsent;
+    keyed.order("/v1/faults", ", 'mode': 'up', 'median_ms': 2000, 'p98_ms': 2000");
+    var first = new SentBatch(side, 0, batch);
+    side.runFor(Duration.ofMillis(100));
+    side.loopOf(0).pause();
+    keyed.connecting = null;
+    var _ = new SentBatch(side, 1, batch);
+    side.runFor(Duration.ofMillis(600));
+
+    side.loopOf(0).resume();
+    unsent.forEach(Runnable::run);
+
+    assertThat(millisUntilAll("executed", first)).isLessThan(2300);
+    assertThat(keyed.executions()).isEqualTo(PAYOUTS);
+  }
+
   private void sendToABankThatTakes(int millis) {
     keyed.order(
         "/v1/faults", ", 'mode': 'up', 'median_ms': %d, 'p98_ms': %d".formatted(millis, millis));

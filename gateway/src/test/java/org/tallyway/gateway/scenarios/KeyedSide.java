@@ -62,6 +62,8 @@ final class KeyedSide {
 
   int requestsAtOnce = 256;
 
+  int transfersSent;
+
   Duration boardAhead = Duration.ZERO;
 
   String rail = "keys";
@@ -210,6 +212,7 @@ final class KeyedSide {
       @Override
       public void send(Request request, BooleanSupplier wanted, Consumer<HttpResult> done) {
         boolean transfer = request.method().equals("POST");
+        transfersSent += transfer ? 1 : 0;
         Runnable leave =
             () -> {
               if (!wanted.getAsBoolean()) {

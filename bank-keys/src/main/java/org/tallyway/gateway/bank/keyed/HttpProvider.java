@@ -202,7 +202,10 @@ public final class HttpProvider implements Provider {
         result -> {
           if (!(result instanceof HttpResult.Answered(Response response)
               && response.status() == 200)) {
-            failed.accept(failureOf(result, http.loop().utcMillis()));
+            failed.accept(
+                findsKeyInUse(request, result)
+                    ? new Word.Locked()
+                    : failureOf(result, http.loop().utcMillis()));
             return;
           }
           T read;
@@ -215,6 +218,12 @@ public final class HttpProvider implements Provider {
           }
           done.accept(read);
         });
+  }
+
+  private static boolean findsKeyInUse(Request request, HttpResult result) {
+    return request.method().equals("POST")
+        && result instanceof HttpResult.Answered(Response response)
+        && response.status() == 409;
   }
 
   /** What an exchange that brought no result means, as HTTP itself has it. */

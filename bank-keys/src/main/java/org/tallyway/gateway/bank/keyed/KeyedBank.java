@@ -285,7 +285,7 @@ public final class KeyedBank implements Bank, Resends {
           } else if (answer == BankAnswer.UNKNOWN && !word.equals(NO_TURN)) {
             standing.resent.failed(unshared(transfer.attempt()), loop.nanoTime());
           }
-          done.accept(answer);
+          done.accept(word instanceof Word.Locked ? BankAnswer.NOT_SEEN : answer);
         });
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,6 +92,29 @@ class RepeatsInFlightTest {
     assertThat(answer().outcome()).isEqualTo(PaymentOutcome.AT_BANK);
   }
 
+  @Test
+  void theQuestionsAboutItWaitForNoneOfAFilesLookUps() {
+    List<Decision> file = IntStream.range(0, 200).mapToObj(i -> Rig.decision("row" + i)).toList();
+    rig.gateway.takesNoPayments = true;
+    rig.run(1);
+    pay(1, file, Urgency.BULK, 30);
+    rig.run(1);
+    LongStream.range(issued.slot(), issued.slot() + 1000)
+        .forEach(slot -> rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.AT_BANK)));
+    rig.node(1).crash();
+    rig.node(2).lead();
+
+    pay(2, file, Urgency.BULK, 30);
+    send(2, Rig.decision("a"), 30);
+    rig.run(5);
+
+    assertThat(rig.gateway.followed).hasSize(201);
+    assertThat(rig.gateway.followedTogether)
+        .filteredOn(slots -> slots.contains(issued.slot()))
+        .hasSizeGreaterThan(10)
+        .allMatch(slots -> slots.size() == 1);
+  }
+
   private void ledgerSays(PaymentOutcome outcome) {
     rig.gateway.reports.put(issued.slot(), PaymentReport.of(outcome));
   }
@@ -100,13 +125,17 @@ class RepeatsInFlightTest {
   }
 
   private void send(int node, Decision decision, int waitSeconds) {
+    pay(node, List.of(decision), Urgency.INSTANT, waitSeconds);
+  }
+
+  private void pay(int node, List<Decision> decisions, Urgency urgency, int waitSeconds) {
     RigNode at = rig.node(node);
     at.core
         .payouts()
         .pay(
             at.loop,
-            List.of(decision),
-            Urgency.INSTANT,
+            decisions,
+            urgency,
             Duration.ofSeconds(waitSeconds),
             (_, result) -> results.add(result));
   }

@@ -50,6 +50,7 @@ final class StandInGateway {
   final Set<Long> paidSlots = new HashSet<>();
   final Set<Long> parked = new HashSet<>();
   final Set<Long> followed = new HashSet<>();
+  final List<Set<Long>> followedTogether = new ArrayList<>();
   final Set<Long> inUnfetchedFile = new HashSet<>();
 
   final Set<Long> wantedBack = new HashSet<>();
@@ -162,7 +163,11 @@ final class StandInGateway {
               Json.parse(request.body()).list("receipts", this::cancel),
               PaymentReply::write);
       case "/v1/payments/outcomes" -> reportsOn(request, _ -> {});
-      case "/v1/payments/follow" -> reportsOn(request, followed::add);
+      case "/v1/payments/follow" -> {
+        followedTogether.add(new HashSet<>());
+        yield reportsOn(
+            request, ((Consumer<Long>) followed::add).andThen(followedTogether.getLast()::add));
+      }
       case "/v1/payments/park" -> reportsOn(request, parked::add);
       case "/v1/payments/recall" -> reportsOn(request, this::recall);
       case "/v1/payments/take-back" -> reportsOn(request, this::takeBack);

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -56,6 +57,11 @@ final class Dispatcher {
   private static final Duration REVIEW = Duration.ofMillis(50);
   private static final int SLOTS_IN_QUESTION = 2048;
 
+  /** Each slot may cost a look-up at its bank, and cash-outs must not queue behind a file's. */
+  private static final int SLOTS_IN_BULK_QUESTION = 256;
+
+  private static final int BULK_QUESTIONS_OUT = 4;
+
   private record Pause(long until, NextStep.Action then) {}
 
   private final PayoutWorld world;
@@ -75,6 +81,8 @@ final class Dispatcher {
 
   private final List<OpenPayout> toJudge = new ArrayList<>();
   private final List<OpenPayout> toAsk = new ArrayList<>();
+  private final Queue<OpenPayout> bulkToAsk = new ArrayDeque<>();
+  private int bulkQuestionsOut;
 
   /** Those that were paid before they were sent, and whose money may have come back. */
   private final List<OpenPayout> spent = new ArrayList<>();
@@ -143,6 +151,8 @@ final class Dispatcher {
       row.priority = priority;
       if (bulk.remove(row)) {
         cashOuts.add(row);
+      } else if (bulkToAsk.remove(row)) {
+        toAsk.add(row);
       }
     }
   }
@@ -182,7 +192,7 @@ final class Dispatcher {
         }
       }
       case JUDGE -> toJudge.add(row);
-      case ASK -> toAsk.add(row);
+      case ASK -> (row.priority == Priority.INSTANT ? toAsk : bulkToAsk).add(row);
       case END -> end(row);
     }
   }
@@ -227,6 +237,7 @@ final class Dispatcher {
     send(bulk.takeDue(bulkRoom.getAsInt() - bulkAtGateways, loop.nanoTime()), Priority.BULK);
     judge(drain(toJudge));
     ask(drain(toAsk), world.gateways()::follow, this::followed);
+    askAboutBulk();
     ask(
         drain(spent),
         world.gateways()::reports,
@@ -235,7 +246,7 @@ final class Dispatcher {
     while (!told.isEmpty()) {
       told.remove().catchUp();
     }
-    if (!reviewComes && (untaken > 0 || !bulk.isEmpty())) {
+    if (!reviewComes && (untaken > 0 || !bulk.isEmpty() || !bulkToAsk.isEmpty())) {
       reviewComes = true;
       loop.schedule(REVIEW, this::review);
     }
@@ -245,6 +256,8 @@ final class Dispatcher {
     reviewComes = false;
     long now = loop.nanoTime();
     bulk.dropOverdue(now);
+    bulkToAsk.stream().filter(row -> !row.mayGoOn(now)).forEach(this::end);
+    bulkToAsk.removeIf(row -> !row.mayGoOn(now));
     if (untaken > 0 && now - progressAt >= DOWN_NANOS) {
       paymentSideDown = true;
       table.values().sorted(OpenPayout.OLDEST_FIRST).forEach(this::release);
@@ -463,6 +476,18 @@ final class Dispatcher {
             }
             wantTurn();
           });
+    }
+  }
+
+  private void askAboutBulk() {
+    while (bulkQuestionsOut < BULK_QUESTIONS_OUT && !bulkToAsk.isEmpty()) {
+      bulkQuestionsOut++;
+      int count = Math.min(bulkToAsk.size(), SLOTS_IN_BULK_QUESTION);
+      ask(
+          Stream.generate(bulkToAsk::remove).limit(count).toList(),
+          (on, slots, done) ->
+              world.gateways().follow(on, slots, done.andThen(_ -> bulkQuestionsOut--)),
+          this::followed);
     }
   }
 

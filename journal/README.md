@@ -145,6 +145,8 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [notes-beside-the-blocks](notes-beside-the-blocks.md) | Marks that wait for no block, and the two designs that paid twice in a model. |
 | [resuming-beside-the-original](resuming-beside-the-original.md) | A shard is resumed only once the board shows that no other copy of it has a lease. |
 | [lending-stripes-places](lending-stripes-places.md) | The ledger lends Stripe's places to any number of gateways. |
+| [lending-a-banks-rate](lending-a-banks-rate.md) | The few gateways at work borrow a bank's rate limit. |
+| [warm-reserves](warm-reserves.md) | Gateways that the work would move to get a few real rows; and what else a cut site cost. |
 
 ## An old log
 

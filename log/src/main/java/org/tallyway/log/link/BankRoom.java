@@ -35,6 +35,10 @@ final class BankRoom {
     return down || unserved ? 0 : Math.max(0, reported - untaken);
   }
 
+  boolean isAmple() {
+    return reported >= FIRST_ROOM / 2;
+  }
+
   boolean hasJustRunOut() {
     return !isFull() && untaken == reported;
   }

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class GatewaysByBank {
 
   private final Loop loop;
   private final LinkedGateways gateways;
+  private final Reserves reserves;
 
   /** The gateways that have refused a row as {@code wrong_bank}. */
   private final LinkedHashMap<SlotId, Set<LinkedGateway>> refusals = new LinkedHashMap<>();
@@ -61,6 +63,7 @@ final class GatewaysByBank {
   GatewaysByBank(Loop loop, LinkedGateways gateways) {
     this.loop = loop;
     this.gateways = gateways;
+    reserves = new Reserves(gateways);
   }
 
   /** Counts the rows as being at their gateways. */
@@ -75,6 +78,7 @@ final class GatewaysByBank {
     Map<String, LinkedGateway> byBank = new HashMap<>();
     Map<Doubter, LinkedGateway> instead = new HashMap<>();
     BitSet positions = frame.positions();
+    Queue<LinkedGateway> seats = reserves.forFrame(usual, priority, positions.cardinality());
     for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
       String bank = frame.banks().apply(at);
       Set<LinkedGateway> refused =
@@ -82,6 +86,7 @@ final class GatewaysByBank {
       LinkedGateway gateway = byBank.isEmpty() ? usual : byBank.getOrDefault(bank, usual);
       LinkedGateway doubter = doubts.isEmpty() ? null : doubts.remove(frame.slotAt(at));
       BankRoom room = roomAt(gateway, bank);
+      boolean spared = false;
       if (!refused.isEmpty()) {
         gateway = choose(bank, priority, refused);
         room = roomAt(gateway, bank);
@@ -92,10 +97,16 @@ final class GatewaysByBank {
         gateway = choose(bank, priority, refused);
         room = roomAt(gateway, bank);
         byBank.put(bank, gateway);
+      } else if (!seats.isEmpty() && maySpare(room, roomAt(seats.peek(), bank), priority, now)) {
+        spared = true;
+        gateway = seats.remove();
+        room = roomAt(gateway, bank);
       }
       Share share = shareOf(gateway, shares, positions.length());
       share.positions().set(at);
       share.banks()[at] = room;
+      gateway.inReserve = spared && (gateway.inReserve || gateway.open == 0);
+      gateway.sharedAt = now;
       gateway.open++;
       gateway.untaken++;
       if (priority == Priority.BULK) {
@@ -117,8 +128,14 @@ final class GatewaysByBank {
         return share;
       }
     }
+    gateway.shares++;
     shares.add(new Share(gateway, new BitSet(length), new BankRoom[length]));
     return shares.getLast();
+  }
+
+  /** A bank with little room would lose some of it to a reserve, which borrows what it needs. */
+  private static boolean maySpare(BankRoom usual, BankRoom reserve, Priority priority, long now) {
+    return usual.isAmple() && suits(reserve, priority, now);
   }
 
   private static boolean suits(BankRoom room, Priority priority, long now) {

@@ -75,6 +75,7 @@ final class LinkedGateway {
   /** How long it has had requests and said nothing. A pause of this process does not count. */
   private long silentNanos;
 
+  private long heardAt;
   private long fullUntil;
   private long shunnedUntil;
   private long shunningNanos;
@@ -93,6 +94,14 @@ final class LinkedGateway {
   /** When it last took a cash-out. */
   long tookAt;
 
+  /** Of how many frames it has had rows, and when it last had any. */
+  long shares;
+
+  long sharedAt;
+
+  /** Whether its open rows are only those that keep it warm. */
+  boolean inReserve;
+
   final Map<String, BankRoom> banks = new HashMap<>();
 
   /** {@code whenInUse} has {@link #review} called for as long as it {@link #needsReview}. */
@@ -105,6 +114,8 @@ final class LinkedGateway {
     fullUntil = loop.nanoTime();
     shunnedUntil = fullUntil;
     tookAt = fullUntil;
+    sharedAt = fullUntil;
+    heardAt = fullUntil - WARNING_PAUSE_NANOS;
     probedAt = loop.nanoTime() - QUIET_NANOS;
     warnedAt = loop.nanoTime() - WARNING_PAUSE_NANOS;
   }
@@ -116,6 +127,15 @@ final class LinkedGateway {
   /** Whether it has neither failed nor left a probe unanswered. */
   boolean isUp() {
     return ready && silentNanos < 2 * QUIET_NANOS;
+  }
+
+  boolean isFit() {
+    return isUp() && !isShunned() && !isFull();
+  }
+
+  /** When it last answered anything. */
+  long heardAt() {
+    return heardAt;
   }
 
   /** Whether it has not failed. */
@@ -230,6 +250,7 @@ final class LinkedGateway {
 
   private void hear(Response response) {
     silentNanos = 0;
+    heardAt = loop.nanoTime();
     if (response.header(Response.LEAVING_HEADER) != null) {
       avoid();
     }
@@ -300,6 +321,7 @@ final class LinkedGateway {
             : null;
     if (health instanceof HttpResult.Answered(Response response)) {
       silentNanos = 0;
+      heardAt = loop.nanoTime();
       ready = response.status() == 200;
     } else if (flights.isEmpty()) {
       ready = false;

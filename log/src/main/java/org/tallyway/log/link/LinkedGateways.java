@@ -1,5 +1,7 @@
 package org.tallyway.log.link;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -29,6 +33,12 @@ final class LinkedGateways {
 
   /** Cold gateways that share a machine fall silent together, and must not draw in ever more. */
   private static final int MOST_AT_WORK = 2 * AT_WORK;
+
+  /** These are kept warm. Whichever of three sites leads, those at work are then among them. */
+  private static final int TEAM = 24;
+
+  /** For so long after a gateway at work was late or silent, no row is spared for warming. */
+  private static final long UNSETTLED_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A gateway with this many rows to take leaves the next frame to another. */
   private static final int BUSY_ROWS = 128;
@@ -79,6 +89,7 @@ final class LinkedGateways {
   private boolean reviewing;
   private long reviewedAt;
   private long spreadUntil;
+  private long calmFrom;
   private long measuredAt;
   private int measuringTurn;
   private int turn;
@@ -90,6 +101,7 @@ final class LinkedGateways {
     this.loop = loop;
     this.clients = clients;
     spreadUntil = loop.nanoTime();
+    calmFrom = spreadUntil;
     measuredAt = spreadUntil - MEASURING_NANOS;
   }
 
@@ -109,8 +121,39 @@ final class LinkedGateways {
     Map<URI, LinkedGateway> known = new HashMap<>();
     all.forEach(gateway -> known.put(gateway.url(), gateway));
     urls = listed;
-    all = listed.stream().map(url -> known.computeIfAbsent(url, this::link)).toList();
+    all = mixed(listed).stream().map(url -> known.computeIfAbsent(url, this::link)).toList();
     passages.keySet().retainAll(all);
+  }
+
+  /**
+   * A long list may name one site's gateways first, so its machines take turns, in an order that
+   * every replica works out alike and that an added gateway hardly changes.
+   */
+  private static List<URI> mixed(List<URI> listed) {
+    if (listed.size() <= TEAM) {
+      return listed;
+    }
+    record Seat(URI url, int onHost, long lot) {}
+    Map<String, Integer> onHost = new HashMap<>();
+    List<Seat> seats = new ArrayList<>();
+    for (URI url : listed) {
+      String host = String.valueOf(url.getHost());
+      long lot = Sha256.of(host.getBytes(UTF_8)).w0();
+      seats.add(new Seat(url, onHost.merge(host, 1, Integer::sum), lot));
+    }
+    seats.sort(Comparator.comparingInt(Seat::onHost).thenComparingLong(Seat::lot));
+    return seats.stream().map(Seat::url).toList();
+  }
+
+  /** The gateways that any leader of the lane turns to first. */
+  List<LinkedGateway> team() {
+    return IntStream.range(0, Math.min(TEAM, all.size()))
+        .mapToObj(place -> all.get((first + place) % all.size()))
+        .toList();
+  }
+
+  boolean isCalm() {
+    return loop.nanoTime() - calmFrom >= 0;
   }
 
   private LinkedGateway link(URI url) {
@@ -154,7 +197,7 @@ final class LinkedGateways {
       // Only a frame that passes elsewhere can show that it is not the ledger.
       all.stream()
           .filter(its -> its.roundTripNanos() - nearest > NEAR_NANOS)
-          .filter(its -> isFit(its) && allowed.test(its) && !working.contains(its))
+          .filter(its -> its.isFit() && allowed.test(its) && !working.contains(its))
           .findFirst()
           .ifPresent(working::add);
     }
@@ -165,7 +208,7 @@ final class LinkedGateways {
     long nearest = Long.MAX_VALUE;
     for (LinkedGateway gateway : all) {
       long nanos = gateway.roundTripNanos();
-      if (nanos > 0 && nanos < nearest && isFit(gateway) && allowed.test(gateway)) {
+      if (nanos > 0 && nanos < nearest && gateway.isFit() && allowed.test(gateway)) {
         nearest = nanos;
       }
     }
@@ -177,7 +220,7 @@ final class LinkedGateways {
     if (nearest == Long.MAX_VALUE) {
       return true;
     }
-    long slack = NEAR_NANOS + (gateway.open > 0 ? NEAR_WHEN_BUSY_NANOS : 0);
+    long slack = NEAR_NANOS + (gateway.open > 0 && !gateway.inReserve ? NEAR_WHEN_BUSY_NANOS : 0);
     return gateway.roundTripNanos() == 0
         ? place < AT_WORK
         : gateway.roundTripNanos() - nearest <= slack;
@@ -220,14 +263,13 @@ final class LinkedGateways {
     return all.stream().anyMatch(other -> other.isUp() && !other.equals(gateway));
   }
 
-  private static boolean isFit(LinkedGateway gateway) {
-    return gateway.isUp() && !gateway.isShunned() && !gateway.isFull();
+  private boolean keepsUp(LinkedGateway gateway) {
+    return gateway.isFit() && !isLate(gateway);
   }
 
-  private boolean keepsUp(LinkedGateway gateway) {
-    return isFit(gateway)
-        && (gateway.awaited.isEmpty()
-            || loop.nanoTime() - gateway.awaited.getFirst().sentAt() < LATE_NANOS);
+  private boolean isLate(LinkedGateway gateway) {
+    return !gateway.awaited.isEmpty()
+        && loop.nanoTime() - gateway.awaited.getFirst().sentAt() >= LATE_NANOS;
   }
 
   private void measure() {
@@ -260,6 +302,9 @@ final class LinkedGateways {
     reviewedAt = loop.nanoTime();
     for (LinkedGateway gateway : List.copyOf(reviewed)) {
       gateway.review(elapsed);
+      if (gateway.untaken > Reserves.BULK_ROWS && (isLate(gateway) || !gateway.isUp())) {
+        calmFrom = reviewedAt + UNSETTLED_NANOS;
+      }
       judgeSilence(gateway);
       judgeLag(gateway, elapsed);
     }

@@ -1,7 +1,6 @@
 package org.tallyway.log.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.time.Duration;
@@ -16,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,8 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.ledgerapi.FrameAnswer;
+import org.tallyway.ledgerapi.RateLender;
+import org.tallyway.ledgerapi.RateShare;
 import org.tallyway.log.state.SignedBatch;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
@@ -52,7 +55,7 @@ class GatewayLinkTest {
   private static final PaymentReply OVERLOADED =
       new PaymentReply(new PaymentResult.Retry(PaymentResult.Delay.OVERLOADED, "", 500));
 
-  /** A bank's {@code requests_per_second}, of which each gateway has an equal share. */
+  /** A bank's {@code requests_per_second}. */
   private static final int LIMIT = 600;
 
   private final SimulatedClock clock = new SimulatedClock();
@@ -61,6 +64,7 @@ class GatewayLinkTest {
   private final List<Fake> gateways = new ArrayList<>();
   private final List<String> heard = new ArrayList<>();
   private long nextSlot;
+  private IntFunction<String> hosts = _ -> "gateway";
 
   private final HttpClient http =
       new HttpClient() {
@@ -89,7 +93,7 @@ class GatewayLinkTest {
 
   /** A gateway that takes each request in its turn, and whose bank then takes its time. */
   private final class Fake {
-    final URI url = URI.create("http://gateway:" + gateways.size());
+    final URI url = URI.create("http://" + hosts.apply(gateways.size()) + ":" + gateways.size());
     Duration distance = Duration.ofMillis(1);
     Duration claiming = Duration.ofMillis(5);
     Duration atBank = Duration.ofMillis(10);
@@ -100,30 +104,40 @@ class GatewayLinkTest {
     int requests;
     int rows;
     private Consumer<FrameAnswer.Writer> addToPart = _ -> {};
-    private long nextTurnAt;
+    private double turnsOwed;
+    private long reckonedAt;
 
-    /** As a real gateway: a row waits up to 2 s for its turn, and room is 0.5 s of turns. */
-    void pace(Duration gap) {
-      nextTurnAt = loop.nanoTime();
+    /**
+     * As a real gateway: a row waits up to 2 s for its turn, one that must wait asks for more of
+     * the limit, and room is 0.5 s of turns.
+     */
+    void pace(RateShare share) {
+      reckonedAt = loop.nanoTime();
       refusal =
           _ -> {
-            Duration wait = untilTurn();
+            Duration wait = untilTurn(share);
+            if (wait.isPositive()) {
+              share.want(1, loop, () -> {});
+            }
             if (wait.toMillis() > 2000) {
               return Optional.of(OVERLOADED);
             }
             atBank = wait;
-            nextTurnAt = loop.nanoTime() + wait.plus(gap).toNanos();
+            share.used(1);
+            turnsOwed++;
             return Optional.empty();
           };
       addToPart =
           part -> {
-            long inSight = Math.max(0, Duration.ofMillis(500).minus(untilTurn()).toNanos());
-            part.room("a", (int) Math.ceilDiv(inSight, gap.toNanos()));
+            long inSight = Math.max(0, Duration.ofMillis(500).minus(untilTurn(share)).toNanos());
+            part.room("a", (int) Math.ceil(inSight / 1e9 * share.perSecond()));
           };
     }
 
-    private Duration untilTurn() {
-      return Duration.ofNanos(Math.max(0, nextTurnAt - loop.nanoTime()));
+    private Duration untilTurn(RateShare share) {
+      turnsOwed = Math.max(0, turnsOwed - (loop.nanoTime() - reckonedAt) / 1e9 * share.perSecond());
+      reckonedAt = loop.nanoTime();
+      return Duration.ofNanos((long) (1e9 * turnsOwed / share.perSecond()));
     }
 
     private Response drain(FrameAnswer.Writer part) {
@@ -382,6 +396,73 @@ class GatewayLinkTest {
         .hasSize(7);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, 2", "false, 1", "false, 2"})
+  void aLeaderInAnotherSiteTurnsToGatewaysThatHavePaid(boolean listedBySite, int nextSite) {
+    IntUnaryOperator machine = number -> listedBySite ? number / 50 : number % 6;
+    hosts = number -> "machine-" + machine.applyAsInt(number);
+    IntUnaryOperator site = number -> machine.applyAsInt(number) / 2;
+    GatewayLink first = linkFrom(0, site);
+    Frame list = frameOf(256);
+    for (int i = 0; i < 500; i++) {
+      send(first, "file", list, Priority.BULK);
+      run(20);
+    }
+    List<Integer> paidBefore = gateways.stream().map(its -> its.requests).toList();
+    gateways.forEach(its -> its.rows = 0);
+
+    GatewayLink next = linkFrom(nextSite, site);
+    gateways.forEach(its -> its.frozen = site.applyAsInt(its.url.getPort()) == 0);
+    for (int i = 0; i < 20; i++) {
+      send(next, "backlog", frameOf(200), Priority.INSTANT);
+    }
+    run(100);
+
+    assertThat(gateways)
+        .filteredOn(its -> its.rows > 100)
+        .hasSize(7)
+        .allMatch(its -> site.applyAsInt(its.url.getPort()) == nextSite)
+        .allMatch(its -> paidBefore.get(its.url.getPort()) > 100);
+    assertThat(paidBefore).filteredOn(requests -> requests > 0).hasSize(24);
+  }
+
+  /** A link that has measured its distances to 300 gateways from one site. */
+  private GatewayLink linkFrom(int own, IntUnaryOperator site) {
+    GatewayLink link = linkTo(300);
+    for (Fake gateway : gateways) {
+      gateway.distance = Duration.ofMillis(site.applyAsInt(gateway.url.getPort()) == own ? 1 : 30);
+    }
+    link.followList();
+    run(500);
+    return link;
+  }
+
+  @Test
+  void withoutAFileOneCashOutInTwoHundredKeepsTheOthersWarm() {
+    GatewayLink link = linkTo(4);
+    Frame frame = frameOf(10);
+    for (int i = 0; i < 2000; i++) {
+      send(link, "f", frame, Priority.INSTANT);
+      run(5);
+    }
+
+    assertThat(rows().subList(1, 4)).allMatch(rows -> rows >= 30 && rows <= 34);
+  }
+
+  @Test
+  void aReserveThatHasFallenSilentLosesOneLotOfRowsAndGetsNoMore() {
+    GatewayLink link = linkTo(2);
+    Frame list = frameOf(100);
+    for (int i = 0; i < 300; i++) {
+      gateways.getLast().frozen = i >= 100;
+      send(link, "file", list, Priority.BULK);
+      run(50);
+    }
+
+    assertThat(gateways.getLast().requests).isBetween(90, 101);
+    assertThat(heard).filteredOn(its -> its.contains("UNKNOWN")).hasSize(1);
+  }
+
   @Test
   void anOvertakenGatewayLosesOnlyTheRowsThatItHasNotTaken() {
     GatewayLink link = linkTo(2);
@@ -525,26 +606,33 @@ class GatewayLinkTest {
     assertThat(paidPerSecondThrough(6, priority)).isGreaterThan(LIMIT / 2);
   }
 
-  /** Expected to fail: all gateways have a share of the limit, but a lane uses only 14 of them. */
   @ParameterizedTest
   @EnumSource(names = {"INSTANT", "BULK"})
   void hundredsOfGatewaysUseMostOfABanksRateLimit(Priority priority) {
-    int paid = paidPerSecondThrough(300, priority);
-
-    assertThat(paid).isPositive();
-    assertThatThrownBy(() -> assertThat(paid).isGreaterThan(LIMIT / 2))
-        .isInstanceOf(AssertionError.class);
+    assertThat(paidPerSecondThrough(300, priority)).isGreaterThan(LIMIT / 2);
   }
 
   /** Offers 1,000 rows a second, bulk ones only while the link has room for them. */
   private int paidPerSecondThrough(int count, Priority priority) {
     GatewayLink link = linkTo(count);
+    var lender = new RateLender(loop.nanoTime());
     link.followList();
     // Long enough for the link to measure the distance to each, which it does only while in use.
     sendFor(link, 32_000);
     run(100);
     heard.clear();
-    gateways.forEach(its -> its.pace(Duration.ofSeconds(count).dividedBy(LIMIT)));
+    for (Fake gateway : gateways) {
+      gateway.pace(
+          new RateShare(
+              loop,
+              "a",
+              LIMIT,
+              () -> count,
+              (loan, lent) -> {
+                long rate = lender.lend(gateway.url.toString(), loan, loop.nanoTime());
+                loop.schedule(Duration.ofMillis(30), () -> lent.accept(Optional.of(rate)));
+              }));
+    }
 
     Frame frame = frameOf(1);
     int seconds = 5;

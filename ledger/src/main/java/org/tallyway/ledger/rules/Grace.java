@@ -34,6 +34,12 @@ final class Grace {
         claim.isOrphan() ? claim.ageMillis(now) : spentMillis(slot, claim, now));
   }
 
+  /** How soon a claim that is no orphan is overdue, if nobody attends it from now on. */
+  long nanosLeft(SlotId slot, WholeClaim claim, long now) {
+    long whole = Duration.ofMillis(OpenClaim.GRACE_MILLIS * stretch(slot, claim)).toNanos();
+    return Math.max(0, whole - attendance.silenceNanos(slot, claim.grantedAt(), now));
+  }
+
   /** A longer grace only puts off a fence. The bank's answer is no better known meanwhile. */
   boolean isUsualOneOver(SlotId slot, WholeClaim claim, long now) {
     return silenceMillis(slot, claim, now) >= OpenClaim.GRACE_MILLIS;

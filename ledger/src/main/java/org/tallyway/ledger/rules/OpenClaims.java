@@ -35,6 +35,7 @@ import org.tallyway.spend.Settlement;
  */
 public final class OpenClaims {
   private static final int GRANTS_NAMED = 500;
+  private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(OpenClaim.GRACE_MILLIS);
 
   private final ClaimStore store;
   private final LongSupplier nanoTime;
@@ -43,8 +44,19 @@ public final class OpenClaims {
   private final Grace grace = new Grace(attendance);
   private final Map<String, Pending> pendingByBank = new HashMap<>();
 
-  /** For runs whose claims were all attended or young, when one of them can first be overdue. */
-  private final Map<Run, Long> quietUntil = new HashMap<>();
+  private final SweepTurns turns = new SweepTurns();
+
+  /** When a run was last looked through, and how soon each bank could have a claim for a sweep. */
+  private record Look(long at, Map<String, Long> nanosByBank) {
+    boolean hasAny(DoubtQuery query, long now) {
+      return query.banks().stream()
+          .map(nanosByBank::get)
+          .anyMatch(nanos -> nanos != null && now - at >= nanos);
+    }
+  }
+
+  /** Each is younger than the grace, so no claim that came after it is overdue. */
+  private final Map<Run, Look> looks = new HashMap<>();
 
   public OpenClaims(ClaimStore store, LongSupplier nanoTime) {
     this.store = store;
@@ -127,12 +139,10 @@ public final class OpenClaims {
         .map(pendingByBank::get)
         .filter(Objects::nonNull)
         .forEach(pending -> pending.swept(now));
-    quietUntil.values().removeIf(until -> now - until >= 0);
+    looks.values().removeIf(look -> now - look.at >= GRACE_NANOS);
+    turns.forgetOld(now);
     return held(
-            query,
-            run -> !isQuiet(run, now),
-            (slot, claim) ->
-                (claim.isOrphan() || isOverdue(slot, claim)) && takeTurnToAsk(slot, claim.bank()))
+            query, run -> hasAnyToDeal(run, query, now), (slot, claim) -> deal(slot, claim, now))
         .stream()
         .map(OpenClaim::overdue)
         .toList();
@@ -167,7 +177,7 @@ public final class OpenClaims {
     return reopened(SlotId.FIRST).count()
         + store.returns().inDoubt().size()
         + store.heldSince(
-            now - TimeUnit.MILLISECONDS.toNanos(OpenClaim.GRACE_MILLIS),
+            now - GRACE_NANOS,
             attendance::knows,
             run -> pendingByBank.values().stream().mapToInt(pending -> pending.countIn(run)).sum(),
             (slot, claim) -> !isPending(slot, claim.bank()) && isOverdue(slot, claim));
@@ -222,6 +232,7 @@ public final class OpenClaims {
     if (settlement.ending() == Settlement.Ending.RELEASED) {
       grace.released(settlement.slot(), held, nanoTime.getAsLong());
     }
+    turns.ended(settlement.slot(), nanoTime.getAsLong());
     Pending pending = pendingByBank.get(held.bank());
     if (pending != null) {
       pending.remove(settlement.slot());
@@ -271,30 +282,42 @@ public final class OpenClaims {
   }
 
   /**
-   * Whether none of a run's claims can be overdue. Sweeps come ten times a second, and all that is
-   * at the banks is held, so each claim is looked at only about once in its grace.
+   * Sweeps come ten times a second, and all that is at the banks is held. So a run is looked
+   * through again only once one of its claims could be dealt.
    */
-  private boolean isQuiet(Run run, long now) {
-    if (quietUntil.containsKey(run)) {
-      return true;
+  private boolean hasAnyToDeal(Run run, DoubtQuery query, long now) {
+    Look last = looks.get(run);
+    if (last != null && !last.hasAny(query, now)) {
+      return false;
     }
-    long graceNanos = TimeUnit.MILLISECONDS.toNanos(OpenClaim.GRACE_MILLIS);
-    boolean[] quiet = {true};
-    long[] longestSilence = {0};
+    var look = new Look(now, new HashMap<>());
     store
         .page(run)
         .forEachHeld(
-            (offset, claim) -> {
-              if (quiet[0]) {
-                long silence = attendance.silenceNanos(run.slot(offset), claim.grantedAt(), now);
-                longestSilence[0] = Math.max(longestSilence[0], silence);
-                quiet[0] = silence < graceNanos && !claim.isOrphan();
-              }
-            });
-    if (quiet[0] && store.earmarks().isEmpty()) {
-      quietUntil.put(run, now + graceNanos - longestSilence[0]);
+            (offset, claim) ->
+                look.nanosByBank.merge(
+                    claim.bank(), nanosUntilDue(run.slot(offset), claim, now), Math::min));
+    // An earmark can become an orphan at any time.
+    if (store.earmarks().isEmpty()) {
+      looks.put(run, look);
     }
-    return quiet[0];
+    return look.hasAny(query, now);
+  }
+
+  private long nanosUntilDue(SlotId slot, WholeClaim claim, long now) {
+    Pending pending = pendingByBank.get(claim.bank());
+    return Math.max(
+        claim.isOrphan() ? 0 : grace.nanosLeft(slot, claim, now),
+        Math.max(
+            turns.nanosLeft(slot, now), pending == null ? 0 : pending.nanosAtLeast(slot, now)));
+  }
+
+  private boolean deal(SlotId slot, WholeClaim claim, long now) {
+    boolean due = nanosUntilDue(slot, claim, now) == 0 && takeTurnToAsk(slot, claim.bank());
+    if (due) {
+      turns.deal(slot, claim.bank(), now);
+    }
+    return due;
   }
 
   private List<OpenClaim> held(DoubtQuery query, BiPredicate<SlotId, WholeClaim> wanted) {

@@ -62,16 +62,25 @@ final class Pending {
 
   /** Whether the caller should ask the bank about a held claim. If so, others should not. */
   boolean takeTurn(SlotId slot, long now) {
-    Notes inRun = notes.get(slot.run());
-    if (inRun == null || !inRun.offsets().get(slot.offset())) {
-      return true;
-    }
-    int left = (byte) (inRun.dueSeconds()[slot.offset()] - seconds(now));
-    if (left > 0 && left <= LONGEST_PAUSE_SECONDS) {
+    if (nanosAtLeast(slot, now) > 0) {
       return false;
     }
-    inRun.dueSeconds()[slot.offset()] = (byte) (seconds(now) + SHORTEST_PAUSE_SECONDS);
+    Notes inRun = notes.get(slot.run());
+    if (inRun != null) {
+      inRun.dueSeconds()[slot.offset()] = (byte) (seconds(now) + SHORTEST_PAUSE_SECONDS);
+    }
     return true;
+  }
+
+  /** The next turn is no sooner than this, which is 0 if it has come. */
+  long nanosAtLeast(SlotId slot, long now) {
+    Notes inRun = notes.get(slot.run());
+    if (inRun == null || !inRun.offsets().get(slot.offset())) {
+      return 0;
+    }
+    int left = (byte) (inRun.dueSeconds()[slot.offset()] - seconds(now));
+    long second = TimeUnit.SECONDS.toNanos(1);
+    return left > 0 && left <= LONGEST_PAUSE_SECONDS ? second - Math.floorMod(now, second) : 0;
   }
 
   void remove(SlotId slot) {

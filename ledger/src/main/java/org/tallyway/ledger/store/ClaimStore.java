@@ -343,13 +343,19 @@ public final class ClaimStore {
   /** The first run from {@code from} on that may hold a claim for a wanted bank. */
   public Optional<Run> nextWithHeld(Run from, Predicate<String> wantedBank) {
     Optional<Run> written =
-        open.held.tailMap(from).entrySet().stream()
-            .filter(note -> note.getValue().banks().stream().anyMatch(wantedBank))
-            .map(Map.Entry::getKey)
-            .findFirst();
-    Optional<Run> unwritten =
-        changed.tailMap(from).values().stream().filter(Page::hasHeld).map(Page::run).findFirst();
+        first(open.held.tailMap(from), note -> note.banks().stream().anyMatch(wantedBank));
+    Optional<Run> unwritten = first(changed.tailMap(from), Page::hasHeld);
     return Stream.concat(written.stream(), unwritten.stream()).min(Comparator.naturalOrder());
+  }
+
+  /** A stream would first count the whole view, for each run of a scan. */
+  private static <T> Optional<Run> first(Map<Run, T> view, Predicate<T> wanted) {
+    for (Map.Entry<Run, T> each : view.entrySet()) {
+      if (wanted.test(each.getValue())) {
+        return Optional.of(each.getKey());
+      }
+    }
+    return Optional.empty();
   }
 
   /**

@@ -9,7 +9,7 @@
 | The rate was looked up once for each connection, by its socket's address, while the shares went by the forwarded one. | One method gives a request's address to both. | |
 | Netty closes a connection at its 201st reset in 30 s. At 20,000 a second that is one time-out in 3,000. | The server counts resets itself, and only strangers'. A token holder's abandoned request keeps its place at the door, so resets gain it nothing. | A higher limit only moves the cliff. |
 
-Each has a test that failed before its fix.
+Each has a test that fails without its fix. The shipped nginx file speaks HTTP/1.1 to the nodes, and then passes lines on even without that header, so only the header itself is asserted.
 
 ## One name for a role
 

@@ -99,6 +99,18 @@ class Http2Test {
   }
 
   @Test
+  void resultsThatComeAsTheyFinishAskAProxyNotToHoldThem() throws InterruptedException {
+    serve(address, null);
+    var answer =
+        open(ONE).send(post("{\"words\": [\"a\"]}", LONG).withHeader("accept", ResultStream.TYPE));
+    ResultSink<String> sink = sinkOf(arrived.take());
+    serverLoop.execute(() -> sink.put(0, "A"));
+
+    assertThat(((HttpResult.Answered) answer.join()).response().headers())
+        .containsEntry("x-accel-buffering", "no");
+  }
+
+  @Test
   void aClientOpensAsManyConnectionsAsItsWaitingRequestsFill() throws InterruptedException {
     serve(address, null);
     List<CompletableFuture<HttpResult>> results =

@@ -47,7 +47,7 @@ class AddedLanesTest {
   void everyIdKeepsItsReceiptIsPaidOnceAndIsOnTheStatement() throws Exception {
     Shape grown =
         Throwaway.onFreePorts(
-            new Shape(Shape.DEFAULT.port(), 2, 3, LANES, 1, Shape.DEFAULT.banks(), 1));
+            new Shape(Shape.DEFAULT.port(), 2, 3, LANES, 1, Shape.DEFAULT.banks(), 2, 1));
     try (Cluster cluster = Cluster.up("--port", "" + grown.port(), "--gateways", "2");
         var client = new TallywayClient(Endpoints.of(cluster.trust(), cluster.token(Token.LOG)))) {
       Files.copy(cluster.dir().resolve("trust.json"), cluster.file("old-trust.json"));

@@ -47,6 +47,13 @@ public final class ShapeOptions {
   private @Nullable Integer banks;
 
   @Option(
+      names = "--watches",
+      order = 7,
+      paramLabel = "N",
+      description = "All are pinned. Across sites, give each site one. Default: 2")
+  private @Nullable Integer watches;
+
+  @Option(
       names = "--watch-processes",
       order = 7,
       paramLabel = "N",
@@ -62,6 +69,7 @@ public final class ShapeOptions {
         requireNonNullElse(lanes, base.lanes()),
         requireNonNullElse(shards, base.shards()),
         requireNonNullElse(banks, base.banks()),
+        requireNonNullElse(watches, base.watches()),
         requireNonNullElse(watchProcesses, base.watchProcesses()));
   }
 }

@@ -47,6 +47,7 @@ public final class Growth {
     Shape now = Shape.of(trust());
     if (wanted.port() != now.port()
         || wanted.replicas() != now.replicas()
+        || wanted.watches() != now.watches()
         || wanted.gateways() < now.gateways()
         || wanted.lanes() < now.lanes()
         || wanted.shards() < now.shards()
@@ -54,10 +55,11 @@ public final class Growth {
         || wanted.watchProcesses() < now.watchProcesses()) {
       throw new ConfigException(
           directory,
-          "its cluster has --port %d --replicas %d, which are fixed, and --gateways %d --lanes %d --shards %d --banks %d --watch-processes %d, which can only grow"
+          "its cluster has --port %d --replicas %d --watches %d, which are fixed, and --gateways %d --lanes %d --shards %d --banks %d --watch-processes %d, which can only grow"
               .formatted(
                   now.port(),
                   now.replicas(),
+                  now.watches(),
                   now.gateways(),
                   now.lanes(),
                   now.shards(),

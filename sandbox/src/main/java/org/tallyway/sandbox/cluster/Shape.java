@@ -18,13 +18,20 @@ import org.tallyway.runtime.config.Trust;
  * @param port the first of the {@value #PORTS} ports that it may use
  */
 public record Shape(
-    int port, int gateways, int replicas, int lanes, int shards, int banks, int watchProcesses) {
+    int port,
+    int gateways,
+    int replicas,
+    int lanes,
+    int shards,
+    int banks,
+    int watches,
+    int watchProcesses) {
   public static final int PORTS = 1000;
   public static final Shape DEFAULT = new Shape(7000, 3, 3, 1, 1);
 
-  private static final int WATCHES = 2;
+  private static final int USUAL_WATCHES = 2;
+  private static final int MAX_WATCHES = 5;
   private static final int MAX_REPLICAS = 7;
-  private static final int MAX_WATCH_PROCESSES = 16;
   private static final int MAX_BANKS = 200;
   private static final int FIRST_FREE_PORT = 1024;
   private static final int LAST_PORT = 65_535;
@@ -49,12 +56,13 @@ public record Shape(
     within("--lanes", lanes, 1, Math.min(Genesis.MAX_LANES, GROUPS_SPAN / replicas));
     within("--shards", shards, 1, Math.min(Genesis.MAX_SHARDS, GROUPS_SPAN / replicas));
     within("--banks", banks, 1, MAX_BANKS);
-    within("--watch-processes", watchProcesses, 1, MAX_WATCH_PROCESSES);
+    within("--watches", watches, USUAL_WATCHES, MAX_WATCHES);
+    within("--watch-processes", watchProcesses, 1, 1 + (LOG_AT - WATCH_PARTS_AT) / watches);
   }
 
-  /** With the usual number of banks, and one process for each watch. */
+  /** With the usual banks and watches, and one process for each watch. */
   public Shape(int port, int gateways, int replicas, int lanes, int shards) {
-    this(port, gateways, replicas, lanes, shards, Rehearsal.USUAL_BANKS, 1);
+    this(port, gateways, replicas, lanes, shards, Rehearsal.USUAL_BANKS, USUAL_WATCHES, 1);
   }
 
   /** The shape that a sandbox deployment has now, or will have once a growth under way ends. */
@@ -66,7 +74,17 @@ public record Shape(
         groups(trust, Role.LOG),
         groups(trust, Role.LEDGER),
         trust.banks().size(),
+        watches(trust),
         groups(trust, Role.WATCH));
+  }
+
+  /** Leaves out any that a party has added under a name of its own. */
+  private static int watches(Trust trust) {
+    int count = USUAL_WATCHES;
+    while (count < MAX_WATCHES && trust.node("watch-" + count).isPresent()) {
+      count++;
+    }
+    return count;
   }
 
   private static int groups(Trust trust, Role role) {
@@ -74,7 +92,7 @@ public record Shape(
   }
 
   public Shape at(int otherPort) {
-    return new Shape(otherPort, gateways, replicas, lanes, shards, banks, watchProcesses);
+    return new Shape(otherPort, gateways, replicas, lanes, shards, banks, watches, watchProcesses);
   }
 
   public List<Seat> seats(Hosts hosts) {
@@ -83,14 +101,14 @@ public record Shape(
     seats.add(Role.LOG, lanes * replicas, LOG_AT, GROUPS_SPAN, i -> replica("log", i));
     seats.add(Role.LEDGER, shards * replicas, LEDGER_AT, GROUPS_SPAN, i -> replica("ledger", i));
     seats.add(Role.GATEWAY, gateways, GATEWAY_AT, 0, i -> "gateway-" + i);
-    seats.add(Role.WATCH, WATCHES, WATCH_AT, 0, i -> "watch-" + i);
+    seats.add(Role.WATCH, watches, WATCH_AT, 0, i -> "watch-" + i);
     seats.add(Role.BANK, 1, BANK_AT, 0, _ -> "bank");
     seats.add(
         Role.WATCH,
-        WATCHES * (watchProcesses - 1),
+        watches * (watchProcesses - 1),
         WATCH_PARTS_AT,
         0,
-        i -> Seat.partOf("watch-" + i % WATCHES, 1 + i / WATCHES));
+        i -> Seat.partOf("watch-" + i % watches, 1 + i / watches));
     return List.copyOf(seats.all);
   }
 

@@ -27,10 +27,10 @@ class BankContractTest {
     var hosts = new Hosts(List.of("127.0.0.2", "127.0.0.3"), Map.of());
     Trust founded =
         LocalCluster.create(
-            directory, new Shape(7000, 1, 1, 1, 1, 2, 1), hosts, Terms.standard(Timing.DEFAULT));
+            directory, new Shape(7000, 1, 1, 1, 1, 2, 2, 1), hosts, Terms.standard(Timing.DEFAULT));
     chosen.setIn(directory, founded);
 
-    new Growth(directory, new Shape(7000, 2, 1, 1, 1, 3, 1)).prepare(Map.of());
+    new Growth(directory, new Shape(7000, 2, 1, 1, 1, 3, 2, 1)).prepare(Map.of());
 
     Trust grown = Trust.read(new PartyDirectory(directory).trust());
     PartyDirectory payments = PartyDirectory.within(directory, Rehearsal.PAYMENTS);

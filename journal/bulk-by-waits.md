@@ -11,4 +11,6 @@
 
 The wait that counts is that of the last request to join the round. Earlier ones waited for the pace too, which bulk work does not change. At first a round counted only if every payment in it was executed, so any round with a hold in it gave no reading.
 
+[The slack and the cuts have since changed](beside-a-file.md).
+
 **Costs.** The limit stays over 512, so a file always moves, and a machine that is saturated by that much slows cash-outs all the same. On four busy cores their p99 rose from 90 to 220 ms. Only plain payouts are timed, so beside cash-outs made with two calls the limit stays where it was.

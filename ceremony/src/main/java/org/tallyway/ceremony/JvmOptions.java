@@ -62,8 +62,11 @@ public final class JvmOptions {
               "-Xms48m -Xmx768m -XX:+UseG1GC -XX:MaxNewSize=48m\n-XX:ParallelGCThreads=2 -XX:ConcGCThreads=1\n";
           // The parallel collector lets promoted garbage fill the whole heap before it looks.
           case WATCH ->
-              "%s -Xmx%dg -XX:+UseG1GC -XX:ParallelGCThreads=4\n-XX:+UseTransparentHugePages\n"
-                  .formatted(roomy ? "-Xms640m -Xmn512m" : "-Xms192m -Xmn128m", 1 + lanes);
+              (alone || roomy) && memory() / (alone ? 2 : onHost.size()) >= (2L + lanes) << 30
+                  // Every grant waits for a watch (journal/beside-a-file.md).
+                  ? pauseless((2 + lanes) + "g")
+                  : "%s -Xmx%dg -XX:+UseG1GC -XX:ParallelGCThreads=4\n-XX:+UseTransparentHugePages\n"
+                      .formatted(roomy ? "-Xms640m -Xmn512m" : "-Xms192m -Xmn128m", 1 + lanes);
           case LOG ->
               alone
                   ? pauseless(memory() >= AMPLE_BYTES ? "6g" : "3g")

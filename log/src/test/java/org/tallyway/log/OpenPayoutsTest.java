@@ -66,6 +66,19 @@ class OpenPayoutsTest {
   }
 
   @Test
+  void cashOutsThatLeaveTheDoorUnclaimedEarnAFileNoRoom() {
+    rig.gateway.takesNoPayments = true;
+    for (int i = 0; i < 700; i++) {
+      start(0, List.of(Rig.decision("a" + i)), Urgency.INSTANT);
+      rig.run(0.01);
+    }
+    start(0, RigEngine.decisions(Rig.BANK, 5000), Urgency.BULK);
+    rig.run(0.5);
+
+    assertThat(rig.node(0).metrics.scrape()).contains("\ntallyway_log_file_room_rows 1024");
+  }
+
+  @Test
   void aRepeatDoesNotWaitForAnOpenPayoutThatWasCancelled() {
     List<Decision> one = List.of(Rig.decision("a"));
     rig.gateway.script = _ -> putOff(PaymentResult.Delay.LEDGER_UNREACHABLE, 2000);

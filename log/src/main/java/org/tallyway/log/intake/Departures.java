@@ -87,7 +87,7 @@ final class Departures {
       slow.ended(SlowSteps.Stage.LOGGING, payables.size(), dispatchLoop, oldest);
       times.reached(RoundTimes.Point.LOGGED, priority, dispatchLoop.nanoTime() - oldest);
       for (int i = 0; i < payables.size(); i++) {
-        together.unclaimed.set(i, !payables.get(i).decision().kind().paysWorker());
+        together.holds.set(i, !payables.get(i).decision().kind().paysWorker());
       }
       open.add(payables, priority, oldest, together);
     }
@@ -99,10 +99,15 @@ final class Departures {
     private final int[] indexes;
     private final Set<Waiting> told = new LinkedHashSet<>();
 
-    /** Those that leave the door without a claim, and so say nothing of the wait for one. */
-    final BitSet unclaimed = new BitSet();
+    /** They wait for their audit, and so say nothing of the wait for a claim. */
+    final BitSet holds = new BitSet();
 
     private final Priority priority;
+    private final long sentAt = dispatchLoop.nanoTime();
+
+    /** Rows also leave the door while the payment side is down, which is no sign of room. */
+    private boolean claimed;
+
     private boolean timed;
     private int size;
     private int taken;
@@ -132,27 +137,30 @@ final class Departures {
     }
 
     @Override
+    public void reachedBank(int index) {
+      claimed |= !holds.get(index);
+    }
+
+    @Override
     public void delayed(int index, PaymentOutcome soFar) {
       ownerOf(index).delayed(indexes[index], soFar);
     }
 
     @Override
     public void ended(int index, Delivered delivered) {
-      if (!delivered.isTaken()) {
-        unclaimed.set(index);
-      }
+      claimed |= delivered.isTaken() && !holds.get(index);
       ownerOf(index).ended(indexes[index], delivered);
     }
 
     @Override
     public void caughtUp() {
-      if (!timed && taken == size && unclaimed.cardinality() < size) {
+      if (!timed && taken == size && claimed) {
         timed = true;
         long now = dispatchLoop.nanoTime();
         times.reached(RoundTimes.Point.CLAIMED, priority, now - owners[0].began());
         if (priority == Priority.INSTANT) {
           // The last to join waited least for the pace, which a file does not change.
-          fileRoom.noteWait(now - owners[size - 1].began());
+          fileRoom.noteWait(now - owners[size - 1].began(), now - sentAt);
         }
       }
       told.forEach(Waiting::caughtUp);

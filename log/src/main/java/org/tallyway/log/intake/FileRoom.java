@@ -3,7 +3,6 @@ package org.tallyway.log.intake;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.tallyway.runtime.flow.Pace;
 
 /**
  * How much bulk work may be between the door and the banks. Cash-outs share every stage with it, so
@@ -25,24 +24,22 @@ final class FileRoom {
    */
   private static final int IN_MILLISECOND_OF_DISTANCE = 3 * 40;
 
-  /** With these two, one round of cash-outs in about twenty is late. */
   private static final int GAIN = 16;
-
   private static final int PARTS_IN_CUT = 7;
 
   /** A cut takes this long to show. */
   private static final long BETWEEN_CUTS_NANOS = Duration.ofMillis(20).toNanos();
 
   /**
-   * A wait this long may be a pause of some machine, which no cut would shorten. So it counts only
-   * if its round began after the lateness was first seen, and after the last cut.
+   * Late rounds may be a pause of some machine, which no cut would shorten. So they count only once
+   * all have been late for this long, and for as long as the last one took.
    */
   private static final long LONG_WAIT_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final int PARTS_IN_CUT_FOR_LONG_WAIT = 3;
 
   /** A wait is late if it is over twice the shortest of late, and this much more. */
-  private static final long SLACK_NANOS = Pace.BEAT.toNanos();
+  private static final long SLACK_NANOS = Duration.ofMillis(15).toNanos();
 
   /**
    * Bulk work that has lasted lengthens the shortest wait too. So a wait is also late if it is over
@@ -50,8 +47,8 @@ final class FileRoom {
    */
   private static final long LONGEST_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Those three, and one to the ledger's leader. */
-  private static final int ROUND_TRIPS = 4;
+  /** To the ledger's leader, its quorum and a witness. A claim needs at least the second. */
+  private static final int MOST_ROUND_TRIPS_IN_CLAIM = 3;
 
   /** Cash-outs that are this many times as late have a backlog, and want all of the lane. */
   private static final int LATENESS_OF_BACKLOG = 3;
@@ -71,16 +68,31 @@ final class FileRoom {
   private boolean late;
   private long lateSince;
   private long cutAt;
-  private long spanBegan;
-  private long shortestInSpan = Long.MAX_VALUE;
-  private long shortestBefore = Long.MAX_VALUE;
+  private final Shortest shortestWait = new Shortest();
+  private final Shortest shortestClaim = new Shortest();
+
+  /** The least of the last 5 to 10 s. */
+  private static final class Shortest {
+    private long span;
+    private long inSpan = Long.MAX_VALUE;
+    private long before = Long.MAX_VALUE;
+
+    long with(long nanos, long now) {
+      if (now / SHORTEST_MEMORY_NANOS != span) {
+        span = now / SHORTEST_MEMORY_NANOS;
+        before = inSpan;
+        inSpan = Long.MAX_VALUE;
+      }
+      inSpan = Math.min(inSpan, nanos);
+      return Math.min(inSpan, before);
+    }
+  }
 
   FileRoom(LongSupplier nanoTime, Supplier<Duration> quorumDistance) {
     this.nanoTime = nanoTime;
     this.quorumDistance = quorumDistance;
-    spanBegan = nanoTime.getAsLong();
-    cutAt = spanBegan;
-    lastInstantAt = spanBegan - INSTANT_MEMORY_NANOS;
+    cutAt = nanoTime.getAsLong();
+    lastInstantAt = cutAt - INSTANT_MEMORY_NANOS;
   }
 
   void noteCashOut() {
@@ -122,39 +134,41 @@ final class FileRoom {
     return IN_MILLISECOND_OF_DISTANCE * quorumDistance.get().toMillis();
   }
 
-  /** Takes how long a round of cash-outs took from the door until it left for its banks. */
-  synchronized void noteWait(long nanos) {
+  /**
+   * Takes how long a round of cash-outs took from the door until it left for its banks, and how
+   * much of that it spent at the payment side.
+   */
+  synchronized void noteWait(long nanos, long claimNanos) {
     long now = nanoTime.getAsLong();
-    if (now - spanBegan >= SHORTEST_MEMORY_NANOS) {
-      spanBegan = now;
-      shortestBefore = shortestInSpan;
-      shortestInSpan = Long.MAX_VALUE;
-    }
-    shortestInSpan = Math.min(shortestInSpan, nanos);
-    long longest = LONGEST_NANOS + ROUND_TRIPS * quorumDistance.get().toNanos();
+    long shortest = shortestWait.with(nanos, now);
+    long trip = quorumDistance.get().toNanos();
+    long claim = shortestClaim.with(claimNanos, now);
+    long longest = LONGEST_NANOS + trip + Math.clamp(claim, trip, MOST_ROUND_TRIPS_IN_CLAIM * trip);
     boolean veryLate = nanos > longest;
     boolean wasLate = late;
-    late = veryLate || nanos > 2 * Math.min(shortestInSpan, shortestBefore) + SLACK_NANOS;
+    late = veryLate || nanos > 2 * shortest + SLACK_NANOS;
     lateSince = wasLate ? lateSince : now;
-    boolean lasts = now - lateSince >= nanos;
+    boolean lasts = now - lateSince >= Math.max(nanos, LONG_WAIT_NANOS);
     backlog = (backlog || lasts) && nanos > LATENESS_OF_BACKLOG * longest;
     recovered = backlog ? 1 : recovered;
     if (!late) {
       besideInstant = Math.min(besideInstant + GAIN, ALONE);
-    } else if (nanos < LONG_WAIT_NANOS) {
+    } else if (lasts && nanos < LONG_WAIT_NANOS) {
       cut(now, BETWEEN_CUTS_NANOS, PARTS_IN_CUT, false);
     } else if (lasts) {
       cut(now, nanos, PARTS_IN_CUT_FOR_LONG_WAIT, veryLate);
     }
   }
 
-  /** Only a very late round takes the room for distance too. */
+  /** Only a very late round takes the room for distance too, and most of it if a cut has failed. */
   private void cut(long now, long sinceLastNanos, int parts, boolean veryLate) {
     if (now - cutAt >= sinceLastNanos) {
+      boolean failed = veryLate && cutAt - lateSince > 0;
       cutAt = now;
       long least = veryLate ? LEAST - onTheWay() : Math.min(besideInstant, LEAST);
       int from = veryLate ? rows() : Math.max(0, besideInstant);
-      besideInstant = (int) Math.max(besideInstant - from / parts, least);
+      besideInstant =
+          (int) Math.max(besideInstant - (failed ? from - from / parts : from / parts), least);
     }
   }
 }

@@ -75,13 +75,13 @@ class AdmissionTest {
     offer(Priority.BULK, 20_000);
     finish(20);
 
-    room.noteWait(Duration.ofSeconds(1).toNanos());
+    room.noteWait(Duration.ofSeconds(1).toNanos(), 0);
     clock.runFor(Duration.ofSeconds(1));
-    room.noteWait(Duration.ofSeconds(1).toNanos());
+    room.noteWait(Duration.ofSeconds(1).toNanos(), 0);
     finish(20);
     assertThat(rowsInside()).isEqualTo(250);
 
-    room.noteWait(Duration.ofMillis(10).toNanos());
+    room.noteWait(Duration.ofMillis(10).toNanos(), 0);
     finish(5);
     assertThat(rowsInside()).isGreaterThan(500);
   }

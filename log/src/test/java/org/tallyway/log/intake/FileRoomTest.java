@@ -9,13 +9,14 @@ import org.tallyway.runtime.flow.Pace;
 class FileRoomTest {
   private long now;
   private Duration distance = Duration.ZERO;
+  private Duration claim = Duration.ZERO;
   private final FileRoom room = new FileRoom(() -> now, () -> this.distance);
 
   private void roundsOfCashOuts(int rounds, int waitMillis) {
     for (int i = 0; i < rounds; i++) {
       now += Pace.BEAT.toNanos();
       room.noteCashOut();
-      room.noteWait(Duration.ofMillis(waitMillis).toNanos());
+      room.noteWait(Duration.ofMillis(waitMillis).toNanos(), claim.toNanos());
     }
   }
 
@@ -51,6 +52,24 @@ class FileRoomTest {
   }
 
   @Test
+  void collectionsOfGarbageTakeNoneOfItsRoom() {
+    int alone = room.rows();
+    roundsOfCashOuts(500, 8);
+
+    // A node stops for 40 ms four times a second, and the rounds that it held then come together.
+    for (int pause = 0; pause < 80; pause++) {
+      roundsOfCashOuts(17, 8);
+      roundsOfCashOuts(17, 24);
+      now += Duration.ofMillis(40).toNanos();
+      for (int waitMillis = 48; waitMillis > 8; waitMillis -= 5) {
+        roundsOfCashOuts(1, waitMillis);
+      }
+    }
+
+    assertThat(room.rows()).isEqualTo(alone);
+  }
+
+  @Test
   void bulkNeverGetsUsedToLongWaits() {
     roundsOfCashOuts(6000, 300);
     assertThat(room.rows()).isEqualTo(2 * Admission.ROUND);
@@ -59,6 +78,22 @@ class FileRoomTest {
   @Test
   void longWaitsAlsoTakeTheRoomForDistance() {
     distance = Duration.ofMillis(30);
+    claim = distance;
+    int alone = room.rows();
+    roundsOfCashOuts(1000, 150);
+    assertThat(room.rows()).isEqualTo(alone);
+
+    roundsOfCashOuts(200, 200);
+    assertThat(room.rows()).isEqualTo(2 * Admission.ROUND);
+
+    roundsOfCashOuts(1000, 70);
+    assertThat(room.rows()).isEqualTo(alone);
+  }
+
+  @Test
+  void aLedgerAndAWitnessInOtherSitesMakeLongerWaitsUsual() {
+    distance = Duration.ofMillis(30);
+    claim = distance.multipliedBy(3);
     int alone = room.rows();
     roundsOfCashOuts(1000, 210);
     assertThat(room.rows()).isEqualTo(alone);

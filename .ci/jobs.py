@@ -33,6 +33,8 @@ class Job:
     timed: bool = False
     """Its tests have limits in real time, so it runs last, beside nothing but its like."""
     junit: bool = False
+    patient: bool = False
+    """It never reads a real clock, so a large machine runs it in the time that other jobs leave idle."""
 
     @property
     def folder(self) -> Path:
@@ -200,7 +202,7 @@ def _junit(name: str, classes: list[TestClass], cores: int, timed: bool = False,
             needs += [_old_release(commit).name for commit in _old_commits()]
     tests = ",".join(each.qualified for each in classes)
     command = f"./tallyway test -q -Pall -pl {module} -am -Dtest={tests} -Dtallyway.job={name} {option}"
-    return Job(name, command, cores, tuple(needs), timed, junit=True)
+    return Job(name, command, cores, tuple(needs), timed, junit=True, patient=module == "simulator")
 
 
 def _old_release(commit: str) -> Job:

@@ -132,6 +132,7 @@ public final class BankRoutes {
 
   private void admit(Exchange call, String bank, Predicate<Consumer<Supplier<Response>>> offer) {
     Mode mode = mode(bank);
+    call.passedOn();
     Consumer<Supplier<Response>> answer =
         response ->
             call.loop()

@@ -168,6 +168,8 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [an-empty-replica-in-an-hour](an-empty-replica-in-an-hour.md) | Three throttles on a copy, and the projection for ten years. |
 | [a-feed-that-keeps-up](a-feed-that-keeps-up.md) | Why one cursor read a tenth of the target, and the index fell behind. |
 | [lanes-from-the-start](lanes-from-the-start.md) | Preloading several lanes, files without receipts, and why eight lanes may have carried 5.5 times one. |
+| [a-cheaper-sandbox-bank](a-cheaper-sandbox-bank.md) | A millisecond's transfers share their timer, their wake-up and their packets. |
+| [what-a-watch-costs](what-a-watch-costs.md) | A watch sends its own two copies of history, and computes about twice its floor. |
 | [what-an-idle-cluster-costs](what-an-idle-cluster-costs.md) | Three ways to rest the board, of which one was kept. |
 | [backing-up-a-running-node](backing-up-a-running-node.md) | A backup is what a power cut could have left. |
 | [sizes-before-objects](sizes-before-objects.md) | What a long history took while every node kept all of it. |

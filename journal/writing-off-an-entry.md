@@ -103,8 +103,12 @@ Each of the first four was seen in a test before its fix.
   | --- | --- |
   | Apply the write-off ahead of the waiting decision | A lane that applies nothing has no current leader to survey it, or to record the act. Each replica must also promise durably not to search after its survey. |
   | Record the links as soon as damage is seen | It does not help if the entries and the counts go together. |
-  | Store an unknown link of the right length, and have objects hold that for every link into a write-off | No replica would wait, and both searches could go. But if the entries come back instead, each such link must be mended in place. This looks best. |
+  | Store an unknown link of the right length, and have objects hold that for every link into a write-off | No replica would wait, and both searches could go. But if the entries come back instead, each such link must be mended in place. And the right length is unknown if the lost links lie on both sides of a power of 128, as the marked test's do. |
   | Have the leader put each link in the command | No replica would need its counts to apply a decision. But every payout pays some bytes for it, and a leader must know the links of entries that are not placed yet. |
+
+  A second reading found none of them whole by itself. A replica that has the lost entries does not know of the loss, so it stores the true link, whenever it is restored. So unless the link is in the command, replicas can differ, and one must be given up.
+  A whole fix therefore needs three parts: a survey and a record that work while no replica serves; a replica that looks ahead in its log for that record; and one that copies a peer if it finds that it has stored another link.
+  Only a person's write-off may start this, since the replica that is given up may hold the only copy of the entries.
 
   A better search is no way out. Knowing the least length of an entry might find three links in a small loss, and so pass the marked test, but a sum of 32 bits cannot give forty.
 - A person who resumes a release or claw-back of a lost decision passes over the check of its amount, and the listing says so.

@@ -32,6 +32,15 @@ final class BatchAnswers {
   /** Nobody waits for one row of a file, and each part of an answer costs both ends a wake-up. */
   private static final Duration BULK_GATHERING = Duration.ofMillis(25);
 
+  /**
+   * A slow bank spreads a frame's results over seconds, so they gather for this part of the time
+   * that the frame has taken so far (journal/what-outlives-a-collection.md).
+   */
+  private static final int PARTS_OF_AGE = 8;
+
+  /** Each part also gives its banks' room, which has a line of half a second. */
+  private static final Duration LONGEST_GATHERING = Duration.ofMillis(200);
+
   private final Loop loop;
   private final ResultCounts counts;
   private final Runnable onCrowding;
@@ -95,9 +104,13 @@ final class BatchAnswers {
   }
 
   private void sendLingering() {
-    lingering.stream().filter(answer -> answer.lingers).forEach(Answer::list);
-    lingering.clear();
+    long nextBeat = loop.nanoTime() + BULK_GATHERING.toNanos();
+    lingering.stream().filter(answer -> answer.isDueBefore(nextBeat)).forEach(Answer::list);
     send();
+    lingering.removeIf(answer -> !answer.lingers);
+    if (!lingering.isEmpty()) {
+      loop.schedule(BULK_GATHERING, this::sendLingering);
+    }
   }
 
   private void send() {
@@ -128,7 +141,9 @@ final class BatchAnswers {
     private boolean crowded;
     private boolean listed;
 
+    private final long openedAt = loop.nanoTime();
     private boolean lingers;
+    private long lingersUntil;
 
     Answer(Exchange call, Priority priority) {
       this.priority = priority;
@@ -186,6 +201,10 @@ final class BatchAnswers {
       }
     }
 
+    private boolean isDueBefore(long time) {
+      return lingers && lingersUntil - time < 0;
+    }
+
     private void list() {
       if (!listed) {
         listed = true;
@@ -198,7 +217,10 @@ final class BatchAnswers {
       ended++;
       if (priority == Priority.BULK && !missing.isEmpty()) {
         if (!lingers) {
+          long now = loop.nanoTime();
           lingers = true;
+          lingersUntil =
+              now + Math.min((now - openedAt) / PARTS_OF_AGE, LONGEST_GATHERING.toNanos());
           linger(this);
         }
         return;

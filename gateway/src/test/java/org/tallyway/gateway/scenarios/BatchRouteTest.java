@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -66,6 +67,23 @@ class BatchRouteTest implements FrameAnswer.Listener {
     assertThat(taken.get(0)).isTrue();
     assertThat(side.clock.await(status)).isEqualTo(200);
     assertThat(heard).hasSize(3).endsWith("0 executed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1070, 2, 1070", "3000, 1, 1100"})
+  void aSlowBanksBulkResultGathersForAnEighthOfItsTimeOrUntilTheLast(
+      int otherBankMillis, int inFirstPart, long soonestMillis) {
+    priority = Priority.BULK;
+    side.line("bank-0").transferDelay = Duration.ofSeconds(1);
+    side.line("bank-1").transferDelay = Duration.ofMillis(otherBankMillis);
+    long began = side.clock.nanoTime();
+    var _ = post(SentBatch.bytesOf(batch, at -> at < 2));
+
+    assertThat(side.clock.runUntil(() -> !heard.isEmpty(), Duration.ofSeconds(2))).isTrue();
+
+    assertThat(heard).hasSize(inFirstPart).contains("1 executed");
+    assertThat(Duration.ofNanos(side.clock.nanoTime() - began).toMillis())
+        .isBetween(soonestMillis, soonestMillis + 60);
   }
 
   @Test

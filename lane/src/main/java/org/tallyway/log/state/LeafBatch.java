@@ -28,6 +28,9 @@ public final class LeafBatch {
 
   private volatile @Nullable SignedBatch signed;
 
+  /** A batch may be made before its leaves are. */
+  private volatile long firstSlot = -1;
+
   public LeafBatch(ReservedWindow window, List<Leaf> leaves) {
     this(window, leaves, Map.of());
   }
@@ -71,7 +74,10 @@ public final class LeafBatch {
   }
 
   public long slotAt(int position) {
-    return leaves.get(position).slot();
+    if (firstSlot < 0) {
+      firstSlot = leaves.getFirst().slot();
+    }
+    return firstSlot + position;
   }
 
   public ReservedWindow window() {

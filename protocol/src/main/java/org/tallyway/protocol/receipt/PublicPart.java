@@ -70,7 +70,11 @@ public final class PublicPart implements Wire {
   }
 
   public String format() {
-    return PREFIX + Bytes.wrap(toBytes()).base64Url();
+    return PREFIX + base64Url();
+  }
+
+  String base64Url() {
+    return Bytes.wrap(toBytes()).base64Url();
   }
 
   public static PublicPart decode(Decoder in) {

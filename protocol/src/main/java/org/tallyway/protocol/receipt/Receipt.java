@@ -43,7 +43,10 @@ public record Receipt(PublicPart publicPart, KeyedBody body) {
   }
 
   public String format() {
-    return publicPart.format() + '.' + Bytes.wrap(body.toBytes()).base64Url();
+    return PublicPart.PREFIX
+        + publicPart.base64Url()
+        + '.'
+        + Bytes.wrap(body.toBytes()).base64Url();
   }
 
   /** The decision that the leaf commits to. */

@@ -143,6 +143,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [a-busy-leader-stays](a-busy-leader-stays.md) | One fault makes one change of leader. |
 | [a-starved-leader](a-starved-leader.md) | What tells a sick machine from an overloaded lane. |
 | [a-warm-successor](a-warm-successor.md) | A follower practises on a real lane of its own. |
+| [one-replica-absent](one-replica-absent.md) | A lane of five goes on after a power cut though one replica stays down. |
 | [the-same-machine](the-same-machine.md) | A rebooted replica proves that it is the same machine, and skips the wait for a copy. |
 | [notes-beside-the-blocks](notes-beside-the-blocks.md) | Marks that wait for no block, and the two designs that paid twice in a model. |
 | [resuming-beside-the-original](resuming-beside-the-original.md) | A shard is resumed only once the board shows that no other copy of it has a lease. |

@@ -83,7 +83,7 @@ class CopiedLaneTest {
     }
   }
 
-  private static PartyDirectory copyOnOtherPorts(List<LocalNode> log, Path to) throws IOException {
+  static PartyDirectory copyOnOtherPorts(List<LocalNode> log, Path to) throws IOException {
     Path from = log.getFirst().files().root();
     for (Path path : FileTrees.walk(from).stream().sorted().toList()) {
       Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);

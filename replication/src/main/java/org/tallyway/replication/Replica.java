@@ -193,6 +193,17 @@ public interface Replica<R> extends AutoCloseable {
    */
   default void setUnfit(Optional<String> why) {}
 
+  /**
+   * Lets a group of five or more that has started cold go on with one voter absent. It then
+   * withstands only one old disk among the rest, so a role that has nothing to lose by waiting must
+   * not call this. On the loop.
+   *
+   * @param sameMachine whether this node is known to run where it did before its last reboot. If
+   *     all the rest do, the absent one gets only a second.
+   * @param pressed whether waiting longer would do harm
+   */
+  default void allowOneAbsent(boolean sameMachine, boolean pressed) {}
+
   /** Begins {@link #close} from any thread, and completes when it is done. */
   default CompletableFuture<Void> stop() {
     close();

@@ -68,6 +68,11 @@ public final class RebootProof {
     return own.map(Start::machine);
   }
 
+  /** Whether this replica ran on this machine before its last reboot, in whatever tenure. */
+  boolean isSameMachine() {
+    return saved.filter(held -> shows(held.note())).isPresent();
+  }
+
   /** Whether this replica held that tenure before its machine's last reboot. */
   boolean shows(long note) {
     return own.isPresent()

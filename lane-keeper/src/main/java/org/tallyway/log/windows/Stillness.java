@@ -31,8 +31,12 @@ final class Stillness {
   boolean isIdle(Status status) {
     see(status);
     return status.timeMs() - sinceMs >= timing.sealMs() - timing.marginMs()
-        || status.lane(lane).open().stream()
-            .anyMatch(open -> status.timeMs() >= open.deadlineMs() - timing.marginMs());
+        || isSealPressing(status);
+  }
+
+  boolean isSealPressing(Status status) {
+    return status.lane(lane).open().stream()
+        .anyMatch(open -> status.timeMs() >= open.deadlineMs() - timing.marginMs());
   }
 
   private long stepsIn(Status status) {

@@ -113,6 +113,11 @@ final class TenureCheck {
     }
   }
 
+  /** Whether a window has reached its margin, so that waiting longer risks the bond. */
+  boolean isSealPressing(Status status) {
+    return stillness.isSealPressing(status);
+  }
+
   /** What shows that this node has worked the lane, in this process or in one that it replaced. */
   Heritage heritage() {
     return new Heritage(heldTenure, heldBeforeReboot, reboot.machine(), countsFrom);

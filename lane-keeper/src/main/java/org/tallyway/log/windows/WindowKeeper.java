@@ -209,7 +209,12 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
 
   /** Does whatever is due. */
   public void review() {
-    outlook().ifPresent(seen -> tenureCheck.observe(seen.status()));
+    Optional<Status> status = outlook().map(NewestCertificate::status);
+    status.ifPresent(tenureCheck::observe);
+    lane.replica()
+        .allowOneAbsent(
+            around.reboot().isSameMachine(),
+            status.filter(tenureCheck::isSealPressing).isPresent());
     lane.replica().setUnfit(unfitness());
     lane.machine().ifPresent(this::review);
     whole = holdsWholeHistory();

@@ -83,6 +83,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private volatile Optional<String> successor = Optional.empty();
   private long tickDueAt;
   private boolean opened;
+  private boolean hasServed;
   private boolean stopping;
   private boolean stopped;
 
@@ -107,7 +108,7 @@ public final class RaftReplica<R> implements Replica<R> {
     applier = new Applier<>(machines, directories, log, world, submissions::applied, this::settle);
     repair = new Repair(seat, world, directories, applier, check);
     rosterCheck = new RosterCheck(register, log, world);
-    restartRollCall = new RestartRollCall(seat, log, links, world, rosterCheck);
+    restartRollCall = new RestartRollCall(seat, log, links, world, rosterCheck, this::isCold);
     voter =
         new Voter(
             seat.name(),
@@ -351,6 +352,11 @@ public final class RaftReplica<R> implements Replica<R> {
   }
 
   @Override
+  public void allowOneAbsent(boolean sameMachine, boolean pressed) {
+    restartRollCall.allowOneAbsent(sameMachine, pressed);
+  }
+
+  @Override
   public void noteCaller(String whereabouts, int bytes) {
     if (standing.leading()) {
       placement.noteCaller(whereabouts, bytes);
@@ -440,6 +446,7 @@ public final class RaftReplica<R> implements Replica<R> {
       case Message.RollCall call -> {
         rosterCheck.noteRollCall(from);
         links.to(from).ifPresent(RpcPeer::redialNow);
+        voter.seeTerm(restartRollCall.termToAnswer(call));
         restartRollCall.answer(from, call);
       }
       case Message.Report report -> restartRollCall.hear(from, report);
@@ -456,6 +463,10 @@ public final class RaftReplica<R> implements Replica<R> {
           confirm(nonce, index -> links.send(from, new Message.Current(nonce, index)));
     }
     settle();
+  }
+
+  private boolean isCold() {
+    return !hasServed && voter.leader().isEmpty();
   }
 
   private boolean sharesHistory(Anchor copiersPrefix) {
@@ -576,6 +587,7 @@ public final class RaftReplica<R> implements Replica<R> {
     log.trimHeap(Math.min(applier.applied(), heldByAll()));
     advanceHandOver();
     boolean serving = readiness.update();
+    hasServed |= serving;
     standing.setServing(serving);
     standing.setLeading(
         serving

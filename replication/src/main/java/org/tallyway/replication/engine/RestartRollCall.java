@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Anchor;
@@ -42,9 +43,21 @@ final class RestartRollCall {
   /** Each peer's last answer, of whichever round. */
   private final Map<String, Message.Report> lastReports = new TreeMap<>();
 
+  private final BooleanSupplier cold;
+  private Message.Willing allowed = Message.Willing.NO;
   private int forcedTerm;
 
-  RestartRollCall(Seat seat, GroupLog log, Outbox outbox, World world, RosterCheck rosterCheck) {
+  /**
+   * @param cold whether this process has never served, and knows no leader
+   */
+  RestartRollCall(
+      Seat seat,
+      GroupLog log,
+      Outbox outbox,
+      World world,
+      RosterCheck rosterCheck,
+      BooleanSupplier cold) {
+    this.cold = cold;
     this.rosterCheck = rosterCheck;
     claims = new Claims(seat.dataDir(), world);
     this.seat = seat;
@@ -108,8 +121,37 @@ final class RestartRollCall {
     }
   }
 
+  void allowOneAbsent(boolean sameMachine, boolean pressed) {
+    allowed = sameMachine ? Message.Willing.AT_ONCE : Message.Willing.IF_PRESSED;
+    rule.setPressed(pressed);
+  }
+
+  /** The term that this node should be in, at least, as it answers. */
+  int termToAnswer(Message.RollCall call) {
+    return willing() == Message.Willing.NO ? 0 : call.fence();
+  }
+
+  /**
+   * A node that has served may have seen the group at work, and would vouch for copies of the
+   * others. One whose disk is known to be sound needs no other proof.
+   */
+  private Message.Willing willing() {
+    if (allowed == Message.Willing.NO || log.blank() || !cold.getAsBoolean()) {
+      return Message.Willing.NO;
+    }
+    return rule.mayResume() || caughtUp() ? Message.Willing.AT_ONCE : allowed;
+  }
+
   void answer(String from, Message.RollCall call) {
-    Runnable answer = () -> outbox.send(from, report(call.nonce()));
+    Runnable answer =
+        () -> {
+          Message.Report report = report(call.nonce());
+          if (call.fence() == 0) {
+            outbox.send(from, report);
+          } else {
+            log.afterSync(() -> outbox.send(from, report));
+          }
+        };
     call.claim().ifPresentOrElse(claim -> claims.keep(from, claim, answer), answer);
   }
 
@@ -135,8 +177,12 @@ final class RestartRollCall {
     silences.heard(from);
     lastReports.put(from, report);
     rule.hear(from, report);
+    boolean wasAdmitted = admitted();
     if (closeRound() && !admitted() && rule.disputing().isEmpty()) {
       callRoll();
+    }
+    if (admitted() && !wasAdmitted && rule.fence() > 0) {
+      LOG.log(System.Logger.Level.WARNING, "The roll call is over, with one voter absent");
     }
   }
 
@@ -317,7 +363,9 @@ final class RestartRollCall {
 
   private void callRoll() {
     seat.others()
-        .forEach(node -> outbox.send(node, new Message.RollCall(rule.nonce(), rule.claim())));
+        .forEach(
+            node ->
+                outbox.send(node, new Message.RollCall(rule.nonce(), rule.claim(), rule.fence())));
   }
 
   private Message.Report report(long nonce) {
@@ -343,6 +391,7 @@ final class RestartRollCall {
         log.outline().erasThrough(log.last().index()),
         log.commitIndex(),
         rosterCheck.newestChange(),
-        log.lostEnd().orElse(Position.START));
+        log.lostEnd().orElse(Position.START),
+        willing());
   }
 }

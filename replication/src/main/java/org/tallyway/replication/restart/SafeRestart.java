@@ -26,7 +26,7 @@ import org.tallyway.replication.wire.Message;
  * id. <em>Roll call</em>: all other voters report in two successive rounds with unchanged boot ids,
  * and the newest log reported becomes this node's floor. <em>Resume</em>: the disk holds all that
  * the last life's {@link Mark} names, and a majority, of this node and {@link Witness}es, knows of
- * no other copy since.
+ * no other copy since. A roll call may do without one voter: see {@link ShortRound}.
  *
  * <p>It does no I/O and keeps no time. The caller repeats the roll call until {@link #caughtUp},
  * and raises its term to {@link #spentTerm}.
@@ -51,6 +51,9 @@ public final class SafeRestart {
   private Position floor = Position.START;
   private int spentTerm;
   private long admittedAt;
+  private boolean pressed;
+  private boolean lastRoundWasShort;
+  private int fence;
 
   /** A disk that ends before this may lack what another life confirmed, and gets no mark. */
   private Position markFrom = Position.START;
@@ -87,6 +90,16 @@ public final class SafeRestart {
    */
   public Optional<Entry> claim() {
     return claim;
+  }
+
+  /** The term that the others must be in before they answer, or 0. */
+  public int fence() {
+    return lastRoundWasShort ? fence : 0;
+  }
+
+  /** Says whether waiting longer for an absent voter would do harm. */
+  public void setPressed(boolean now) {
+    pressed = now;
   }
 
   /** Whether acknowledgements count. */
@@ -173,13 +186,13 @@ public final class SafeRestart {
   }
 
   /**
-   * Ends the round if everybody has answered, and admits the node if it was the second such round.
+   * Ends the round if enough have answered, and admits the node if it was the second such round.
    *
    * @param own what this node would report itself
    * @return whether a new round has begun
    */
   public boolean closeRound(Message.Report own) {
-    if (caughtUp(own.last()) || !excused.containsAll(missing(own))) {
+    if (caughtUp(own.last())) {
       return false;
     }
     Map<String, Long> boots = new TreeMap<>();
@@ -194,11 +207,21 @@ public final class SafeRestart {
         term = Math.max(term, report.term());
       }
     }
+    boolean isShort = !excused.containsAll(missing(own));
+    if (isShort && !ShortRound.suffices(answers.values(), roster.size() + 1, pressed)) {
+      return false;
+    }
+    lastRoundWasShort = isShort;
+    if (isShort && fence == 0) {
+      fence = term + ShortRound.TERMS_SKIPPED;
+    }
+    boolean fenced =
+        boots.keySet().stream().map(answers::get).allMatch(its -> its.term() >= fence());
     var histories = new Histories(answers, roster.size() + 1);
     disputing = histories.settleFor(own) ? Set.of() : histories.disputing();
     Position newest = histories.newest();
     long index = Math.max(newest.index(), own.last().index());
-    if (disputing.isEmpty() && boots.equals(earlierBoots)) {
+    if (disputing.isEmpty() && fenced && boots.equals(earlierBoots)) {
       admit(term, newest, index, newest);
     }
     claim = Optional.of(new Entry(index + 1, term, new Payload.Join(self, boot)));
@@ -280,6 +303,8 @@ public final class SafeRestart {
     claim = Optional.empty();
     earlierBoots = Map.of();
     excused.clear();
+    lastRoundWasShort = false;
+    fence = 0;
     beginRound();
   }
 

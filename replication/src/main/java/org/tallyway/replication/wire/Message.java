@@ -105,8 +105,18 @@ public sealed interface Message {
   /**
    * @param claim from the second round on, which may admit the caller. It stands in for a join
    *     entry just after the newest log of the round before, in the highest term of that round.
+   * @param fence a term to move to first, if the caller means to do without one voter; or else 0
    */
-  record RollCall(long nonce, Optional<Entry> claim) implements Message {}
+  record RollCall(long nonce, Optional<Entry> claim, int fence) implements Message {}
+
+  /** Whether a node would have its group go on though one voter has not answered the roll call. */
+  enum Willing {
+    NO,
+    /** It has started cold. */
+    IF_PRESSED,
+    /** It has started cold, and can show that it runs where it did before. */
+    AT_ONCE
+  }
 
   /** Asks for entries that damage has taken from the end of the sender's log. */
   record AskEntries(Position after) implements Message {}
@@ -133,12 +143,24 @@ public sealed interface Message {
       Eras eras,
       long commit,
       long newestRosterIndex,
-      Position lostEnd)
+      Position lostEnd,
+      Willing willing)
       implements Message {
     /** The report of a node that can show nothing of its history. */
     public Report(
         long nonce, long boot, int term, Position last, long rosterIndex, List<String> roster) {
-      this(nonce, boot, term, last, rosterIndex, roster, Eras.NONE, 0, rosterIndex, Position.START);
+      this(
+          nonce,
+          boot,
+          term,
+          last,
+          rosterIndex,
+          roster,
+          Eras.NONE,
+          0,
+          rosterIndex,
+          Position.START,
+          Willing.NO);
     }
   }
 

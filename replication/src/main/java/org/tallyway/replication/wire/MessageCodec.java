@@ -94,8 +94,8 @@ public final class MessageCodec {
       case Message.Busy(int term) -> out.choice(Kind.BUSY).i32(term);
       case Message.TakeOver(int term, Position last) ->
           out.choice(Kind.TAKE_OVER).i32(term).put(last);
-      case Message.RollCall(long nonce, Optional<Entry> claim) ->
-          out.choice(Kind.ROLL_CALL).i64(nonce).optional(claim);
+      case Message.RollCall(long nonce, Optional<Entry> claim, int fence) ->
+          out.choice(Kind.ROLL_CALL).i64(nonce).optional(claim).i32(fence);
       case Message.AskEntries(Position after) -> after.encodeWithEra(out.choice(Kind.ASK_ENTRIES));
       case Message.Entries(Run run) -> out.choice(Kind.ENTRIES).put(run);
       case Message.Report report ->
@@ -109,7 +109,8 @@ public final class MessageCodec {
               .put(report.eras())
               .number(report.commit())
               .i64(report.newestRosterIndex())
-              .put(report.lostEnd());
+              .put(report.lostEnd())
+              .choice(report.willing());
       case Message.AskCompare _ -> out.choice(Kind.ASK_COMPARE);
       case Message.AskDigest(long index) -> out.choice(Kind.ASK_DIGEST).number(index);
       case Message.Digest(long index, Hash digest, boolean proven) ->
@@ -158,7 +159,8 @@ public final class MessageCodec {
       case VOTE_COMING -> new Message.VoteComing(in.i32());
       case BUSY -> new Message.Busy(in.i32());
       case TAKE_OVER -> new Message.TakeOver(in.i32(), Position.decode(in));
-      case ROLL_CALL -> new Message.RollCall(in.i64(), decodeClaim(in));
+      case ROLL_CALL ->
+          new Message.RollCall(in.i64(), decodeClaim(in), in.remaining() == 0 ? 0 : in.i32());
       case ASK_ENTRIES -> new Message.AskEntries(Position.decodeWithEra(in));
       case ENTRIES -> new Message.Entries(Run.decode(in));
       case REPORT ->
@@ -172,7 +174,8 @@ public final class MessageCodec {
               decodeEras(in),
               in.remaining() == 0 ? 0 : in.number(),
               in.remaining() == 0 ? 0 : in.i64(),
-              in.remaining() == 0 ? Position.START : Position.decode(in));
+              in.remaining() == 0 ? Position.START : Position.decode(in),
+              in.remaining() == 0 ? Message.Willing.NO : in.choice(Message.Willing.values()));
       case ASK_COMPARE -> new Message.AskCompare();
       case ASK_DIGEST -> new Message.AskDigest(in.number());
       case DIGEST -> new Message.Digest(in.number(), Hash.decode(in), in.bool());

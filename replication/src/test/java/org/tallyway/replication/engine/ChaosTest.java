@@ -41,6 +41,9 @@ class ChaosTest {
 
   private boolean machinesStayUp;
 
+  /** Whether a group may go on with one absent, and so withstands only one old disk. */
+  private boolean hasty;
+
   static LongStream seeds() {
     long first = Long.getLong("tallyway.chaos.first", 0);
     return LongStream.range(first, first + Long.getLong("tallyway.chaos.runs", 40));
@@ -69,6 +72,17 @@ class ChaosTest {
     withstandFaults(Rig.running(sizeFor(seed), seed), seed);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void thatHoldsWhenMachinesOpenSlowlyAndRollCallsDoWithoutOneVoter(long seed) {
+    hasty = true;
+    machinesStayUp = seed % 4 == 0;
+    Rig rig = Rig.running(sizeFor(seed), seed);
+    rig.openTimes = () -> Duration.ofMillis(rig.random.nextInt(600));
+    rig.onStart = life -> life.loop.execute(() -> life.replica.allowOneAbsent(false, true));
+    withstandFaults(rig, seed);
+  }
+
   /** Timeouts of 60 ms to 1.9 s, so that one node's may be shorter than another's heartbeat. */
   private static Tuning anyLimits(RandomGenerator random) {
     Tuning usual = Worlds.SMALL;
@@ -83,8 +97,8 @@ class ChaosTest {
         usual.copyBytesPerSecond() << random.nextInt(8));
   }
 
-  private static int sizeFor(long seed) {
-    return SIZES.get((int) (seed % SIZES.size()));
+  private int sizeFor(long seed) {
+    return hasty ? 5 : SIZES.get((int) (seed % SIZES.size()));
   }
 
   private void withstandFaults(Rig rig, long seed) {
@@ -142,6 +156,10 @@ class ChaosTest {
       rig.start(name);
       return;
     }
+    if (hasty && rig.random.nextInt(6) == 0) {
+      cutPowerOfAllBut(rig, name, size);
+      return;
+    }
     switch (rig.random.nextInt(machinesStayUp ? 22 : 16)) {
       case 0 -> kill(rig, name);
       case 1, 16, 17, 18 -> restart(rig, name, () -> {});
@@ -162,9 +180,24 @@ class ChaosTest {
     }
   }
 
+  /** The one that is spared runs on, cut off. Another may come back on its last moment's disk. */
+  private void cutPowerOfAllBut(Rig rig, String spared, int size) {
+    List<String> rest = rig.lives.keySet().stream().filter(name -> !name.equals(spared)).toList();
+    String restored = anyName(rig);
+    Path backup = rig.backUp(restored);
+    rig.clock.runFor(Duration.ofMillis(rig.random.nextInt(100)));
+    rest.forEach(name -> kill(rig, name));
+    if (rest.contains(restored)) {
+      loseState(restored, size, () -> rig.restore(restored, backup));
+    }
+    rig.isolate(spared);
+    rest.forEach(rig::start);
+    rig.clock.runFor(Duration.ofMillis(rig.random.nextInt(2_500)));
+  }
+
   /** Keeps within the fault bound of the smallest group that the run can have. */
   private void loseState(String name, int size, Runnable fault) {
-    if (recovering.contains(name) || recovering.size() < (size - 1) / 2) {
+    if (recovering.contains(name) || recovering.size() < (hasty ? 1 : (size - 1) / 2)) {
       recovering.add(name);
       fault.run();
     }

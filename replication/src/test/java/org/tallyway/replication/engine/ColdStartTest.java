@@ -2,17 +2,94 @@ package org.tallyway.replication.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
 
 /** A group of five after a power cut, with replicas that are slow or stay away. */
 class ColdStartTest {
+  private static final List<String> FOUR = List.of("n0", "n1", "n2", "n3");
   private static final Duration LONG = Duration.ofSeconds(10);
 
   private final Rig rig = Rig.running(5, 1);
+
+  /** Why four replicas that are pressed must wait all the same. */
+  enum Doubt {
+    A_SECOND_IS_ABSENT,
+    ONE_HAS_AN_EMPTY_DISK,
+    ONE_HAS_RUN_ON,
+    THE_ROLE_DOES_NOT_ALLOW_IT
+  }
+
+  @Test
+  void fourWaitForTheFifthUntilTheyArePressed() {
+    cutPower();
+    FOUR.forEach(name -> allow(rig.start(name), !name.equals("n0"), false));
+    assertThat(electsWithin(LONG)).isFalse();
+
+    FOUR.forEach(name -> allow(rig.life(name), false, true));
+    assertThat(electsWithin(Duration.ofSeconds(1))).isTrue();
+    rig.assertAllHoldEverything();
+    rig.start("n4");
+    rig.assertAllHoldEverything();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fourThatAreWhereTheyWereGiveTheFifthOnlyASecond(boolean rebooted) {
+    rig.commit(5);
+    rig.listed.forEach(rebooted ? rig::kill : rig::killProcess);
+    FOUR.forEach(name -> allow(rig.start(name), rebooted, false));
+
+    assertThat(electsWithin(Duration.ofMillis(900))).isFalse();
+    assertThat(electsWithin(Duration.ofSeconds(1))).isTrue();
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aCommandSurvivesThoughOneOfItsThreeHoldersIsAbsentAndAnotherIsRestored() {
+    String absent = rig.awaitLeader().name;
+    List<String> rest = rig.followers();
+    Path backup = rig.backUp(rest.get(0));
+    rig.isolate(rest.get(2), rest.get(3));
+    cutPower();
+    rig.heal();
+    rig.restore(rest.get(0), backup);
+    rest.forEach(name -> allow(rig.start(name), false, true));
+
+    rig.assertAllHoldEverything();
+    rig.start(absent);
+    rig.assertAllHoldEverything();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fourThatArePressedStillWait(Doubt doubt) {
+    rig.commit(5);
+    rig.listed.stream()
+        .filter(name -> doubt != Doubt.ONE_HAS_RUN_ON || !name.equals("n3"))
+        .forEach(rig::kill);
+    List.of("n0", "n1", "n2").forEach(rig::start);
+    if (doubt == Doubt.ONE_HAS_AN_EMPTY_DISK) {
+      rig.wipe("n3");
+    }
+    if (doubt != Doubt.A_SECOND_IS_ABSENT && doubt != Doubt.ONE_HAS_RUN_ON) {
+      rig.start("n3");
+    }
+    if (doubt != Doubt.THE_ROLE_DOES_NOT_ALLOW_IT) {
+      rig.lives.values().forEach(life -> allow(life, true, true));
+    }
+    rig.clock.runFor(Duration.ofSeconds(1));
+
+    assertThat(electsWithin(LONG)).isFalse();
+  }
 
   @Test
   void aReplicaAnswersTheRollCallWhileItsMachineOpens() {
@@ -38,7 +115,16 @@ class ColdStartTest {
     assertThat(opening.tape()).isNotNull();
   }
 
+  private void cutPower() {
+    rig.commit(5);
+    rig.listed.forEach(rig::kill);
+  }
+
   private boolean electsWithin(Duration time) {
     return rig.clock.runUntil(() -> !rig.leaders().isEmpty(), time);
+  }
+
+  private static void allow(Life life, boolean sameMachine, boolean pressed) {
+    life.loop.execute(() -> life.replica.allowOneAbsent(sameMachine, pressed));
   }
 }

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Position;
 import org.tallyway.replication.wire.Message;
 
@@ -31,13 +32,15 @@ final class ToyGroup {
     }
   }
 
-  /** A part of the rule for resuming that is left out, to show that the search would notice. */
+  /** A part of the rule that is left out, to show that the search would notice. */
   enum Flaw {
     NONE,
     DISK_NOT_COMPARED,
     ROLL_CALLS_NOT_SEEN,
     JOINS_NOT_SEEN,
-    NO_WITNESSES
+    NO_WITNESSES,
+    FENCE_NOT_KEPT,
+    TWO_OLD_DISKS
   }
 
   /** A disk, and the memory that only a reboot clears. */
@@ -76,6 +79,7 @@ final class ToyGroup {
       log = stored.log();
       rule = new SafeRestart(String.valueOf(id), random, new MarkPage(memory), this::holds);
       rule.synced(term, last());
+      rule.setPressed(true);
     }
 
     boolean holds(Mark mark) {
@@ -108,13 +112,30 @@ final class ToyGroup {
     }
 
     Message.Report report(long nonce) {
-      return new Message.Report(nonce, rule.boot(), term, last(), 0, names());
+      return report(nonce, term);
+    }
+
+    Message.Report report(long nonce, int saidTerm) {
+      return new Message.Report(
+          nonce,
+          rule.boot(),
+          saidTerm,
+          last(),
+          0,
+          names(),
+          Eras.NONE,
+          0,
+          0,
+          Position.START,
+          willing);
     }
   }
 
   private final int size;
   private final boolean suspectsStarts;
   private final Flaw flaw;
+  private Message.Willing willing = Message.Willing.NO;
+  private int mostDamaged;
   private final Map<Integer, Machine> formerMachines = new HashMap<>();
   private final RandomGenerator random = new SplittableRandom(0);
   private final List<Toy> toys = new ArrayList<>();
@@ -134,12 +155,20 @@ final class ToyGroup {
   ToyGroup(int size, boolean suspectsStarts, Flaw flaw) {
     this.flaw = flaw;
     this.size = size;
+    mostDamaged = (size - 1) / 2;
     this.suspectsStarts = suspectsStarts;
     for (int id = 0; id < size; id++) {
       var empty = new Stored(0, NOBODY, List.of());
       toys.add(new Toy(id, empty, clearMemory(), true));
       disks.add(new ArrayList<>(List.of(empty)));
     }
+  }
+
+  /** Has every node, running or not, always agree to do without one. Only one disk may be old. */
+  ToyGroup inHaste() {
+    willing = Message.Willing.IF_PRESSED;
+    mostDamaged = flaw == Flaw.TWO_OLD_DISKS ? 2 : 1;
+    return this;
   }
 
   List<Integer> everyone() {
@@ -225,7 +254,7 @@ final class ToyGroup {
     List<Stored> history = disks.get(id);
     Stored stored = machine.disk();
     if (!stored.equals(history.getLast())) {
-      if (!damaged.contains(id) && damaged.size() == (size - 1) / 2) {
+      if (!damaged.contains(id) && damaged.size() == mostDamaged) {
         return false;
       }
       damaged.add(id);
@@ -264,7 +293,8 @@ final class ToyGroup {
     if (!caller.serves()) {
       long boot = caller.rule.boot();
       long nonce = caller.rule.nonce();
-      broadcast(id, reach, holdAnswers, peer -> answerRoll(peer, id, boot, nonce));
+      int fence = caller.rule.fence();
+      broadcast(id, reach, holdAnswers, peer -> answerRoll(peer, id, boot, nonce, fence));
     }
   }
 
@@ -352,14 +382,18 @@ final class ToyGroup {
     }
   }
 
-  private Optional<Consumer<Toy>> answerRoll(Toy peer, int caller, long boot, long nonce) {
+  private Optional<Consumer<Toy>> answerRoll(
+      Toy peer, int caller, long boot, long nonce, int fence) {
+    if (flaw != Flaw.FENCE_NOT_KEPT) {
+      peer.see(fence);
+    }
     if (flaw != Flaw.ROLL_CALLS_NOT_SEEN) {
       peer.witness.see(String.valueOf(caller), nonce);
     }
     if (peer.leads && peer.log.stream().noneMatch(item -> item.value() == boot)) {
       peer.add(boot, caller);
     }
-    Message.Report report = peer.report(nonce);
+    Message.Report report = peer.report(nonce, Math.max(peer.term, fence));
     return Optional.of(
         toy -> {
           toy.rule.hear(String.valueOf(peer.id), report);

@@ -5,9 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -15,30 +18,40 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.json.JsonException;
 
 class FrameAnswerTest implements FrameAnswer.Listener {
   private final List<Object> heard = new ArrayList<>();
+  private final Map<Integer, String> byRow = new HashMap<>();
+
+  private void note(BitSet rows, String word) {
+    rows.stream().forEach(row -> byRow.merge(row, word, (_, _) -> "twice"));
+  }
 
   @Override
   public void taken(BitSet rows) {
     heard.add("taken " + rows);
+    note(rows, "taken");
   }
 
   @Override
   public void executed(BitSet rows) {
     heard.add("executed " + rows);
+    note(rows, "executed");
   }
 
   @Override
   public void spent(BitSet rows) {
     heard.add("spent " + rows);
+    note(rows, "spent");
   }
 
   @Override
   public void replied(BitSet rows, PaymentReply reply) {
     heard.add(Map.entry(rows.toString(), reply));
+    note(rows, reply.toString());
   }
 
   @Override
@@ -81,6 +94,49 @@ class FrameAnswerTest implements FrameAnswer.Listener {
                   "{200, 300}",
                   new PaymentReply(new PaymentResult.InDoubt(""), OptionalLong.empty(), true))),
           heard);
+    }
+  }
+
+  @Test
+  void eachRowOfAnyAnswerIsHeardOnceWithItsOwnResultWhereverTheAnswerIsCut() {
+    var retry = new PaymentReply(new PaymentResult.Retry(PaymentResult.Delay.BANK_DOWN, "é", 9));
+    Map<PaymentReply, String> results =
+        Map.of(
+            new PaymentReply(new PaymentResult.Executed("r")),
+            "executed",
+            new PaymentReply(new PaymentResult.AlreadySpent("r")),
+            "spent",
+            retry,
+            retry.toString());
+    List<PaymentReply> replies =
+        results.keySet().stream().sorted(Comparator.comparing(results::get)).toList();
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new SplittableRandom(seed);
+      var writer = new FrameAnswer.Writer();
+      var stream = new ByteArrayOutputStream();
+      Map<Integer, String> written = new HashMap<>();
+      int rows =
+          random.nextInt(1, 1 + (FrameAnswer.row(BatchFrame.MOST_IN_REQUEST, 0) >> seed % 12));
+      for (int row : random.ints(rows, 0, rows).distinct().toArray()) {
+        PaymentReply reply = replies.get(random.nextInt(replies.size()));
+        writer.taken(row);
+        writer.result(row, reply);
+        written.put(row, results.get(reply));
+        if (random.nextInt(1 + seed * seed) == 0) {
+          stream.writeBytes(writer.drain().body());
+        }
+      }
+      stream.writeBytes(writer.drain().body());
+      byte[] bytes = stream.toByteArray();
+
+      heard.clear();
+      byRow.clear();
+      var reader = new FrameAnswer.Reader(this);
+      for (int from = 0, end; from < bytes.length; from = end) {
+        end = Math.min(bytes.length, from + random.nextInt(500));
+        reader.read(Arrays.copyOfRange(bytes, from, end));
+      }
+      assertEquals(written, byRow, "seed " + seed);
     }
   }
 

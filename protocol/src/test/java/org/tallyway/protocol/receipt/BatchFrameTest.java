@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
@@ -94,6 +97,50 @@ class BatchFrameTest {
         BatchFrame.parseAll(BatchFrame.join(frames)).stream().map(BatchFrame::header).toList());
     frames.add(frameOf(1, 1));
     assertThrows(InvalidException.class, () -> BatchFrame.parseAll(BatchFrame.join(frames)));
+  }
+
+  /** A header's signature is checked later, so a changed header may be read. */
+  @Test
+  void aMangledRequestIsRefusedOrGivesOnlyRowsThatItsHeadersProve() {
+    int refused = 0;
+    for (int round = 0; round < 100; round++) {
+      byte[] sound =
+          BatchFrame.join(
+              random.ints(random.nextInt(1, 4), 1, 40).mapToObj(rows -> frameOf(rows, 3)).toList());
+      Set<Leaf> leaves = leavesIn(sound);
+      for (int i = 0; i < 100; i++) {
+        try {
+          assertTrue(leaves.containsAll(leavesIn(mangled(sound))));
+        } catch (InvalidException expected) {
+          refused++;
+        }
+      }
+    }
+
+    assertTrue(refused > 5000 && refused < 10_000, refused + " were refused");
+  }
+
+  private static Set<Leaf> leavesIn(byte[] request) {
+    return BatchFrame.parseAll(request).stream()
+        .flatMap(frame -> frame.toPay().stream().mapToObj(frame::leaf))
+        .collect(Collectors.toSet());
+  }
+
+  /** Puts up to eight other bytes in place of a few. */
+  private byte[] mangled(byte[] sound) {
+    int at = random.nextInt(random.nextBoolean() ? sound.length : headerBytes);
+    int end = Math.min(sound.length, at + random.nextInt(1, 9));
+    byte[] instead = new byte[random.nextBoolean() ? end - at : random.nextInt(9)];
+    if (random.nextBoolean()) {
+      random.nextBytes(instead);
+    } else {
+      Arrays.fill(instead, (byte) -1);
+    }
+    return ByteBuffer.allocate(sound.length - (end - at) + instead.length)
+        .put(sound, 0, at)
+        .put(instead)
+        .put(sound, end, sound.length - end)
+        .array();
   }
 
   @Test

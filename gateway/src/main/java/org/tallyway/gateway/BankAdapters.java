@@ -245,11 +245,6 @@ final class BankAdapters {
         IntSupplier gateways = this::gateways;
         IntSupplier atOnce =
             () -> requestsAtOnce(bank, StripeLimits.transfersAtOnce(gateways.getAsInt()));
-        int place =
-            context.trust().nodes(Role.GATEWAY).stream()
-                .map(Node::name)
-                .toList()
-                .indexOf(context.config().name());
         SharedPlaces shared =
             bank.options().containsKey("requests_at_once")
                 ? SharedPlaces.NOT_NEEDED
@@ -258,7 +253,7 @@ final class BankAdapters {
             new Keyed(
                 bank,
                 atOnce.getAsInt(),
-                StripeLimits.onReads(atOnce, gateways, place).sharing(shared));
+                StripeLimits.onReads(atOnce, gateways, place()).sharing(shared));
         var options =
             new StripeProvider.Options(
                 isSet(bank, TEST_MODE), isSet(bank, NEVER_RESENT), Declarations.payeeCodes(bank));
@@ -368,7 +363,7 @@ final class BankAdapters {
       Function<Loop, HttpClient> http) {
     URI url = url(bank);
     Supplier<String> token = token(bank);
-    var keyed = new Keyed(bank, usualRequests, ReadLimits.none());
+    var keyed = new Keyed(bank, usualRequests, ReadLimits.among(this::gateways, place()));
     return loop ->
         keyed.bank(
             loop, new HttpProvider(http.apply(loop), url, bank.name(), token, terms, neverResent));
@@ -415,6 +410,13 @@ final class BankAdapters {
     int limit = count(bank, RATE, 1, 1_000_000);
     return new RequestPacer(
         new RateShare(context.loop(), bank.name(), limit, this::gateways, ledger::borrowRate), now);
+  }
+
+  private int place() {
+    return context.trust().nodes(Role.GATEWAY).stream()
+        .map(Node::name)
+        .toList()
+        .indexOf(context.config().name());
   }
 
   @SuppressWarnings("ReferenceEquality") // Asked for each request, and a reload makes a new one.

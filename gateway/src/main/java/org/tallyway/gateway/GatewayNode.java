@@ -104,6 +104,8 @@ public final class GatewayNode implements RunningNode {
                             atItsAddress(watch, inside),
                             counts(watch.publicKey())))
                 .toList());
+    board.doze().start(context.loop(), () -> context.trust().nodes(Role.GATEWAY).size());
+    context.reportDozing(board.doze()::isOn);
     ledger =
         LedgerClient.forGateway(
             context.rpc(), context.newLoop("gateway-ledger"), context::trust, board::status);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,6 +32,7 @@ public final class AgreedPins {
   private static final System.Logger LOG = System.getLogger(AgreedPins.class.getName());
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final Duration PAUSE_WITHOUT_ANSWER = Duration.ofMillis(250);
+  private static final int PERIODS_IN_DOZE = 4;
   private static final byte[] NOTHING = {};
 
   /**
@@ -62,6 +64,7 @@ public final class AgreedPins {
   private final Set<PublicKey> overruled = new HashSet<>();
   private final String self;
   private volatile Supplier<List<String>> ownVoters = List::of;
+  private volatile BooleanSupplier dozes = () -> false;
   private List<List<String>> electorates = List.of();
   private volatile Set<PublicKey> agreed = Set.of();
 
@@ -80,15 +83,18 @@ public final class AgreedPins {
   }
 
   public static AgreedPins of(NodeContext node) {
-    return new AgreedPins(
-        node.loop(),
-        node.rpc(),
-        node.config().name(),
-        node.config().pinnedWatches(),
-        () ->
-            IntStream.range(0, node.trust().shards())
-                .mapToObj(shard -> LedgerClient.replicas(node.trust(), shard))
-                .toList());
+    var pins =
+        new AgreedPins(
+            node.loop(),
+            node.rpc(),
+            node.config().name(),
+            node.config().pinnedWatches(),
+            () ->
+                IntStream.range(0, node.trust().shards())
+                    .mapToObj(shard -> LedgerClient.replicas(node.trust(), shard))
+                    .toList());
+    pins.dozes = node::isDozing;
+    return pins;
   }
 
   /**
@@ -141,7 +147,8 @@ public final class AgreedPins {
       lists.put(peer.node(), Decoder.parse(list, Word::decode));
     }
     tally();
-    loop.schedule(lists.containsKey(peer.node()) ? PERIOD : PAUSE_WITHOUT_ANSWER, () -> ask(peer));
+    Duration period = dozes.getAsBoolean() ? PERIOD.multipliedBy(PERIODS_IN_DOZE) : PERIOD;
+    loop.schedule(lists.containsKey(peer.node()) ? period : PAUSE_WITHOUT_ANSWER, () -> ask(peer));
   }
 
   private void tally() {

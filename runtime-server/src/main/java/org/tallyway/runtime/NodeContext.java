@@ -89,6 +89,7 @@ public final class NodeContext implements AutoCloseable {
   private final FreeDisk freeDisk;
   private volatile List<String> bankKeyChecks = List.of();
   private volatile IntSupplier canServe = () -> Integer.MAX_VALUE;
+  private volatile BooleanSupplier dozing = () -> false;
   private volatile @Nullable Reloaded<Credentials> credentials;
   private @Nullable OwnPasses passes;
   private @Nullable Rpc rpc;
@@ -177,6 +178,15 @@ public final class NodeContext implements AutoCloseable {
 
   public List<String> bankKeyChecks() {
     return bankKeyChecks;
+  }
+
+  /** Lets the node's routine questions to others be rare while it has no work. */
+  public void reportDozing(BooleanSupplier dozes) {
+    dozing = dozes;
+  }
+
+  public boolean isDozing() {
+    return dozing.getAsBoolean();
   }
 
   /**

@@ -44,6 +44,7 @@ public final class AmendmentFollower {
         heard -> {
           var _ = node.learn(heard);
         });
+    feed.dozeWhile(node::isDozing);
     feed.poll();
     Supplier<Response> readiness =
         () ->

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.board.Certificate;
@@ -26,6 +27,8 @@ public final class StatusFeed implements AutoCloseable {
   private static final Duration CURRENT_AGE = Duration.ofSeconds(5);
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
+  private static final Duration PAUSE_IN_DOZE = Duration.ofSeconds(4);
 
   /** How closely to follow. */
   public enum Pace {
@@ -60,6 +63,7 @@ public final class StatusFeed implements AutoCloseable {
   private @Nullable CompletableFuture<Boolean> wanted;
   private Loop.@Nullable Timer pause;
   private volatile boolean closed;
+  private volatile BooleanSupplier dozes = () -> false;
 
   /** Starts following. {@code loop} must be the one that {@code board} runs on. */
   public StatusFeed(BoardApi board, Loop loop, Pace pace) {
@@ -67,6 +71,11 @@ public final class StatusFeed implements AutoCloseable {
     this.loop = loop;
     this.pace = pace;
     loop.execute(this::read);
+  }
+
+  /** While this holds, it reads only every 4 s, or when it is {@linkplain #refresh asked to}. */
+  public void dozeWhile(BooleanSupplier idle) {
+    dozes = idle;
   }
 
   /** The newest status, or empty before the first. Its height never falls. */
@@ -155,7 +164,7 @@ public final class StatusFeed implements AutoCloseable {
     } else if (wanted != null || pace.pause().isZero() || age().compareTo(pace.pause()) > 0) {
       read();
     } else {
-      pause = loop.schedule(pace.pause(), this::read);
+      pause = loop.schedule(dozes.getAsBoolean() ? PAUSE_IN_DOZE : pace.pause(), this::read);
     }
   }
 }

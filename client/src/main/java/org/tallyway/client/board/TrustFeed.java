@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -31,6 +32,7 @@ public final class TrustFeed implements Supplier<Trust> {
   private static final System.Logger LOG = System.getLogger(TrustFeed.class.getName());
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final int POLLS_PER_RETIREMENT_READ = 4;
+  private static final int POLLS_PER_READ_IN_DOZE = 8;
 
   private final Loop loop;
   private final BoardClient board;
@@ -41,7 +43,9 @@ public final class TrustFeed implements Supplier<Trust> {
   private Retirements retirements = Retirements.NONE;
   private IntConsumer onFailure = _ -> {};
   private final AtomicInteger failures = new AtomicInteger();
+  private BooleanSupplier dozes = () -> false;
   private int polls;
+  private int pollsInDoze;
   private volatile Trust trust;
   private boolean complained;
 
@@ -89,6 +93,11 @@ public final class TrustFeed implements Supplier<Trust> {
     onFailure = listener;
   }
 
+  /** While this holds, amendments are read only every 4 s. Set it before the first poll. */
+  public void dozeWhile(BooleanSupplier idle) {
+    dozes = idle;
+  }
+
   /** Asks the board twice a second from half a second on, until the loop stops. */
   public void follow() {
     loop.dispatch(() -> loop.schedule(PAUSE, this::poll));
@@ -96,6 +105,10 @@ public final class TrustFeed implements Supplier<Trust> {
 
   public void poll() {
     loop.dispatch(this::askForRetirements);
+    if (dozes.getAsBoolean() && ++pollsInDoze % POLLS_PER_READ_IN_DOZE != 0) {
+      follow();
+      return;
+    }
     catchUp()
         .whenComplete(
             (_, failure) -> {

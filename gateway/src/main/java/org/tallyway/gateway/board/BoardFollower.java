@@ -64,6 +64,11 @@ public final class BoardFollower implements BoardView, AutoCloseable {
   /** For every lane that there can be. One that is yet to be added has nothing to audit. */
   private final List<Lag> lags;
 
+  private final Doze doze = new Doze();
+
+  /** Completes once the board and the watches have been heard after a doze, or are late. */
+  private volatile CompletableFuture<Void> woken = CompletableFuture.completedFuture(null);
+
   public BoardFollower(
       Loop loop, Genesis genesis, BoardApi board, List<VouchFeed.Source> pinnedWatches) {
     this.loop = loop;
@@ -73,6 +78,28 @@ public final class BoardFollower implements BoardView, AutoCloseable {
     statuses = new StatusFeed(board, loop, StatusFeed.Pace.LIGHT);
     vouches = new VouchFeed(loop, genesis, pinnedWatches, this::updateLags);
     statuses.onRise(_ -> updateLags());
+    statuses.dozeWhile(doze::isOn);
+    vouches.dozeWhile(doze::isOn);
+  }
+
+  public Doze doze() {
+    return doze;
+  }
+
+  @Override
+  public boolean isWaking() {
+    doze.end(this::wake);
+    return !woken.isDone();
+  }
+
+  private void wake() {
+    var heard = new CompletableFuture<Void>();
+    woken = heard;
+    loop.execute(
+        () -> {
+          loop.schedule(WAIT_FOR_WATCHES, () -> heard.complete(null));
+          var _ = statuses.refresh().runAfterBoth(vouches.wake(), () -> heard.complete(null));
+        });
   }
 
   @Override
@@ -113,7 +140,7 @@ public final class BoardFollower implements BoardView, AutoCloseable {
 
   @Override
   public void refresh(Consumer<Boolean> rose) {
-    CompletableFuture<Boolean> read = statuses.refresh();
+    CompletableFuture<Boolean> read = statuses.refresh().thenCombine(woken, (newer, _) -> newer);
     Loop.Timer patience = loop.schedule(REFRESH_PATIENCE, () -> read.complete(false));
     read.thenAccept(
         result ->
@@ -182,6 +209,11 @@ public final class BoardFollower implements BoardView, AutoCloseable {
       @Override
       public Optional<Status> status() {
         return BoardFollower.this.status();
+      }
+
+      @Override
+      public boolean isWaking() {
+        return BoardFollower.this.isWaking();
       }
 
       @Override

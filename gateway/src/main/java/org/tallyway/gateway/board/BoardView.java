@@ -24,6 +24,14 @@ public interface BoardView {
   /** Whether that, or the watches have yet to be heard on it. Nobody is accused meanwhile. */
   boolean mayHaveForked();
 
+  /**
+   * Notes that there is work, and says whether all this is still as old as a {@link Doze} has left
+   * it. {@link #refresh} waits until it is not.
+   */
+  default boolean isWaking() {
+    return false;
+  }
+
   /** Reads the status again, and soon says whether a newer one came. */
   void refresh(Consumer<Boolean> rose);
 

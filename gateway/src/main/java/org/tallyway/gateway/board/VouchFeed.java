@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ import org.tallyway.runtime.Loop;
  */
 public final class VouchFeed implements AutoCloseable {
   private static final Duration PAUSE_WITHOUT_NEWS = Duration.ofMillis(250);
+
+  private static final Duration PAUSE_IN_DOZE = Duration.ofSeconds(8);
 
   /** Short, since a starting gateway pays nothing until a watch counts. */
   private static final Duration PAUSE_WHILE_IGNORED = Duration.ofMillis(50);
@@ -39,6 +42,7 @@ public final class VouchFeed implements AutoCloseable {
   private final Genesis genesis;
   private final List<Follower> followers;
   private final Runnable onNews;
+  private volatile BooleanSupplier dozes = () -> false;
   private boolean closed;
 
   /** Starts following. {@code onNews} runs on the loop after each newer vouch. */
@@ -48,6 +52,17 @@ public final class VouchFeed implements AutoCloseable {
     this.onNews = onNews;
     followers = pinned.stream().map(Follower::new).toList();
     followers.forEach(follower -> loop.execute(follower::poll));
+  }
+
+  /** While this holds, each watch is asked only now and then. */
+  void dozeWhile(BooleanSupplier idle) {
+    dozes = idle;
+  }
+
+  /** Ends such a pause, and completes once each watch that had one has answered. On the loop. */
+  CompletableFuture<Void> wake() {
+    return CompletableFuture.allOf(
+        followers.stream().map(Follower::wake).toArray(CompletableFuture<?>[]::new));
   }
 
   /** A pinned watch's vouch that covers the window. */
@@ -96,6 +111,9 @@ public final class VouchFeed implements AutoCloseable {
     private volatile boolean answered;
     private volatile boolean tried;
     private boolean ignored;
+    private Loop.@Nullable Timer doze;
+    private CompletableFuture<List<Signed<Vouch>>> asked =
+        CompletableFuture.completedFuture(List.of());
 
     Follower(Source source) {
       this.source = source;
@@ -104,6 +122,16 @@ public final class VouchFeed implements AutoCloseable {
     long windows(int lane) {
       Signed<Vouch> vouch = byLane.get(lane);
       return vouch == null ? 0 : vouch.message().window() + 1;
+    }
+
+    CompletableFuture<?> wake() {
+      if (doze == null) {
+        return CompletableFuture.completedFuture(null);
+      }
+      doze.cancel();
+      doze = null;
+      poll();
+      return asked.exceptionally(_ -> List.of());
     }
 
     void poll() {
@@ -115,7 +143,7 @@ public final class VouchFeed implements AutoCloseable {
           tried = false;
         }
         ignored = false;
-        var _ = source.api().vouches(reportedWindows).whenCompleteAsync(this::take, loop);
+        asked = source.api().vouches(reportedWindows).whenCompleteAsync(this::take, loop);
       } else {
         byLane.clear();
         showsFork = false;
@@ -146,6 +174,15 @@ public final class VouchFeed implements AutoCloseable {
       }
       if (news) {
         loop.execute(onNews);
+      }
+      if (dozes.getAsBoolean()) {
+        doze =
+            loop.schedule(
+                PAUSE_IN_DOZE,
+                () -> {
+                  var _ = wake();
+                });
+      } else if (news) {
         poll();
       } else {
         loop.schedule(PAUSE_WITHOUT_NEWS, this::poll);

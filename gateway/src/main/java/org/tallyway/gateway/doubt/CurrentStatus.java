@@ -15,7 +15,12 @@ public final class CurrentStatus {
 
   /** Says whether the board gave a newer status that can be believed. Use it on the view's loop. */
   public static void await(BoardView board, Consumer<Boolean> done) {
-    await(board, TRIES, done);
+    if (board.isWaking()) {
+      // A board node that lags could pass for current against the status from before a doze.
+      board.refresh(_ -> await(board, TRIES, done));
+    } else {
+      await(board, TRIES, done);
+    }
   }
 
   private static void await(BoardView board, int tries, Consumer<Boolean> done) {

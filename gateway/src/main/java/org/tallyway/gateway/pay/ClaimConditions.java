@@ -106,6 +106,9 @@ final class ClaimConditions {
   }
 
   private Verdict byStatus(Payment payment) {
+    if (boardView.isWaking() && !payment.statusReadAgain) {
+      return new ReadStatusAgain();
+    }
     // In this order, or a newer status could vouch for the age of this one.
     boolean fresh = boardView.isFresh();
     Status status = boardView.status().orElse(null);

@@ -182,6 +182,7 @@ final class PaymentSide {
             stage.genesis,
             stage,
             List.of(new VouchFeed.Source(stage.watch.publicKey(), stage)));
+    boardFollower.doze().start(loop, listedGateways::size);
     var ledger =
         counting(
             new LedgerClient(

@@ -88,6 +88,10 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   boolean convicts;
   boolean forked;
   boolean watchIsDown;
+
+  /** For a status or for vouches. */
+  int questions;
+
   boolean proofsHang;
   int lanes = 1;
   private final List<SigningKey> partyKeys = new ArrayList<>();
@@ -247,6 +251,7 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
 
   @Override
   public CompletableFuture<List<Signed<Vouch>>> vouches(long knownWindows) {
+    questions++;
     if (watchIsDown) {
       return CompletableFuture.failedFuture(
           new CompletionException(new IllegalStateException("down")));
@@ -292,6 +297,7 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   @Override
   public CompletableFuture<Certified<List<String>>> status(
       long leastHeight, boolean withCheckpoints) {
+    questions++;
     return certified(List::of);
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank.keyed;
 
+import java.time.Duration;
 import java.util.function.IntSupplier;
 
 /**
@@ -21,6 +22,18 @@ public record ReadLimits(
   public static ReadLimits none() {
     return new ReadLimits(
         Polls.unlimited(), Polls.unlimited(), Integer.MAX_VALUE, () -> Integer.MAX_VALUE);
+  }
+
+  /**
+   * For a provider that sets no limit, where hundreds of gateways would still read the same list
+   * dozens of times a second. The idle ones take turns, and one that pays reads as usual.
+   */
+  public static ReadLimits among(IntSupplier gateways, int place) {
+    return new ReadLimits(
+        new Polls(Duration.ofMillis(500), 1, 0, gateways, place),
+        new Polls(Duration.ofSeconds(3), 1, 0, gateways, place),
+        Integer.MAX_VALUE,
+        () -> Integer.MAX_VALUE);
   }
 
   /** The same, where each transfer needs one of these places too. */

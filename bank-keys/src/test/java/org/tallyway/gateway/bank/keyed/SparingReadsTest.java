@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankNews;
@@ -56,6 +58,30 @@ class SparingReadsTest {
     clock.runFor(Duration.ofDays(30));
     assertThat(GATEWAYS * reads).isBetween(4000, 7500);
     assertThat(fullReads).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, false, 350, 430", "300, false, 24, 32", "300, true, 350, 430"})
+  void ofHundredsOfGatewaysOnlyThoseThatPayReadOftenAtAnyProvider(
+      int gateways, boolean pays, int least, int most) {
+    var standing =
+        new Standing(
+            "bank",
+            new Ledger(),
+            () -> perSecond,
+            ReadLimits.among(() -> gateways, 0),
+            () -> OptionalLong.of(loop.utcMillis()),
+            loop.nanoTime());
+    var bank = new KeyedBank(loop, new Stripe(), standing, 1);
+    loop.execute(bank::followReturns);
+    for (int second = 0; second < 3600; second++) {
+      if (pays) {
+        pay(bank, second);
+      }
+      clock.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(reads).isBetween(least, most);
   }
 
   @Test

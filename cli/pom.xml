@@ -35,6 +35,13 @@
     </dependency>
     <dependency>
       <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-board</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
       <artifactId>tallyway-testkit</artifactId>
       <scope>test</scope>
     </dependency>

@@ -77,10 +77,14 @@ final class BoardSession implements AutoCloseable {
 
   /** All of them, in order. */
   List<Conviction> convictions() throws InterruptedException {
+    return convictionsFrom(0);
+  }
+
+  List<Conviction> convictionsFrom(long first) throws InterruptedException {
     List<Conviction> all = new ArrayList<>();
-    for (long count = funds().status().convictions().size(); all.size() < count; ) {
+    for (long count = funds().status().convictions().size(); first + all.size() < count; ) {
       repeat(
-              () -> board.convictions(all.size(), BoardApi.MAX_ITEMS),
+              () -> board.convictions(first + all.size(), BoardApi.MAX_ITEMS),
               page -> !page.value().isEmpty())
           .value()
           .forEach(proven -> all.add(proven.item()));
@@ -170,7 +174,7 @@ final class BoardSession implements AutoCloseable {
   }
 
   /** Sends an order until it is confirmed or refused. */
-  private Progress send(Signed<AccountOrder> order) throws InterruptedException {
+  Progress send(Signed<AccountOrder> order) throws InterruptedException {
     return repeat(
             () -> board.order(order),
             reply ->

@@ -2,8 +2,8 @@ package org.tallyway.cli.board;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.board.http.StatusJson;
 import org.tallyway.cli.shell.Exit;
@@ -28,7 +28,12 @@ import picocli.CommandLine.Option;
     name = "bond",
     description = "Show, post or withdraw the operator's bond.",
     footer = "  tallyway bond show",
-    subcommands = {BondCommand.Show.class, BondCommand.Post.class, BondCommand.Withdraw.class})
+    subcommands = {
+      BondCommand.Show.class,
+      BondCommand.Post.class,
+      StandbyCommand.class,
+      BondCommand.Withdraw.class
+    })
 public final class BondCommand extends Group {
 
   /** A command that ends by printing the certified funds. */
@@ -117,8 +122,19 @@ public final class BondCommand extends Group {
         description = "What to move into the bond. Default: what it lacks of the minimum.")
     @Nullable Long amount;
 
+    @Option(
+        names = "--spare",
+        paramLabel = "FILE",
+        description =
+            "Post nothing, and write the order for the next bond to FILE, for `bond standby`.")
+    @Nullable Path spare;
+
     @Override
     Certified<Funds> act(BoardSession board, Certified<Funds> before) throws InterruptedException {
+      if (spare != null) {
+        signSpare(board, before, spare);
+        return before;
+      }
       if (amount == null && before.status().standing() == Standing.ACTIVE) {
         err()
             .println("The bond already stands, so nothing was posted. Give --amount to add to it.");
@@ -132,7 +148,7 @@ public final class BondCommand extends Group {
       }
       if (before.value().bond() == 0) {
         var _ = board.accountKey();
-        BondWait.await(conditions(board, before.value().bondNumber()), err());
+        BondWait.await(BondWait.ofAnyBond(board, target, before.value().bondNumber()), err());
       }
       long lacking = Math.max(0, board.genesis().operator().minimumBond() - before.value().bond());
       return board.order(
@@ -141,12 +157,29 @@ public final class BondCommand extends Group {
           "See `tallyway bond show` for the balance and `tallyway status` for open windows.");
     }
 
-    /** In order. The demands come last, since an earlier condition may cause some to be filed. */
-    private List<BondWait.Condition> conditions(BoardSession board, long lastBond)
-        throws InterruptedException {
-      return List.of(
-          EndedSearches.of(board, target, lastBond),
-          new OlderDemands(board.api(), board.genesis().timing(), () -> board.funds().status()));
+    private void signSpare(BoardSession board, Certified<Funds> now, Path file) {
+      Genesis genesis = board.genesis();
+      if (now.status().standing() != Standing.ACTIVE) {
+        throw new Failure(
+            Exit.REFUSED,
+            "a spare can replace only a bond that stands",
+            "Run `tallyway bond post` first.");
+      }
+      long least = genesis.operator().minimumBond();
+      long balance =
+          now.value().balances().get(Funds.position(genesis.operator().account(), genesis));
+      long posted = amount == null ? least : amount;
+      if (posted < least || posted > balance) {
+        throw new Failure(
+            Exit.REFUSED,
+            "the board would refuse a bond of " + posted,
+            "It must be at least %d, and the operator's balance is %d.".formatted(least, balance));
+      }
+      SpareOrder.sign(posted, now, genesis, board.accountKey()).write(file);
+      err()
+          .println(
+              "Nothing was posted. Give %s to `tallyway bond standby`, away from the log's machines. Any other order of the bond or the key voids it."
+                  .formatted(file));
     }
   }
 

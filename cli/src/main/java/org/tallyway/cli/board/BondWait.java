@@ -4,13 +4,14 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.tallyway.cli.shell.Target;
 
 /**
  * Holds a new bond back while something that the last one has paid for could take it too. A bond
  * that stands is not held back from being added to.
  */
 final class BondWait {
-  private static final Duration PAUSE = Duration.ofMillis(500);
+  private static final Duration PAUSE = Duration.ofMillis(250);
 
   /** One thing that must be over before a new bond is posted. */
   interface Condition {
@@ -19,6 +20,14 @@ final class BondWait {
   }
 
   private BondWait() {}
+
+  /** In order. The demands come last, since an earlier condition may cause some to be filed. */
+  static List<Condition> ofAnyBond(BoardSession board, Target target, long lastBond)
+      throws InterruptedException {
+    return List.of(
+        EndedSearches.of(board, target, lastBond),
+        new OlderDemands(board.api(), board.genesis().timing(), () -> board.funds().status()));
+  }
 
   /** Returns once every condition holds. It says each new reason for waiting once. */
   static void await(List<Condition> conditions, PrintWriter err) throws InterruptedException {
@@ -35,8 +44,7 @@ final class BondWait {
     }
   }
 
-  private static Optional<String> firstObstacle(List<Condition> conditions)
-      throws InterruptedException {
+  static Optional<String> firstObstacle(List<Condition> conditions) throws InterruptedException {
     for (Condition condition : conditions) {
       Optional<String> why = condition.obstacle();
       if (why.isPresent()) {

@@ -62,6 +62,7 @@ def builds() -> list[Job]:
         Job("build.launcher", "./tallyway --version", 0),
         Job("build.archive", 'scripts/release "$OUT"', 0),
         Job("build.npm", "cd web && { [[ node_modules -nt package-lock.json ]] || npm ci; }", 0),
+        Job("build.later", "scripts/build-later-release e2e/target/release-later", 0),
         *(_old_release(commit) for commit in _old_commits()),
     ]
 
@@ -90,8 +91,8 @@ def checks(wanted: Callable[[str], bool]) -> list[Job]:
 
 
 def _lints() -> list[Job]:
-    python = ".ci board/model ledger/model promisecheck realday examples"
-    python += " scripts/cost-of-a-payment scripts/restart-figures"
+    python = ".ci board/model ledger/model runtime/model promisecheck realday examples"
+    python += " scripts/cost-of-a-payment scripts/restart-figures scripts/outage-figures"
     python += " scripts/feed-figures"
     return [
         # A module that stopped at a warning would hide those above it, so the warnings are read here.
@@ -121,7 +122,8 @@ def _lints() -> list[Job]:
         Job("lint.python", f"ruff check {python}"),
         Job(
             "lint.python-types",
-            "mypy --strict .ci/*.py board/model ledger/model examples/python/*.py scripts/cost-of-a-payment"
+            "mypy --strict .ci/*.py board/model ledger/model runtime/model examples/python/*.py"
+            " && mypy --strict scripts/cost-of-a-payment && mypy --strict scripts/outage-figures"
             " && mypy --strict scripts/restart-figures && mypy --strict scripts/feed-figures"
             " && mypy --config-file promisecheck/pyproject.toml -p promisecheck -p realday",
         ),
@@ -200,6 +202,8 @@ def _junit(name: str, classes: list[TestClass], cores: int, timed: bool = False,
             option += f' -Dtallyway.archive="{OUT}/build.archive"'
         if re.search(r"\wReleases?\b", sources):
             needs += [_old_release(commit).name for commit in _old_commits()]
+        if "build-later-release" in sources:
+            needs.append("build.later")
     tests = ",".join(each.qualified for each in classes)
     command = f"./tallyway test -q -Pall -pl {module} -am -Dtest={tests} -Dtallyway.job={name} {option}"
     return Job(name, command, cores, tuple(needs), timed, junit=True, patient=module == "simulator")
@@ -209,8 +213,7 @@ def _old_release(commit: str) -> Job:
     home = f"e2e/target/release-{commit}"
     unpack = f"mkdir -p {home} && git archive {commit} | tar -xC {home}"
     command = f"[[ -e {home}/tallyway ]] || ({unpack}); {home}/tallyway --version"
-    # A first start runs a cluster. These two releases pick its ports from one range, so they take turns.
-    return Job(f"build.{commit}", command, 0, ("build.7a7aeed",) if commit == "0b5e62a" else ())
+    return Job(f"build.{commit}", command, 0)
 
 
 def _old_commits() -> list[str]:

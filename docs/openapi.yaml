@@ -761,7 +761,7 @@ paths:
       operationId: postPaymentsBatch
       tags: [gateway]
       summary: Pay some rows of batches that the log has signed
-      description: The log makes this call by itself, and its formats may change with any release. It gives its token under the scheme `Tallyway-N`, where N is its `peer_version`, and any other is refused. A payment may be answered for before the ledger has recorded it.
+      description: The log makes this call by itself, and its formats may change with any release. It gives its token under the scheme `Tallyway-N`, where N is its `active_version`. A gateway refuses one that its program does not know. A payment may be answered for before the ledger has recorded it.
       security: [gateway: []]
       requestBody:
         required: true
@@ -1554,6 +1554,30 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/upgrade:
+    post:
+      operationId: postUpgrade
+      tags: [log, ledger]
+      summary: Give up the way back to the older program, or finish an upgrade
+      description: >-
+        Use `tallyway upgrade finish`, which sends `finish: false` to every replica before it sends `true` to any.
+        A node whose `peer_version` is not `version` answers 409.
+      security: [admin: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [version, finish]
+              properties:
+                version: {type: integer}
+                finish: {type: boolean}
+            example: {version: 5, finish: false}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [active_version], properties: {active_version: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/shard:
     get:
       operationId: getShard
@@ -1921,7 +1945,8 @@ components:
       properties:
         ready: {type: boolean}
         leader: {type: boolean}
-        peer_version: {type: integer, description: "It must be the same on every log, ledger and gateway node."}
+        peer_version: {type: integer, description: "The version of its program. Log, ledger and gateway nodes may differ by one during an upgrade."}
+        active_version: {type: integer, description: "The version that it uses. On a log, ledger or gateway node, it rises to `peer_version` with `tallyway upgrade finish`."}
         detail: {type: string}
         concerns: {type: array, items: {type: string}, description: "What needs a person's attention, whether or not the node is ready."}
         term: {type: integer, description: "From a log or ledger replica: its Raft term. Of two nodes that say they lead, the later term does."}

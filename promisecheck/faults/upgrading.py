@@ -113,10 +113,8 @@ def upgrade_half(trial: Trial) -> None:
 
 
 def upgrade(trial: Trial) -> None:
-    """Board nodes and watches of 0.1.0 go first. Later ones go last, as other parties' may."""
+    """Board nodes and watches go last, as other parties' may."""
     cluster, deployment = trial.cluster, trial.cluster.deployment
-    if max(cluster.metric(node, "tallyway_board_level") for node in deployment.role("board")) < 2:
-        _one_at_a_time(trial, deployment.role("board", "watch"))
     _switch(trial)
     _one_at_a_time(trial, deployment.nodes)
     with trial.logged([], "raising levels"):

@@ -24,6 +24,7 @@ import org.tallyway.cli.doubts.DoubtsCommand;
 import org.tallyway.cli.doubts.FetchCommand;
 import org.tallyway.cli.group.MemberCommand;
 import org.tallyway.cli.group.RecoverCommand;
+import org.tallyway.cli.group.UpgradeCommand;
 import org.tallyway.cli.local.DemoCommand;
 import org.tallyway.cli.local.DownCommand;
 import org.tallyway.cli.local.DrillCommand;
@@ -123,6 +124,7 @@ final class Commands {
     add(Section.OPERATE, "amend", AmendCommand.class);
     add(Section.OPERATE, "member", MemberCommand.class);
     add(Section.OPERATE, "recover", RecoverCommand.class);
+    add(Section.OPERATE, "upgrade", UpgradeCommand.class);
     add(Section.OPERATE, "rotate", RotateCommand.class);
     add(Section.OPERATE, "bond", BondCommand.class);
     add(Section.OPERATE, "key", KeyCommand.class);

@@ -146,15 +146,15 @@ class LiveFuzzTest {
   }
 
   @Test
-  void aPeerOfANewerVersionIsRefusedAndLogged() throws Exception {
+  void aPeerBeyondTheNextVersionIsRefusedAndLogged() throws Exception {
     LocalNode node = cluster.nodes(Role.LEDGER).getFirst();
-    try (Socket socket = PeerSocket.greet(node.node(), PeerSocket.VERSION + 1)) {
+    try (Socket socket = PeerSocket.greet(node.node(), PeerSocket.VERSION + 2)) {
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
     Web.until(
         "it is logged",
         () ->
             contentOf(node.logFile().toFile())
-                .contains("speaks version " + (PeerSocket.VERSION + 1) + " of the peer protocol"));
+                .contains("speaks version " + (PeerSocket.VERSION + 2) + " of the peer protocol"));
   }
 }

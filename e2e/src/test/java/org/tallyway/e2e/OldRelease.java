@@ -8,9 +8,6 @@ import org.tallyway.sandbox.cluster.Shell;
 /** An earlier release, built from this repository's history. The build is kept between runs. */
 enum OldRelease {
   V0_1_0("7a7aeed"),
-  V0_2_0("0b5e62a"),
-  V0_2_1("1ba0dbf"),
-  V0_3_0("e795ae1"),
   V0_4_0("3aa5269");
 
   private final String commit;

@@ -210,7 +210,7 @@ class OpenApiTest {
       Cluster cluster, Role role, OpenApi.Operation operation, String path, byte[] body) {
     LocalNode node = cluster.nodes(role).getFirst();
     operation.checkRequest(body);
-    String scheme = path.equals(FrameAnswer.PATH) ? SameRelease.SCHEME : "";
+    String scheme = path.equals(FrameAnswer.PATH) ? SameRelease.scheme() : "";
     Web.Reply reply =
         Web.call(
             node.node().url(), operation.method(), path, scheme + operation.tokenOn(node), body);

@@ -3,6 +3,8 @@ package org.tallyway.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -11,19 +13,24 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.tallyway.client.engine.Endpoints;
-import org.tallyway.protocol.wire.Level;
+import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.sandbox.cluster.Shell;
 import org.tallyway.sandbox.cluster.Throwaway;
 
-/** Follows docs/operating/install.md from each earlier release, while an engine keeps paying. */
+/**
+ * Follows docs/operating/install.md from release 0.4.0, and on to a pretend next one, while an
+ * engine keeps paying.
+ */
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
-@InParts(6)
+@InParts(3)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class UpgradeTest {
+  private static final int LATER = SameRelease.PEER_VERSION + 1;
   private static final List<String> PAID = Payroll.ids("paid", 20);
   private static final List<String> UNPAID = Payroll.ids("unpaid", 5);
 
@@ -40,16 +47,19 @@ class UpgradeTest {
 
   @Test
   void from040AfterTwoReplicasHaveStartedOnThisReleaseTooEarly() throws Exception {
-    var load = foundUnderLoad(OldRelease.V0_4_0);
+    var load = foundUnderLoad(OldRelease.V0_4_0.launcher());
     try (load) {
       old.run("limits", "--per-payout", "EUR=5000", "--per-bank-hour", "EUR=100000000").expect(0);
       oneAtATime(cluster.nodes(Role.BOARD).subList(0, 4), load);
       startEarlyAndGoBack(List.of(cluster.node("log-0-2"), cluster.node("ledger-0-2")));
-      restartInAPause(List.of());
+      switchOver();
       load.awaitProgress();
       adjustAndCancel("beside-old");
       assertThat(cluster.run("limits", "--per-bank-hour", "EUR=200000000").expect(0).out())
           .contains("5000.00 EUR for a payout, 200000000.00 EUR");
+      cluster.kill(cluster.node("board-0"));
+      load.awaitProgress();
+      cluster.start(cluster.node("board-0"));
       oneAtATime(cluster.nodes(Role.BOARD).subList(4, 7), load);
       oneAtATime(cluster.nodes(Role.WATCH), load);
     }
@@ -81,25 +91,9 @@ class UpgradeTest {
   }
 
   @Test
-  void from030BesidePartiesAndWatchesThatUpgradeLater() throws Exception {
-    var load = foundUnderLoad(OldRelease.V0_3_0);
-    try (load) {
-      old.run("limits", "--per-bank-hour", "EUR=100000000").expect(0);
-      load.awaitProgress();
-      oneAtATime(cluster.nodes(Role.BOARD).subList(0, 4), load);
-      restartInAPause(List.of());
-      load.awaitProgress();
-      adjustAndCancel("beside-old");
-      oneAtATime(cluster.nodes(Role.BOARD).subList(4, 7), load);
-      oneAtATime(cluster.nodes(Role.WATCH), load);
-    }
-    assertWhole(load);
-  }
-
-  @Test
   void aNewLogPaysNothingThroughOlderGateways() throws Exception {
     cluster = Cluster.empty();
-    old = new Shell(OldRelease.V0_3_0.launcher(), cluster.file(""));
+    old = new Shell(OldRelease.V0_4_0.launcher(), cluster.file(""));
     old.run("up", "--port", "" + Throwaway.freePorts(), "--gateways", "1", "--replicas", "1")
         .expect(0);
     old.run("pause").expect(0);
@@ -116,65 +110,86 @@ class UpgradeTest {
   }
 
   @Test
-  void from021BesidePartiesAndWatchesThatUpgradeLater() throws Exception {
-    upgradeBesideOthersThatUpgradeLater(OldRelease.V0_2_1);
-  }
+  void theNextReleaseIsRolledInAndOutAndInAgainAndFinishedAmongKills() throws Exception {
+    Path built = Cluster.ROOT.resolve("e2e/target/release-later");
+    new Shell(Cluster.ROOT.resolve("scripts/build-later-release"), built.getParent())
+        .run(built.toString())
+        .expect(0);
+    var load = foundUnderLoad(Cluster.LAUNCHER);
+    try (var later = new Shell(built.resolve("tallyway"), cluster.file(""));
+        load) {
+      LocalNode forgotten = cluster.node("gateway-1");
+      List<LocalNode> others = new ArrayList<>(together());
+      others.removeIf(node -> node.node().equals(forgotten.node()));
+      rollTo(later, others, load);
+      assertThat(later.run("upgrade", "finish").expect(1).err()).contains("gateway-1");
+      rollTo(old, others, load);
+      rollTo(later, others, load);
+      assertThat(later.run("status").out()).contains("7 of 8 nodes run a later release");
 
-  @Test
-  void from020BesidePartiesAndWatchesThatUpgradeLater() throws Exception {
-    upgradeBesideOthersThatUpgradeLater(OldRelease.V0_2_0);
-  }
+      cluster.signal(forgotten, "STOP");
+      Shell.Running finishing = later.start(List.of("upgrade", "finish"));
+      Path kept = dataOf(cluster.node("ledger-0-0")).resolve("peer-version-" + LATER);
+      Web.until("the first disk is kept", () -> Files.exists(kept));
+      finishing.process().destroyForcibly().waitFor();
+      crashInto(later, cluster.leader(Role.LEDGER).orElseThrow());
+      finishing = later.start(List.of("upgrade", "finish"));
+      Web.until("the ledger has finished", () -> activeVersion(cluster.node("gateway-0")) == LATER);
+      crashInto(later, cluster.leader(Role.LOG).orElseThrow());
+      finishing.await().expect(0);
+      load.awaitProgress();
+      assertThat(others).allMatch(node -> activeVersion(node) == LATER);
 
-  private void upgradeBesideOthersThatUpgradeLater(OldRelease release) throws Exception {
-    var load = foundUnderLoad(release);
-    try (load) {
-      load.awaitProgress();
-      oneAtATime(cluster.nodes(Role.BOARD).subList(0, 4), load);
-      switchOver();
-      load.awaitProgress();
-      adjustAndCancel("beside-old");
-      cluster.kill(cluster.node("board-0"));
-      load.awaitProgress();
-      cluster.start(cluster.node("board-0"));
-      oneAtATime(cluster.nodes(Role.BOARD).subList(4, 7), load);
-      assertNoWatchCanStandInForTheLog();
-      oneAtATime(cluster.nodes(Role.WATCH), load);
-      assertNoWatchCanStandInForTheLog();
+      cluster.signal(forgotten, "CONT");
+      awaitRefusalOf(forgotten);
+      rollTo(later, List.of(forgotten), load);
+      Web.until("it learns of the finish", () -> activeVersion(forgotten) == LATER);
+      LocalNode replica = cluster.node("log-0-1");
+      cluster.stop(replica);
+      assertThat(old.run("node", "log-0-1").err()).contains("no way back");
+      start(later, replica);
+      load.close();
+      assertWhole(load);
     }
-    assertWhole(load);
   }
 
-  /** A demand may name a seal from before the watches' upgrade, and only the log has its counts. */
-  private void assertNoWatchCanStandInForTheLog() throws Exception {
-    assertThat(cluster.run("pause", "--timeout", "8").expect(3).err()).contains("past counts");
-    cluster.run("resume").expect(0);
-  }
-
-  @Test
-  void from010WhoseBoardAndWatchesGoFirst() throws Exception {
-    var load = foundUnderLoad(OldRelease.V0_1_0);
-    try (load) {
+  private void rollTo(Shell release, List<LocalNode> nodes, SteadyLoad load) throws Exception {
+    for (LocalNode node : nodes) {
+      cluster.stop(node);
+      start(release, node);
       load.awaitProgress();
-      oneAtATime(cluster.nodes(Role.BOARD), load);
-      Web.until(
-          "the board has left Raft",
-          () ->
-              Web.metric(cluster.url(Role.BOARD), "tallyway_board_level") == Level.NEWEST_OF_BOARD);
-      oneAtATime(cluster.nodes(Role.WATCH), load);
-      Files.copy(
-          cluster.node("gateway-0").files().token(Token.GATEWAY),
-          cluster.node("log-0-0").files().token(Token.GATEWAY));
-      switchOver();
-      load.awaitProgress();
-      cluster.run("pause").expect(0);
-      cluster.run("resume").expect(0);
     }
-    assertWhole(load);
   }
 
-  private SteadyLoad foundUnderLoad(OldRelease release) throws Exception {
+  private void crashInto(Shell release, LocalNode node) throws Exception {
+    cluster.kill(node);
+    start(release, node);
+  }
+
+  private static void start(Shell release, LocalNode node) throws Exception {
+    var _ = release.start(List.of("node", node.node().name()));
+    Web.until(
+        node.node().name() + " is ready",
+        () -> Web.get(node.node().url(), "/health", "").status() == 200);
+  }
+
+  private static long activeVersion(LocalNode node) {
+    return Web.get(node.node().url(), "/health", "").json().number(SameRelease.ACTIVE_FIELD);
+  }
+
+  private static Path dataOf(LocalNode node) {
+    return NodeConfig.load(node.files(), node.node().name()).dataDir();
+  }
+
+  private List<LocalNode> together() {
+    return Stream.of(Role.LOG, Role.GATEWAY, Role.LEDGER)
+        .flatMap(role -> cluster.nodes(role).stream())
+        .toList();
+  }
+
+  private SteadyLoad foundUnderLoad(Path launcher) throws Exception {
     cluster = Cluster.empty();
-    old = new Shell(release.launcher(), cluster.file(""));
+    old = new Shell(launcher, cluster.file(""));
     old.run("up", "--port", "" + Throwaway.freePorts(), "--gateways", "2").expect(0);
     var payroll = new Payroll(old, cluster.file(""), List.of(), List.of());
     paid = payroll.decide(PAID);
@@ -196,10 +211,7 @@ class UpgradeTest {
 
   private void restartInAPause(List<String> leftDown) throws Exception {
     List<LocalNode> together =
-        Stream.of(Role.LOG, Role.GATEWAY, Role.LEDGER)
-            .flatMap(role -> cluster.nodes(role).stream())
-            .filter(node -> !leftDown.contains(node.node().name()))
-            .toList();
+        together().stream().filter(node -> !leftDown.contains(node.node().name())).toList();
     cluster.run("pause").expect(0);
     for (String name : leftDown) {
       cluster.stop(cluster.node(name));
@@ -227,7 +239,13 @@ class UpgradeTest {
     restartInAPause(List.of(forgotten.node().name()));
 
     var _ = old.start(List.of("node", forgotten.node().name()));
-    String refusal = "gateway-1 runs an older release";
+    awaitRefusalOf(forgotten);
+    cluster.stop(forgotten);
+    cluster.start(forgotten);
+  }
+
+  private void awaitRefusalOf(LocalNode gateway) throws Exception {
+    String refusal = gateway.node().name() + " runs an older release";
     Web.until(
         "a ledger node names the old gateway",
         () ->
@@ -235,8 +253,6 @@ class UpgradeTest {
                 .anyMatch(
                     node -> Web.get(node.node().url(), "/health", "").body().contains(refusal)));
     assertThat(cluster.run("status").out()).contains(refusal);
-    cluster.stop(forgotten);
-    cluster.start(forgotten);
   }
 
   /** Both need a pinned watch: one its vouch, and the other its mark of the ledger. */

@@ -122,7 +122,7 @@ final class Web {
   private static Reply send(HttpRequest.Builder request, String token) {
     if (!token.isEmpty()) {
       request.header(
-          "Authorization", token.startsWith(SameRelease.SCHEME) ? token : "Bearer " + token);
+          "Authorization", token.startsWith(SameRelease.scheme()) ? token : "Bearer " + token);
     }
     return CLIENT
         .sendAsync(request.timeout(PATIENCE).build(), HttpResponse.BodyHandlers.ofString())

@@ -164,9 +164,11 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
       SlotId slot = queries.get(i).slot();
       isSure.set(i, isSureOf(slot) && shardOf(slot) == shard);
     }
-    reports(
+    call(
         shard,
+        LedgerMethods.FULL_REPORTS,
         LedgerWire.OUTCOME_QUERIES.encode(queries),
+        LedgerWire.REPORTS,
         reply ->
             done.accept(
                 reply.map(
@@ -174,29 +176,6 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
                         IntStream.range(0, said.size())
                             .mapToObj(i -> believed(said.get(i), isSure.get(i)))
                             .toList())));
-  }
-
-  /**
-   * The ledger may be older than this watch, so the call that every release answers comes first.
-   */
-  private void reports(int shard, byte[] queries, Consumer<Optional<List<PaymentReport>>> done) {
-    call(
-        shard,
-        LedgerMethods.REPORTS,
-        queries,
-        LedgerWire.REPORTS,
-        first -> {
-          if (first.filter(said -> said.contains(PaymentReport.UNKNOWN)).isEmpty()) {
-            done.accept(first);
-          } else {
-            call(
-                shard,
-                LedgerMethods.FULL_REPORTS,
-                queries,
-                LedgerWire.REPORTS,
-                full -> done.accept(full.or(() -> first)));
-          }
-        });
   }
 
   @Override

@@ -59,17 +59,11 @@ public final class LedgerMethods {
   /** Sent to every replica, and not answered. */
   public static final RpcMethod ATTEND = RpcMethod.of("ledger.attend", Role.GATEWAY);
 
-  /** A watch gets only the outcomes that every release can read, and {@code UNKNOWN} for others. */
   public static final RpcMethod REPORTS = RpcMethod.of("ledger.reports", Role.GATEWAY, Role.WATCH);
 
-  /** The same with {@code RECORDED}. A ledger before 0.4.0 does not answer it. */
+  /** The same. A ledger of release 0.4.0 tells a watch of {@code RECORDED} only by this one. */
   public static final RpcMethod FULL_REPORTS =
       RpcMethod.of("ledger.fullReports", Role.GATEWAY, Role.WATCH);
-
-  /**
-   * The outcomes alone, which a pinned watch of release 0.2.0 asks for. It may be another party's.
-   */
-  public static final RpcMethod OUTCOMES = RpcMethod.of("ledger.outcomes", Role.WATCH);
 
   public static final RpcMethod BEGIN_CHECK = RpcMethod.of("ledger.beginCheck", Role.WATCH);
   public static final RpcMethod RECEIPTS = RpcMethod.of("ledger.receipts", Role.WATCH);

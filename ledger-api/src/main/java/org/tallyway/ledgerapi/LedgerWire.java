@@ -9,7 +9,6 @@ import java.util.function.Function;
 import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.PublicKey;
-import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Fate;
@@ -87,23 +86,6 @@ public final class LedgerWire {
   public static final Format<PaymentReport> REPORT =
       new Format<>(PaymentReport::encode, PaymentReport::decode);
   public static final Format<List<PaymentReport>> REPORTS = REPORT.list();
-
-  /** For a caller that may be of any release. */
-  public static final Format<List<PaymentReport>> FIRST_REPORTS =
-      new Format<PaymentReport>(
-              (report, out) -> out.put(inFirstTerms(report)), PaymentReport::decode)
-          .list();
-
-  /** It has no room for a part that came back, and a bare "paid" would be signed as all of it. */
-  public static final Format<List<PaymentReport>> OUTCOMES =
-      new Format<PaymentReport>(
-              (report, out) ->
-                  out.choice(
-                      report.returnedMinor() > 0
-                          ? PaymentOutcome.UNKNOWN
-                          : inFirstTerms(report).outcome()),
-              in -> PaymentReport.of(in.choice(PaymentOutcome.values())))
-          .list();
 
   public static final Format<ChangeQuery> CHANGE_QUERY =
       new Format<>(ChangeQuery::encode, ChangeQuery::decode);
@@ -185,11 +167,6 @@ public final class LedgerWire {
   }
 
   private LedgerWire() {}
-
-  /** A watch before 0.3.0 halts at any outcome that was added after {@code RETURNED}. */
-  private static PaymentReport inFirstTerms(PaymentReport report) {
-    return report.outcome().compareTo(PaymentOutcome.RETURNED) > 0 ? PaymentReport.UNKNOWN : report;
-  }
 
   private static void writeRuns(List<SlotId> slots, Encoder out) {
     out.number(slots.size());

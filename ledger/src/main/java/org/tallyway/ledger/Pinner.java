@@ -13,7 +13,7 @@ import org.tallyway.runtime.rpc.RpcRequest;
 
 /** Gives each pinned watch the {@link Pinning} by which a worker can tell that it is one. */
 record Pinner(NodeContext node, SigningKey accountKey, Predicate<PublicKey> pinned) {
-  /** A watch of 0.2.0 asks once a minute. The second minute is for a clock that is slow. */
+  /** It outlasts many failed renewals, and a clock that is slow. */
   private static final Duration LIFE = Duration.ofMinutes(2);
 
   static void serve(NodeContext node, Predicate<PublicKey> pinned) {

@@ -582,6 +582,7 @@ public final class NodeContext implements AutoCloseable {
               out.writeBooleanField("ready", health.ready());
               out.writeBooleanField("leader", health.leader());
               out.writeNumberField(SameRelease.FIELD, SameRelease.PEER_VERSION);
+              out.writeNumberField(SameRelease.ACTIVE_FIELD, SameRelease.active());
               if (inGroup.isPresent()) {
                 inGroup.get().writeFields(out);
               }

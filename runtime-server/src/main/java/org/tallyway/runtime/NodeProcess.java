@@ -28,8 +28,10 @@ public final class NodeProcess {
     watchForSnapshots();
     HeapBacking.fillIfAsked();
     try (var _ = NodeLock.acquire(config.files(), config.name())) {
+      Rollout.readDisk(config);
       Runnable endGreetings = UpgradeGate.pass(config);
       var context = new NodeContext(config);
+      Rollout.follow(context);
       var node = new CompletableFuture<RunningNode>();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopWithLeave(context, node), "stop"));
       node.complete(role.apply(context));

@@ -22,13 +22,11 @@ import org.tallyway.runtime.rpc.TlsRpc;
 import org.tallyway.runtime.store.BackupSnapshot;
 
 /**
- * Keeps a log or ledger node from touching an older release's data until most of its group runs
- * this release. Until then the older one can take the node back (journal/upgrade-gate.md).
+ * Keeps a log or ledger node from touching the data of a release that it cannot run beside, until
+ * most of its group runs this release. Until then the older one can take the node back
+ * (journal/upgrade-gate.md).
  */
 public final class UpgradeGate {
-  /** In a data directory that this release has taken over. */
-  private static final String MARK = "peer-version-" + SameRelease.PEER_VERSION;
-
   /** Every release has kept a replica's log here. */
   private static final String REPLICA_LOG = "raft";
 
@@ -63,7 +61,7 @@ public final class UpgradeGate {
    *     one loads its data cannot hear it otherwise.
    */
   static Runnable pass(NodeConfig config) {
-    Path mark = config.dataDir().resolve(MARK);
+    Path mark = Rollout.kept(config.dataDir(), SameRelease.PREVIOUS);
     if (!config.role().replicated() || !config.role().isUpgradedTogether() || Files.exists(mark)) {
       return () -> {};
     }

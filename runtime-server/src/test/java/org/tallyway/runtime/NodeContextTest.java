@@ -150,7 +150,8 @@ class NodeContextTest {
       assertThat(health.body())
           .asString()
           .isEqualTo(
-              "{\"ready\":false,\"leader\":true,\"peer_version\":%s}", SameRelease.PEER_VERSION);
+              "{\"ready\":false,\"leader\":true,\"peer_version\":%s,\"active_version\":%s}",
+              SameRelease.PEER_VERSION, SameRelease.PREVIOUS);
       assertThat(get(client, node, "/metrics", "").body())
           .asString()
           .contains(

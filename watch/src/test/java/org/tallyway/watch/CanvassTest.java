@@ -62,8 +62,8 @@ class CanvassTest {
   }
 
   @Test
-  void nodesWithNoCallForAmendmentsAreBelievedOnlyWhileThereAreNone() {
-    assertEquals(OptionalLong.of(OLD.status().height()), canvassOfStatuses(OLD).height());
+  void nodesWithNoCallForAmendmentsAreNotBelieved() {
+    assertEquals(OptionalLong.empty(), canvassOfStatuses(OLD).height());
     assertEquals(OptionalLong.empty(), canvassOfStatuses(NEW).height());
   }
 

@@ -53,7 +53,7 @@ public final class AmendmentFollower {
                 new NodeReadiness.Following(
                         node.trust().charter().amendments().size(),
                         node.bankKeyChecks(),
-                        Optional.of(node.canServe()))
+                        node.canServe())
                     .toJson());
     node.addRoutes(
         routes ->

@@ -25,7 +25,6 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.rpc.RpcMethod;
-import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcResult;
 
 /** Gets items to the leader's {@link Intake}, on this node or another. */
@@ -114,31 +113,15 @@ public final class Relay {
         .flatMap(leader -> peers.named(leader, urgent))
         .ifPresentOrElse(
             leader ->
-                pass(
-                    leader,
+                leader.call(
                     urgent ? OPERATOR_OFFER : visit.turn().forNode() ? NODE_OFFER : PUBLIC_OFFER,
                     offer.toBytes(),
-                    outcome),
+                    TIMEOUT,
+                    outcome::complete),
             () -> outcome.complete(new RpcResult.NotDone("there is no leader")));
     censorshipGuard.noteForwarded(visit.store(), kind, offer.items());
     return outcome.thenApplyAsync(
         result -> believed(said(result, items.size()), visit, offer), desk.worker(visit));
-  }
-
-  /** A leader on release 0.2.0 takes a watch's items only among the public's. */
-  private static void pass(
-      RpcPeer leader, RpcMethod method, byte[] offer, CompletableFuture<RpcResult> outcome) {
-    leader.call(
-        method,
-        offer,
-        TIMEOUT,
-        result -> {
-          if (method.equals(NODE_OFFER) && result instanceof RpcResult.NotDone) {
-            pass(leader, PUBLIC_OFFER, offer, outcome);
-          } else {
-            outcome.complete(result);
-          }
-        });
   }
 
   /** For an item that the leader must have from its sender, and not on another node's word. */

@@ -76,8 +76,7 @@ public final class PauseCommand extends OrderCommand {
 
     try (var network = new Network(() -> trust)) {
       BoardApi board = BoardClient.overHttp(trust, network.loop(), network.http());
-      var cover =
-          new WatchCover(board, board.status(0, false).join().status(), trust.genesis().timing());
+      var cover = new WatchCover(board, board.status(0, false).join().status());
       while (true) {
         List<CompletableFuture<List<JsonValue>>> asked =
             trust.nodes(Role.WATCH).stream()

@@ -90,6 +90,16 @@ public final class StatusCommand extends Subcommand {
             leaders.isEmpty() ? "" : ", led by " + String.join(", ", leaders));
       }
     }
+    long rolled =
+        survey.nodes().stream().filter(node -> node.detail().equals(Survey.UNFINISHED)).count();
+    if (rolled > 0) {
+      long all = survey.nodes().stream().filter(node -> node.role().isUpgradedTogether()).count();
+      row(
+          "upgrade",
+          "%d of %d nodes run a later release, and wait for `tallyway upgrade finish`",
+          rolled,
+          all);
+    }
   }
 
   @SuppressWarnings("AnnotateFormatMethod")

@@ -28,6 +28,8 @@ import org.tallyway.sandbox.cluster.Readiness;
  * @param board absent unless two board nodes gave a certified status
  */
 record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<NodeHealth> nodes) {
+  static final String UNFINISHED = "runs a later release, and waits for `tallyway upgrade finish`";
+
   record Board(
       long height, long timeMs, String standing, long bond, long convictions, long openDemands) {}
 
@@ -83,7 +85,7 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
         nodes);
   }
 
-  /** One node may repeat an old certificate. Unlike a canvass, this also asks release 0.1.0. */
+  /** One node may repeat an old certificate. */
   private static Optional<Status> newestStatus(
       Trust trust, Network network, List<Readiness> reports) {
     List<Status> given =
@@ -156,19 +158,25 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
   static NodeHealth health(Readiness report, List<Readiness> all) {
     Node node = report.node();
     List<String> concerns = new ArrayList<>(report.health().concerns());
-    // An older node cannot know this of itself.
-    if (report.reachable()
+    // An older node cannot know these of itself.
+    if (report.reachable() && report.peerVersion() == 0 && node.role() != Role.BANK) {
+      concerns.add(
+          "This node runs a release from before 0.4.0, with which later ones do not work. Upgrade it to 0.4.0 first.");
+    } else if (report.reachable()
         && node.role().isUpgradedTogether()
         && all.stream()
             .filter(other -> other.node().role().isUpgradedTogether())
             .filter(other -> !UpgradeGate.holds(other.health()))
-            .anyMatch(other -> other.peerVersion() > report.peerVersion())) {
+            .anyMatch(other -> other.activeVersion() > report.peerVersion())) {
       concerns.add(
-          "This node runs an older release than others. "
-              + (node.role() == Role.LOG
-                  ? "Its payouts wait, unless it is from before 0.2.1: no gateway can tell such a log from an engine. "
-                  : "No payout passes between them. ")
-              + "Upgrade the log, the ledger and the gateways together.");
+          "This node runs an older release than others. No payout passes between them. Upgrade it.");
+    }
+    String detail = report.health().detail();
+    if (detail.isEmpty()
+        && node.role().isUpgradedTogether()
+        && report.activeVersion() > 0
+        && report.activeVersion() < report.peerVersion()) {
+      detail = UNFINISHED;
     }
     return new NodeHealth(
         node.name(),
@@ -177,7 +185,7 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
         report.reachable(),
         report.ready(),
         report.health().leader(),
-        report.health().detail(),
+        detail,
         concerns,
         report.voters());
   }

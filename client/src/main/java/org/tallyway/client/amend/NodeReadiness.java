@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.http.HttpClient;
@@ -33,18 +32,14 @@ public sealed interface NodeReadiness {
    * @param known how many amendments it follows
    * @param bankKeys the checks of the bank keys that a log node holds, or a gateway pays with
    * @param canServe how many shards a gateway reaches, or for how many lanes a watch has room.
-   *     Release 0.2.0 does not say, and is the only one that works in a group with 0.1.0.
    */
-  record Following(long known, List<String> bankKeys, Optional<Integer> canServe)
-      implements NodeReadiness {
+  record Following(long known, List<String> bankKeys, int canServe) implements NodeReadiness {
     public byte[] toJson() {
       return Json.object(
           out -> {
             out.writeNumberField("known", known);
             Json.writeList(out, "bank_keys", bankKeys, JsonGenerator::writeString);
-            if (canServe.isPresent()) {
-              out.writeNumberField("can_serve", canServe.get());
-            }
+            out.writeNumberField("can_serve", canServe);
           });
     }
   }
@@ -69,9 +64,7 @@ public sealed interface NodeReadiness {
     try {
       JsonValue body = Json.parse(reply.body());
       return new Following(
-          body.number("known"),
-          body.list("bank_keys", JsonValue::text),
-          body.has("can_serve") ? Optional.of(body.count("can_serve")) : Optional.empty());
+          body.number("known"), body.list("bank_keys", JsonValue::text), body.count("can_serve"));
     } catch (JsonException unreadable) {
       return new Silent();
     }

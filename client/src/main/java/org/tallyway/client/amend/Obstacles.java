@@ -25,9 +25,6 @@ final class Obstacles {
     if (!outdated.isEmpty()) {
       found.add("Upgrade these nodes first: " + String.join(", ", outdated) + ".");
     }
-    if (trust.charter().amendments().isEmpty()) {
-      found.addAll(toFirst(Listing.in(amendment).removed(), trust, nodes));
-    }
     if (amendment.change() instanceof Change.AddBank(String bank, String keyCheck)) {
       found.addAll(toBank(bank, keyCheck, nodes));
     } else if (amendment.change() instanceof Change.AddLanes(int lanes)) {
@@ -60,36 +57,6 @@ final class Obstacles {
     return found;
   }
 
-  /**
-   * A lane that release 0.1.0 leads could not seal after the first amendment. So all of its
-   * replicas must answer, or a majority that would refuse to work with such a one.
-   */
-  private static List<String> toFirst(
-      List<String> removed, Trust trust, Map<Node, NodeReadiness> nodes) {
-    List<String> unsure = new ArrayList<>();
-    for (int lane = 0; lane < trust.lanes(); lane++) {
-      List<Node> replicas = trust.group(Role.LOG, lane);
-      BiPredicate<Node, NodeReadiness> refusesOlder =
-          (node, its) ->
-              replicas.contains(node)
-                  && its instanceof NodeReadiness.Following(_, _, var canServe)
-                  && canServe.isPresent();
-      if (2 * named(nodes, refusesOlder).size() <= replicas.size()) {
-        unsure.addAll(
-            named(
-                nodes,
-                (node, its) -> replicas.contains(node) && its instanceof NodeReadiness.Silent));
-      }
-    }
-    unsure.removeAll(removed);
-    return unsure.isEmpty()
-        ? List.of()
-        : List.of(
-            "These log nodes must answer, to show that they are upgraded: "
-                + String.join(", ", unsure)
-                + ".");
-  }
-
   /** Those of the payment side's nodes in a role that say they cannot serve this many. */
   private static List<String> servingFewer(
       int wanted, Role role, Trust trust, Map<Node, NodeReadiness> nodes) {
@@ -99,7 +66,7 @@ final class Obstacles {
             node.role() == role
                 && node.party().equals(trust.paymentSide())
                 && its instanceof NodeReadiness.Following(_, _, var canServe)
-                && canServe.orElse(wanted) < wanted);
+                && canServe < wanted);
   }
 
   private static List<String> toBank(String bank, String keyCheck, Map<Node, NodeReadiness> nodes) {

@@ -210,7 +210,6 @@ public final class BoardClient implements BoardApi {
             lane,
             (status, proof) -> proof.ifPresent(its -> its.verify(lane, status, genesis)))
         .thenApply(reply -> reply.value().map(proof -> proof.recorded().tenure()))
-        // Nodes of an older release do not know the call.
         .exceptionally(_ -> Optional.empty());
   }
 

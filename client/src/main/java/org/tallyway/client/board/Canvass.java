@@ -102,38 +102,12 @@ public record Canvass(Trust trust, OptionalLong height) {
     return List.copyOf(replies);
   }
 
-  /** Release 0.1.0 has no call for amendments, and its status shows that there are none. */
   private static CompletableFuture<Optional<Reply>> ask(
       Node node, BoardCalls.Page page, Trust trust, BoardTransport.ToAnyNode transport) {
-    return send(node, BoardCalls.AMENDMENTS, page, transport)
-        .thenCompose(
-            result ->
-                result instanceof RpcResult.NotDone && page.from() == 0
-                    ? send(node, BoardCalls.STATUS, false, transport)
-                        .thenApply(status -> readUnamended(status, node.role(), trust))
-                    : CompletableFuture.completedFuture(read(result, page, node.role(), trust)));
-  }
-
-  private static <Q> CompletableFuture<RpcResult> send(
-      Node node, BoardCall<Q, ?> call, Q request, BoardTransport.ToAnyNode transport) {
     var result = new CompletableFuture<RpcResult>();
-    transport.send(
-        node, call, call.asked().toBytes(new BoardCall.Asked<>(0, request)), result::complete);
-    return result;
-  }
-
-  private static Optional<Reply> readUnamended(RpcResult result, Role role, Trust trust) {
-    if (!(result instanceof RpcResult.Reply(byte[] body))) {
-      return Optional.empty();
-    }
-    try {
-      Certificate certificate = BoardCalls.STATUS.answered().parse(body).certificate();
-      return trust.charter().verifyCurrent(certificate).amendments().count() == 0
-          ? Optional.of(new Reply(role, certificate, trust))
-          : Optional.empty();
-    } catch (InvalidException falseReply) {
-      return Optional.empty();
-    }
+    byte[] asked = BoardCalls.AMENDMENTS.asked().toBytes(new BoardCall.Asked<>(0, page));
+    transport.send(node, BoardCalls.AMENDMENTS, asked, result::complete);
+    return result.thenApply(answer -> read(answer, page, node.role(), trust));
   }
 
   private static boolean areEnough(List<Reply> replies) {

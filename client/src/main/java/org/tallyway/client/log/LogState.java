@@ -29,8 +29,7 @@ public record LogState(List<LaneState> lanes) {
           json.text("leader"),
           json.bool("paused"),
           json.bool("sealed"),
-          // An older release does not say.
-          json.bool(json.has("copied") ? "copied" : "sealed"),
+          json.bool("copied"),
           json.text("obstacle"),
           json.has("counts_from")
               ? OptionalLong.of(json.number("counts_from"))

@@ -11,7 +11,6 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.http.HttpClient;
@@ -65,24 +64,19 @@ public record HttpWatch(HttpClient http, URI url, int processes) implements Watc
         .map(bytes -> Decoder.parse(bytes, in -> Signed.decode(in, Vouch::decode)));
   }
 
-  /**
-   * Whether a watch may be unable to give some of a lane's entries by itself. An older release does
-   * not say, so any window that it excludes may lack some.
-   */
+  /** Whether a watch may be unable to give some of a lane's entries by itself. */
   public static boolean lacksEntriesIn(JsonValue lane) {
-    return lane.has("lacks_entries")
-        ? lane.bool("lacks_entries")
-        : vouchIn(lane).filter(vouch -> !vouch.message().excluded().isEmpty()).isPresent();
+    return lane.bool("lacks_entries");
   }
 
-  /** The first seal under which a lane's past counts are held. An older release holds none. */
+  /** The first seal under which a lane's past counts are held. */
   public static long countsFromIn(JsonValue lane) {
-    return lane.has("counts_from") ? lane.number("counts_from") : Windows.MAX_WINDOW;
+    return lane.number("counts_from");
   }
 
-  /** Whether a lane's newest counts are not the sealed ones. An older watch does not say. */
+  /** Whether a lane's newest counts are not the sealed ones. */
   public static boolean countsDifferIn(JsonValue lane) {
-    return lane.has("counts_differ") && lane.bool("counts_differ");
+    return lane.bool("counts_differ");
   }
 
   /** The JSON of a watch's 200. Anything else is thrown as a {@link Problem}. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,8 +26,6 @@ import org.tallyway.runtime.config.Trust;
 
 class ObstaclesTest {
   private static final NodeReadiness SILENT = new NodeReadiness.Silent();
-  private static final NodeReadiness SECOND_RELEASE =
-      new NodeReadiness.Following(0, List.of(), Optional.empty());
   private static final Change RETIRE = new Change.RetireBank("bank-0");
 
   private final Random random = new Random(1);
@@ -41,17 +38,6 @@ class ObstaclesTest {
           node("watch-0", Role.WATCH, "payments"),
           node("watch-1", Role.WATCH, "union"));
   private long number;
-
-  @Test
-  void theFirstAmendmentWaitsForALaneThatMayRunTheFirstRelease() {
-    assertThat(obstacles(RETIRE, Map.of("log-0-a", SILENT, "log-0-b", SILENT)))
-        .contains("log-0-a, log-0-b");
-    assertThat(
-            obstacles(
-                RETIRE,
-                Map.of("log-0-a", SILENT, "log-0-b", SECOND_RELEASE, "log-0-c", SECOND_RELEASE)))
-        .contains("log-0-a");
-  }
 
   @Test
   void aMinorityThatIsDownDelaysNothing() {
@@ -89,7 +75,7 @@ class ObstaclesTest {
   }
 
   private static NodeReadiness serving(int count) {
-    return new NodeReadiness.Following(0, List.of(), Optional.of(count));
+    return new NodeReadiness.Following(0, List.of(), count);
   }
 
   private Trust trust() {

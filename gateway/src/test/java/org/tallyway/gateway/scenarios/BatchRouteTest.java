@@ -127,7 +127,7 @@ class BatchRouteTest implements FrameAnswer.Listener {
   }
 
   private CompletableFuture<Integer> post(byte[] frame) {
-    return post(frame, SameRelease.SCHEME);
+    return post(frame, SameRelease.scheme());
   }
 
   private CompletableFuture<Integer> post(byte[] frame, String scheme) {

@@ -6,7 +6,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -119,7 +118,7 @@ class RecordedTest {
   }
 
   @Test
-  void aWatchHearsOfItOnlyByTheCallThatOlderWatchesLack() {
+  void aWatchHearsOfItByEitherCall() {
     Receipt receipt = issue(Kind.HOLD, null);
     side.sealAndAudit();
     side.pay(0, receipt);
@@ -127,22 +126,18 @@ class RecordedTest {
     String leader = PaymentSide.replica(ledger.shardOf(slot), 0);
     List<OutcomeQuery> queries = List.of(new OutcomeQuery(slot, Optional.empty()));
 
-    Map.of(LedgerMethods.REPORTS, LedgerWire.REPORTS, LedgerMethods.OUTCOMES, LedgerWire.OUTCOMES)
-        .forEach(
-            (method, format) -> {
-              RpcResult answer =
-                  ask(
-                      done ->
-                          side.watch
-                              .connect(leader, side.outside)
-                              .call(
-                                  method,
-                                  LedgerWire.OUTCOME_QUERIES.encode(queries),
-                                  Duration.ofSeconds(1),
-                                  done));
-              assertThat(format.decode(((RpcResult.Reply) answer).body()))
-                  .containsExactly(PaymentReport.UNKNOWN);
-            });
+    RpcResult ofRelease040 =
+        ask(
+            done ->
+                side.watch
+                    .connect(leader, side.outside)
+                    .call(
+                        LedgerMethods.REPORTS,
+                        LedgerWire.OUTCOME_QUERIES.encode(queries),
+                        Duration.ofSeconds(1),
+                        done));
+    assertThat(LedgerWire.REPORTS.decode(((RpcResult.Reply) ofRelease040).body()))
+        .containsExactly(PaymentReport.of(PaymentOutcome.RECORDED));
     var ofThisRelease = new LedgerClient(side.watch, side.outside, List.of(List.of(leader)));
     Optional<List<PaymentReport>> reports = ask(done -> ofThisRelease.outcomes(0, queries, done));
     assertThat(reports).contains(List.of(PaymentReport.of(PaymentOutcome.RECORDED)));

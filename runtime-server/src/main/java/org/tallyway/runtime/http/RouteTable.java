@@ -85,8 +85,8 @@ public final class RouteTable implements Routes {
 
   /** Throws the 401 if the header has none. */
   public static String tokenIn(@Nullable String authorization) {
-    if (authorization != null && authorization.startsWith(SameRelease.SCHEME)) {
-      return authorization.substring(SameRelease.SCHEME.length()).strip();
+    if (authorization != null && SameRelease.hasScheme(authorization)) {
+      return authorization.substring(authorization.indexOf(' ') + 1).strip();
     }
     if (authorization == null
         || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {

@@ -62,6 +62,10 @@ final class Caller implements Link.Listener {
         || (frame.kind() != Frame.Kind.CALL && frame.kind() != Frame.Kind.MESSAGE)) {
       return;
     }
+    if (!newEnough.test(caller.identity())) {
+      link.close("its release is older");
+      return;
+    }
     var request = new Request(loop, link, caller.identity(), frame);
     TlsRpc.Service service = services.get(frame.method());
     if (!link.hasRoom()) {

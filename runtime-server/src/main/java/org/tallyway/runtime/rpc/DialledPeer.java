@@ -74,6 +74,7 @@ final class DialledPeer implements RpcPeer, Link.Listener {
   private Loop.@Nullable Timer redial;
   private long unsentBytes;
   private int firstMethod;
+  private int answeredWith;
   private int lastCall;
   private long redialMillis = MIN_REDIAL_MILLIS;
   private String whyDown = "";
@@ -219,7 +220,7 @@ final class DialledPeer implements RpcPeer, Link.Listener {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel fresh) {
-                fresh.pipeline().addLast(new Greeting((_, _) -> secure(fresh)));
+                fresh.pipeline().addLast(new Greeting((version, _) -> secure(fresh, version)));
               }
             });
     Channel dialled = connecting.channel();
@@ -260,7 +261,8 @@ final class DialledPeer implements RpcPeer, Link.Listener {
         : "cannot connect to " + address;
   }
 
-  private void secure(Channel greeted) {
+  private void secure(Channel greeted, int version) {
+    answeredWith = version;
     link = Link.over(greeted, loop, tls.dialling(greeted.alloc()), this);
   }
 
@@ -284,6 +286,10 @@ final class DialledPeer implements RpcPeer, Link.Listener {
   @Override
   public void received(Link from, Frame frame) {
     if (callee != null && callee.cutsOff(from, tls.trust())) {
+      return;
+    }
+    if (callee != null && !versions.worksWith(callee.identity().role(), answeredWith)) {
+      from.close("it runs an older release");
       return;
     }
     if (state == State.FIRST_DIAL || state == State.DOWN) {

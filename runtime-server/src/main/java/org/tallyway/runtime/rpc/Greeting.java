@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * The 12 bytes that each side sends before TLS starts: "TWRP", the version, and the first method to
  * be called. The method is only a hint of which loop should own the connection, given before there
- * is any TLS state to move. The caller chooses the version, and the other side repeats it.
+ * is any TLS state to move. {@link PeerVersions} chooses the versions.
  */
 final class Greeting extends ByteToMessageDecoder {
   private static final int MAGIC = 0x54575250;
@@ -42,7 +42,7 @@ final class Greeting extends ByteToMessageDecoder {
     int version = in.readInt();
     int method = in.readInt();
     in.skipBytes(in.readableBytes());
-    if (ours && version >= PeerVersions.FIRST && version <= PeerVersions.NEWEST) {
+    if (ours && version >= PeerVersions.FIRST && version <= PeerVersions.NEXT) {
       context.pipeline().remove(this);
       listener.greeted(version, method);
       return;

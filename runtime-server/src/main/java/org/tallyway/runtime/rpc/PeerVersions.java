@@ -10,16 +10,24 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.SameRelease;
 
 /**
- * Decides which version of the peer protocol two nodes must share, and remembers who was refused.
+ * Decides which programs may call each other, and remembers who was refused.
  *
- * <p>The log, the ledger and the gateways are upgraded together, so they speak only the newest
- * version among themselves, and their calls need no fallback. Board nodes and watches may belong to
- * other parties, who upgrade when they choose. Their calls must stay as they are in the first.
+ * <p>Among the log, the ledger and the gateways, a greeting names the caller's program. A node
+ * takes the next release's too, since that speaks as this one does until its upgrade is finished.
+ * Board nodes and watches may belong to other parties, who upgrade when they choose. Their calls
+ * must stay as release 0.4.0 knows them.
  */
 final class PeerVersions {
+  /** Every release before 0.5.0 greets so in calls to or from a board node or a watch. */
   static final int FIRST = 1;
 
+  /** That of release 0.4.0. Any earlier release hangs up on it. */
+  private static final int OF_OTHER_PARTIES = 4;
+
   static final int NEWEST = SameRelease.PEER_VERSION;
+
+  /** The highest that a caller may greet with. */
+  static final int NEXT = NEWEST + 1;
 
   private static final System.Logger LOG = System.getLogger(PeerVersions.class.getName());
 
@@ -33,14 +41,28 @@ final class PeerVersions {
     this.own = own;
   }
 
-  /** The version that this node dials such a peer with, and the least that it takes from one. */
+  /** The version that this node dials such a peer with. */
   int with(Role peer) {
-    return own.isUpgradedTogether() && peer.isUpgradedTogether() ? NEWEST : FIRST;
+    return isUpgradedWith(peer) ? NEWEST : OF_OTHER_PARTIES;
+  }
+
+  /** The caller's role is not known yet. */
+  static int answerTo(int greeting) {
+    return greeting == FIRST ? OF_OTHER_PARTIES : Math.min(greeting, NEWEST);
+  }
+
+  /** Whether this node works with a peer that greeted or answered with this version. */
+  boolean worksWith(Role peer, int version) {
+    return !isUpgradedWith(peer) || version >= SameRelease.least();
+  }
+
+  private boolean isUpgradedWith(Role peer) {
+    return own.isUpgradedTogether() && peer.isUpgradedTogether();
   }
 
   /** Whether to serve a caller that greeted with this version. Any thread. */
   boolean admits(Identity caller, int version) {
-    if (version >= with(caller.role())) {
+    if (worksWith(caller.role(), version)) {
       return true;
     }
     forgetStopped();
@@ -62,7 +84,7 @@ final class PeerVersions {
 
   private static String explain(String node) {
     return node
-        + " runs an older release, so its calls are refused. Upgrade the log, the ledger and the"
-        + " gateways together, as docs/operating/install.md describes.";
+        + " runs an older release, so its calls are refused. Upgrade it,"
+        + " as docs/operating/install.md describes.";
   }
 }

@@ -152,7 +152,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
     EventLoop home = first != null && first.loop() instanceof EventLoop real ? real : acceptor;
     Runnable start =
         () -> {
-          Greeting.send(channel, version, method);
+          Greeting.send(channel, PeerVersions.answerTo(version), method);
           Link.over(
               channel,
               home,

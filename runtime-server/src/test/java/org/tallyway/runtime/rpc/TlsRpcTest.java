@@ -227,17 +227,17 @@ class TlsRpcTest {
         .allMatch(concern -> concern.startsWith(caller + " runs an older release"));
   }
 
-  /** An older node hangs up on any version but the first. */
+  /** Release 0.4.0 hangs up on any version above 4, and earlier ones on that too. */
   @ParameterizedTest
   @CsvSource({
     "gateway-0, ledger-0-a, 5",
     "log-0-a, ledger-0-a, 5",
-    "watch-0, ledger-0-a, 1",
-    "board-1, board-0, 1",
-    "log-0-a, board-0, 1",
-    "ledger-0-a, board-0, 1"
+    "watch-0, ledger-0-a, 4",
+    "board-1, board-0, 4",
+    "log-0-a, board-0, 4",
+    "ledger-0-a, board-0, 4"
   })
-  void aCallerGreetsInTheFirstVersionWhereAnotherPartyMayRunEitherEnd(
+  void aCallerGreetsAsRelease040WhereAnotherPartyMayRunEitherEnd(
       String caller, String callee, int version) throws IOException {
     NodeContext dialler = deployment.start(caller);
     int port = deployment.config(callee).peerListen().port();

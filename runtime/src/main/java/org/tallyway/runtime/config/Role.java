@@ -25,7 +25,10 @@ public enum Role {
     return this == BOARD || this == LOG || this == LEDGER;
   }
 
-  /** Whether it is one of the roles whose nodes must all run one release. */
+  /**
+   * Whether it is one of the roles whose nodes must all run one release, or be on their way to the
+   * next.
+   */
   public boolean isUpgradedTogether() {
     return this == LOG || this == LEDGER || this == GATEWAY;
   }

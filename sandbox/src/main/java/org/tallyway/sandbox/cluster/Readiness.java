@@ -20,7 +20,12 @@ import org.tallyway.runtime.json.JsonValue;
  * @param voters its group's, if it is a log or ledger node that has a log
  */
 public record Readiness(
-    Node node, boolean reachable, Health health, List<String> voters, long peerVersion) {
+    Node node,
+    boolean reachable,
+    Health health,
+    List<String> voters,
+    long peerVersion,
+    long activeVersion) {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Asks all the nodes at once, and waits for each to answer or time out. */
@@ -54,7 +59,8 @@ public record Readiness(
               true,
               new Health(body.bool("ready"), body.bool("leader"), detail, concerns),
               body.has("voters") ? body.list("voters", JsonValue::text) : List.of(),
-              body.has(SameRelease.FIELD) ? body.number(SameRelease.FIELD) : 0);
+              body.has(SameRelease.FIELD) ? body.number(SameRelease.FIELD) : 0,
+              body.has(SameRelease.ACTIVE_FIELD) ? body.number(SameRelease.ACTIVE_FIELD) : 0);
         } catch (JsonException e) {
           yield unreachable(
               node, "its answer, HTTP " + response.status() + ", was no health report");
@@ -64,6 +70,6 @@ public record Readiness(
   }
 
   private static Readiness unreachable(Node node, String why) {
-    return new Readiness(node, false, new Health(false, false, why), List.of(), 0);
+    return new Readiness(node, false, new Health(false, false, why), List.of(), 0, 0);
   }
 }

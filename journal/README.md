@@ -196,6 +196,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | --- | --- |
 | [an-order-names-what-it-removes](an-order-names-what-it-removes.md) | Limits merge one by one, and resuming a bank pays only what was shown. |
 | [upgrade-gate](upgrade-gate.md) | An early restart can go back to the older release. |
+| [rolling-upgrades](rolling-upgrades.md) | One node at a time, with a way back until `upgrade finish`. |
 | [an-admin-token-for-each-role](an-admin-token-for-each-role.md) | Derived from the party's, which stays out of packs; and the lock that `backup` goes by. |
 | [answers-and-the-feed](answers-and-the-feed.md) | `outcome_at_ms`, a claw-back that moved no money, and an export's sum. |
 | [the-last-step-to-the-bank](the-last-step-to-the-bank.md) | The command sends each bank file itself; reports' names; the machine's authorities. |
@@ -211,6 +212,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [an-excluded-window-costs-its-bond](an-excluded-window-costs-its-bond.md) | How a watch ends a case, concessions, and the simulator's cheats. |
 | [no-grace-for-a-new-lane](no-grace-for-a-new-lane.md) | Level 6, and why a new board starts there. |
 | [a-new-bond-waits](a-new-bond-waits.md) | What `bond post` waits for. |
+| [a-spare-bond-order](a-spare-bond-order.md) | Payments go on by themselves after a missed seal, and what keeps that from costing a second bond. |
 | [repairs-that-gave-up-early](repairs-that-gave-up-early.md) | The scrub, the recount, missed ranges, proxies and dead board nodes. |
 | [red-means-proof](red-means-proof.md) | The worker's page is red only on proof, and a link names its watches. |
 | [what-a-statement-proves](what-a-statement-proves.md) | `reconcile` follows late payments by the ledger's facts, and takes no bare sum on trust. |

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.tallyway.client.engine.Endpoints;
+import org.tallyway.runtime.config.AdminTokens;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
@@ -128,13 +129,16 @@ class UpgradeTest {
       assertThat(later.run("status").out()).contains("7 of 8 nodes run a later release");
 
       cluster.signal(forgotten, "STOP");
+      // As a command that dies once it has told one replica to finish.
+      LocalNode told = cluster.leader(Role.LEDGER).orElseThrow();
+      cluster.nodes(Role.LEDGER).forEach(replica -> order(replica, false));
+      assertThat(others).allMatch(node -> activeVersion(node) < LATER);
+      order(told, true);
+      crashInto(later, told);
+      Web.until("a gateway learns of it", () -> activeVersion(cluster.node("gateway-0")) == LATER);
       Shell.Running finishing = later.start(List.of("upgrade", "finish"));
-      Path kept = dataOf(cluster.node("ledger-0-0")).resolve("peer-version-" + LATER);
-      Web.until("the first disk is kept", () -> Files.exists(kept));
-      finishing.process().destroyForcibly().waitFor();
-      crashInto(later, cluster.leader(Role.LEDGER).orElseThrow());
-      finishing = later.start(List.of("upgrade", "finish"));
-      Web.until("the ledger has finished", () -> activeVersion(cluster.node("gateway-0")) == LATER);
+      Path kept = dataOf(cluster.node("log-0-0")).resolve("peer-version-" + LATER);
+      Web.until("the log's first disk is kept", () -> Files.exists(kept));
       crashInto(later, cluster.leader(Role.LOG).orElseThrow());
       finishing.await().expect(0);
       load.awaitProgress();
@@ -159,6 +163,13 @@ class UpgradeTest {
       start(release, node);
       load.awaitProgress();
     }
+  }
+
+  private static void order(LocalNode replica, boolean finish) {
+    String token = AdminTokens.of(replica.files(), replica.node().role()).newest();
+    String order = "{\"version\": %d, \"finish\": %s}".formatted(LATER, finish);
+    assertThat(Web.post(replica.node().url(), SameRelease.UPGRADE_PATH, token, order).status())
+        .isEqualTo(200);
   }
 
   private void crashInto(Shell release, LocalNode node) throws Exception {
